@@ -1,7 +1,7 @@
 """The campaign behind the samples of saved states: every built-in analysis with state, on a small field.
 
 `python tests/cluster/saved_states.py DIRECTORY` writes a sample in the format of the Tailrace that runs it.
-With `sketch` as a second argument, the sample is of a sketched POD.
+With `sketch` as a second argument, the sample is of a sketched POD, and with `lags` of lags and windows.
 """
 
 import sys
@@ -50,6 +50,18 @@ def sketch_recipe(arrays):
     return {"sketch": tailrace.incremental_pca(wide, 2, method="sketch", spare=1, thin=(4, 150, 1))}
 
 
+def lags_recipe(arrays):
+    phi = arrays["phi"]
+    mean = tailrace.time_average(phi[:, :, :3])
+    rates = tailrace.derivative(phi[:, :, 0])
+    return {
+        "drift": tailrace.time_average(tailrace.derivative(mean, order=2)),
+        "rise": mean - mean.lag(3),
+        "bursts": tailrace.time_average(rates.window(2, hop=2).max(axis=1)) + phi.mean(axis=2).lag(2),
+        "smooth": tailrace.time_average(tailrace.derivative(phi.map_blocks(np.sin).max(axis=1))),
+    }
+
+
 def compress(path):
     """Nearly all the buckets of a small field are zero."""
     with zipfile.ZipFile(path) as archive:
@@ -82,7 +94,8 @@ def simulate(address, job, steps, edges, time=float):
 
 if __name__ == "__main__":
     with tailrace.LocalCluster(1) as cluster, tailrace.Client(cluster.address) as client:
-        sampled = client.submit(sketch_recipe if "sketch" in sys.argv[2:] else recipe, name="sample")
+        chosen = {"": recipe, "sketch": sketch_recipe, "lags": lags_recipe}["".join(sys.argv[2:])]
+        sampled = client.submit(chosen, name="sample")
         simulate(cluster.address, sampled, range(RESTART), [0, 10, 24])
         sampled.save(sys.argv[1])
     for saved in Path(sys.argv[1]).glob("*/*.npz"):

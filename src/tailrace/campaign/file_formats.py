@@ -49,7 +49,6 @@ class _Identity(Struct):
     labels: str = ""
     whole: str = ""
     coverage: str = ""
-    history: str = ""
     doubt: str = ""
     optional: str = ""
 
@@ -81,7 +80,7 @@ class _Manifest(formats.Versioned, frozen=True):
 
 
 class _Chunk(Struct, array_like=True):
-    """Format 1 has only the first five fields."""
+    """Format 1 has only the first five fields, and format 2 the first eight."""
 
     number: int
     partition: int = field(name="home")
@@ -91,6 +90,9 @@ class _Chunk(Struct, array_like=True):
     strides: tuple[int, ...] = ()
     kind: Literal["value", "lag", "window"] = "value"
     length: int = 0
+    feeds: int = 0
+    role: str = ""
+    lists: tuple[bytes, ...] = ()
 
 
 class _Map(Struct):
@@ -213,7 +215,8 @@ def encode_parts(parts: Parts) -> bytes:
     def chunk(slot: StateSlot) -> _Chunk:
         start, strides = tuple(axis[0] for axis in slot.box), tuple(axis[2] for axis in slot.box)
         shape = boxes.shape(slot.box)
-        return _Chunk(slot.number, slot.partition, slot.array, start, shape, strides, slot.kind, slot.length)
+        past = slot.kind, slot.length, slot.feeds, slot.role, slot.lists
+        return _Chunk(slot.number, slot.partition, slot.array, start, shape, strides, *past)
 
     states = parts.map
     stored = _Map(
@@ -226,7 +229,8 @@ def decode_parts(text: bytes) -> Parts:
     def slot(chunk: _Chunk) -> StateSlot:
         axes = zip(chunk.start, chunk.shape, chunk.strides or (1,) * len(chunk.shape), strict=True)
         box = tuple(boxes.span(range(start, start + n * stride, stride)) for start, n, stride in axes)
-        return StateSlot(chunk.number, chunk.partition, chunk.array, box, chunk.kind, chunk.length)
+        past = chunk.kind, chunk.length, chunk.feeds, chunk.role, chunk.lists
+        return StateSlot(chunk.number, chunk.partition, chunk.array, box, *past)
 
     parts = msgspec.json.decode(text, type=_Parts)
     stored = parts.map

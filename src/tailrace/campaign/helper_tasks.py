@@ -102,7 +102,8 @@ def _resume(order: e.Resume) -> _Work:
     parts = files.read_parts(folder) if origin.folder and not origin.held else None
     old = parts.map if parts else (yield from _state_map(origin.job, origin.pipeline))
     new = yield from _state_map(order.job, order.pipeline)
-    rechunk = Rechunk(old, new, order.partitions, order.with_history)
+    is_unchanged = new.signature is not None and new.signature.whole == origin.signature.whole
+    rechunk = Rechunk(old, new, order.partitions, order.with_history, is_unchanged)
     for partition, numbers in rechunk.needs.items():
         if slots := origin.held and (yield from _borrow(origin, partition)):
             rechunk.take(partition, stored_values.from_carried(slots, old))

@@ -125,7 +125,6 @@ def _signature(written: Analysis, analysis: AnalysisSpec, whole: Definition) -> 
     layouts = [each.layout for each in subexpressions.fields_behind(inputs) if isinstance(each, Source)]
     # The steps of an analysis are also those of its scans, and can be narrowed after them.
     steps = analysis.steps.start, analysis.steps.stride
-    behind_history = own if states.history_feeds_scans else [whole]
     return Signature(
         scans=digest(
             *(each.declared for each in own), None if all(each.is_versioned for each in own) else steps
@@ -135,7 +134,6 @@ def _signature(written: Analysis, analysis: AnalysisSpec, whole: Definition) -> 
         labels=digest(*sorted({Digests({}).of(each.labels) for each in layouts})),
         whole=whole.exact,
         coverage=states.coverage,
-        history=digest(*(each.exact for each in behind_history), steps) if states.history else "",
         doubt=next((each.doubt for each in own if each.doubt), ""),
         optional=states.optional,
     )

@@ -6,13 +6,13 @@ number of that step, and `length` counts the steps that the lag holds, or that t
 """
 
 from collections.abc import Mapping
+from copy import copy
 from typing import Any
 
 import numpy as np
 
 from tailrace.executor.kernels.histories import LagState, WindowState
 from tailrace.executor.program import ABSENT
-from tailrace.protocol.arrays import boxes
 from tailrace.protocol.control.jobs import StateMap, StateSlot
 
 
@@ -28,7 +28,7 @@ def from_carried(carried: Mapping[int, Any], states: StateMap) -> dict[int, Any]
         value = carried[slot.number]
         if slot.kind == "value":
             stored[slot.number] = value
-        elif (record := _to_record(value, slot)) is not None:
+        elif (record := to_record(value, slot)) is not None:
             stored[slot.number] = record
     return stored
 
@@ -41,35 +41,42 @@ def to_carried(stored: Mapping[int, Any], states: StateMap) -> dict[int, Any]:
 def blank_like(value: Any, slot: StateSlot) -> Any:
     """A stored value for the slot, which is like one of another slot but has zeros for its elements."""
     if slot.kind == "value":
-        return np.zeros_like(value, shape=boxes.shape(slot.box), order="C", subok=not is_plain(value))
+        return np.zeros_like(value, shape=slot.shape, order="C", subok=not is_plain(value))
     return _record(slot, value["values"].dtype, value["last"], value["length"], value["present"])
 
 
-def elements(value: Any, slot: StateSlot, length: int) -> Any:
-    """The array whose last axes are the slot's box. Of a lag or a window it has the latest `length` steps."""
-    return value if slot.kind == "value" else value["values"][:length]
+def copy_elements(
+    source: Any, target: Any, slot: StateSlot, length: int, taken: tuple[Any, ...], into: tuple[Any, ...]
+) -> None:
+    """Copies between stored values, into that of `slot`. A lag or a window gets the latest `length` steps."""
+    if slot.kind != "value":
+        target["present"][:length] &= source["present"][:length]
+        target["present"][length:] = False
+        source, target = source["values"][:length], target["values"][:length]
+    target[(..., *into)] = source[(..., *taken)]
 
 
 def _record(slot: StateSlot, dtype: Any, last: int, length: int, present: Any) -> Any:
     steps = slot.length
-    arrays = [("present", "?", (steps,)), ("values", dtype, (steps, *boxes.shape(slot.box)))]
+    arrays = [("present", "?", (steps,)), ("values", dtype, (steps, *slot.shape))]
     record = np.zeros((), [("last", "<i8"), ("length", "<i8"), *arrays])
     record["last"], record["length"] = last, length
     record["present"][: len(present)] = present[:steps]
     return record
 
 
-def _to_record(state: LagState | WindowState, slot: StateSlot) -> Any:
+def to_record(state: LagState | WindowState, slot: StateSlot) -> Any:
     """None if it has yet to hold a value."""
     values = [value for segment in state.segments for value in segment][::-1][: slot.length]
-    found = {age: np.asarray(value) for age, value in enumerate(values) if value is not ABSENT}
+    found = {age: value for age, value in enumerate(values) if value is not ABSENT}
     if not found:
         return None
     length = state.length if isinstance(state, WindowState) else len(values)
     present = [age in found for age in range(len(values))]
-    record = _record(
-        slot, np.result_type(*{each.dtype for each in found.values()}), state.last, length, present
-    )
+    are_arrays = all(is_plain(each) and each.shape == slot.shape for each in found.values())
+    is_object = not (are_arrays or slot.box)
+    dtype = object if is_object else np.result_type(*{np.asarray(each).dtype for each in found.values()})
+    record = _record(slot, dtype, state.last, length, present)
     for age, value in found.items():
         record["values"][age] = value
     return record
@@ -83,5 +90,5 @@ def _from_record(record: Any, slot: StateSlot) -> LagState | WindowState:
         return WindowState(last, length, (values,))
     if present.all() and values.ndim > 1:
         return LagState(last, (values,), is_resumed=True)
-    segment = tuple(value.copy() if exists else ABSENT for value, exists in zip(values, present, strict=True))
+    segment = tuple(copy(value) if exists else ABSENT for value, exists in zip(values, present, strict=True))
     return LagState(last, (segment,), is_resumed=True)

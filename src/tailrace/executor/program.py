@@ -37,6 +37,9 @@ SHARD    (dtype, boxes): the partition's shard of a capture. The inputs are the 
 Record: TypeAlias = tuple[int, int, tuple[Any, ...], tuple[int, ...], tuple[int, ...], int]
 """A task's number, kind, details and inputs, the other partitions that use it, and its estimated bytes."""
 
+REMARK = -1
+"""In a resumed state, in the place of a slot's number: the reason that the first step's result is to have."""
+
 LITERAL, INPUT, APPLY = range(3)
 Formula: TypeAlias = tuple[Any, ...]
 """(LITERAL, value), (INPUT, position) or (APPLY, function, formulas, formulas by keyword)."""

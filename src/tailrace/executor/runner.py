@@ -22,6 +22,7 @@ from tailrace.executor.program import (
     PIECE,
     PUBLISH,
     RECALL,
+    REMARK,
     SAVE,
     SHARD,
     STEPS,
@@ -85,6 +86,7 @@ class _Step:
     states: dict[int, dict[int, Any]] = field(default_factory=dict)
     opened: dict[int, packing.PackedState] = field(default_factory=dict)
     """By partition: the packed state that it started from, until the new state is packed."""
+    remark: str = ""
 
 
 class Runner:
@@ -363,6 +365,7 @@ class Runner:
         if task.partition not in step.states:
             packed, parts = arrived
             step.states[task.partition] = packing.unpack(packed, parts.values()) if packed else {}
+            step.remark += step.states[task.partition].pop(REMARK, "")
             step.opened[task.partition], self._arrivals[arrival] = arrived, None
         step.state_uses[task.partition] -= 1
         state = (
@@ -395,7 +398,7 @@ class Runner:
 
     def _publish(self, step: _Step, value: Any, as_numbers: bool) -> None:
         if value is ABSENT:
-            self._emit(Outcome(self._load.epoch, step.number, "warmup"))
+            self._emit(Outcome(self._load.epoch, step.number, "warmup", step.remark))
             return
         payload = outcomes.pickled(value)
         numbers = steering.encode(value) if as_numbers else None

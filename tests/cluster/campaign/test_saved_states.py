@@ -11,7 +11,7 @@ import pytest
 import tailrace
 from tailrace.campaign import files
 from tests.cluster.campaigns import Simulation
-from tests.cluster.saved_states import RESTART, field, recipe, simulate, sketch_recipe
+from tests.cluster.saved_states import RESTART, field, lags_recipe, recipe, simulate, sketch_recipe
 from tests.system import ROOT
 
 STEPS = range(RESTART, RESTART + 3)
@@ -69,6 +69,19 @@ def test_the_sample_of_a_sketch_resumes_with_its_points(cluster, client, tmp_pat
     for result in results:
         assert_close(result.value, expected := unbroken[result.step].value)
         np.testing.assert_allclose(result.value.components, expected.components, atol=1e-6)
+
+
+def test_the_lags_and_windows_that_version_0_5_saved_go_on(cluster, client):
+    """That version kept the lag of a scan's output in another form."""
+    unbroken = tailrace.evaluate(lags_recipe, {"phi": np.array([*map(field, range(STEPS.stop))])})
+    job = client.submit(lags_recipe, name="sample", resume=ROOT / "tests/unit/samples/lags-states-2")
+    results = simulate(cluster.address, job, STEPS, [0, 5, 17, 24])
+    job.cancel()
+    for name, own in results.items():
+        for result, expected in zip(own, unbroken[name][RESTART:], strict=True):
+            assert (result.status, result.reason) == (expected.status, ""), name
+            if result.status == "ok":
+                assert_close(result.value, expected.value)
 
 
 def test_a_peek_borrows_a_recipes_lags_and_never_the_zeros_of_a_partial_state(cluster, client):

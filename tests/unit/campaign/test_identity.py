@@ -268,7 +268,7 @@ def test_a_state_of_format_1_belongs_to_the_definition_that_first_took_it_up():
     assert not restore_sources.restore_source_of(3, cosine, history, None, 5).origin
 
 
-def test_lags_go_on_only_with_their_own_definition_and_only_if_all_are_small():
+def test_lags_go_with_a_checkpoint_if_they_feed_a_scan_or_are_small():
     def analysis(f, shape=(36, 20)):
         return compiled(f, shape=shape).analyses[0]
 
@@ -276,10 +276,10 @@ def test_lags_go_on_only_with_their_own_definition_and_only_if_all_are_small():
         return tailrace.time_average(x - x.lag(1), version=version)
 
     assert restart(analysis(work), analysis(lambda x: tailrace.alert(work(x), above=1))).with_history
-    assert not restart(analysis(work), analysis(lambda x: work(x).lag(2))).with_history
     edited = restart(analysis(lambda x: work(x.max(axis=1), 1)), analysis(lambda x: work(x.min(axis=1), 1)))
-    assert edited.origin and not edited.with_history
-    for large in work, lambda x: x.window(200).sum(axis=(1, 2, 3)):
+    assert edited.origin and edited.with_history
+    assert analysis(work, (600, 600)).states.history
+    for large in tailrace.derivative, lambda x: x.window(200).sum(axis=(1, 2, 3)):
         assert not analysis(large, (600, 600)).states.history
     assert analysis(lambda x: work(x[:, 0]), (600, 600)).states.history
 

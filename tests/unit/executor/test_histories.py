@@ -46,9 +46,11 @@ def test_a_step_copies_a_few_values_however_full_the_history_is(advance, size):
 def test_a_long_window_and_a_long_lag_give_their_own_steps(size):
     expected = partial(value_of, size=size)
     for step, (state, _, _) in enumerate(carried(histories.extend, size)):
-        if (window := histories.when_due(LENGTH, 101, state)) is not ABSENT:
+        if step < LENGTH - 1:
+            assert histories.when_full(LENGTH, state, True) is ABSENT
+        elif step in range(LENGTH - 1, 3 * LENGTH, 101):
+            window = histories.when_full(LENGTH, state, True)
             assert_array_equal(window, [*map(expected, range(step + 1 - LENGTH, step + 1))])
-        assert (window is not ABSENT) == (step in range(LENGTH - 1, 3 * LENGTH, 101))
     for step, (state, _, _) in enumerate(carried(histories.remember, size), 1):
         for lag in (1, 37, LENGTH):
             value = histories.look_back(lag, 1, state, (step, step - 1))

@@ -167,7 +167,8 @@ def test_a_reader_follows_a_change_of_the_contract():
 
 def test_one_pieces_intermediates_are_gone_before_the_next_is_begun():
     sim = Simulation({"x": np.ones((1, 8))}, (8,))
-    chain = sim["x"].map_blocks(Tracked.make, dtype=float).map_blocks(Tracked.alive, dtype=float)
+    make = without_copies(Tracked.make)  # Otherwise a copy would live on in the place of the tracked array.
+    chain = sim["x"].map_blocks(make, dtype=float).map_blocks(Tracked.alive, dtype=float)
     assert sim.values(chain, workers=1)[0].tolist() == [1] * 8
 
 

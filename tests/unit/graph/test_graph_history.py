@@ -122,8 +122,8 @@ def test_a_scan_waits_for_a_carried_lag_or_a_window():
     assert by_step(counts + 10 * counts.lag(8)) == {13: 12, 21: 23}
 
 
-def test_a_long_lag_of_a_scan_leases_nothing():
-    assert SIM.compile(count_steps(X).lag(20)).depth == 0
+def test_a_long_lag_of_a_scan_leases_no_more_than_any_carried_lag():
+    assert SIM.compile(count_steps(X).lag(20)).depth == 1
     assert by_step(count_steps(X).lag(20)) == {20: 1, 21: 2, 22: 3, 23: 4}
 
 

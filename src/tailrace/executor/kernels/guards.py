@@ -1,4 +1,7 @@
-"""What stands around an analyst's own code: copies of its arguments, and checks of what it returns."""
+"""What stands around an analyst's own code: copies of its arguments and results, and checks of those.
+
+A result is copied because the function may have returned a work array, which its next call will overwrite.
+"""
 
 from collections.abc import Callable
 from copy import deepcopy
@@ -46,15 +49,24 @@ def _private(value: Any) -> Any:
 def evaluate_on_copies(formula: Formula, *inputs: Any) -> Any:
     """Evaluates a formula on copies of its inputs.
 
-    A read-only array, such as a rank's piece, needs no copy.
+    A read-only array, such as a rank's piece, needs no copy. One that is returned stays read-only.
     """
-    return evaluate(
-        formula, *(x if isinstance(x, np.ndarray) and not x.flags.writeable else _private(x) for x in inputs)
-    )
+    returned = evaluate(formula, *(x if _is_read_only(x) else _private(x) for x in inputs))
+    if not _is_read_only(returned):
+        return _private(returned)
+    if any(returned is x for x in inputs):
+        return returned
+    copied = returned.copy("K")
+    copied.flags.writeable = False
+    return copied
+
+
+def _is_read_only(value: Any) -> bool:
+    return isinstance(value, np.ndarray) and not value.flags.writeable
 
 
 def call_on_copies(function: Callable[..., Any], *operands: Any) -> Any:
-    return function(*map(_private, operands))
+    return _private(function(*map(_private, operands)))
 
 
 def call_on_steps(
@@ -72,7 +84,7 @@ def call_on_steps(
         raise ValueError("a mask cannot leave apply: return result.filled(np.nan)")
     if isinstance(returned, tuple | list) and len({np.shape(item) for item in returned}) > 1:
         raise TypeError("the function given to apply returned several values: have it return one of them")
-    values = np.asarray(returned)
+    values = np.array(returned)
     if values.dtype.kind not in "biufc":
         raise TypeError(f"the function given to apply returned a {type(returned).__name__}, not numbers")
     if values.shape != shape:

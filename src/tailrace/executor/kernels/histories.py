@@ -126,9 +126,28 @@ def extend(
     return WindowState(steps[0], stretch.length + 1, _appended(stretch.segments, np.asarray(value)[None], n))
 
 
+def pace(
+    n: int, stride: int, head_start: int, stretch: WindowState | None, steps: tuple[int, ...], tick: Any
+) -> WindowState:
+    """The state of a window's gate: which of the latest steps had a value.
+
+    It counts the steps without one too, from the latest gap. A lag reaches across that gap, so the first
+    value after it says nothing of when the analysis' other windows are due.
+    """
+    if stretch is None or steps[0] != stretch.last + stride:
+        stretch = WindowState(steps[0] - stride, head_start, ())
+    return extend(n, stride, stretch, steps, tick is not ABSENT)
+
+
 def when_due(n: int, hop: int, stretch: WindowState) -> Any:
-    is_due = stretch.length >= n and (stretch.length - n) % hop == 0
-    return _concatenated(stretch.segments)[-n:] if is_due else ABSENT
+    """A window's gate."""
+    ticks = _concatenated(stretch.segments)[-n:]
+    return ticks if (stretch.length - n) % hop == 0 and ticks.sum() == n else ABSENT
+
+
+def when_full(n: int, stretch: WindowState, gate: Any) -> Any:
+    """A window of carried values. The gate is only there to be ABSENT while the window is not due."""
+    return _concatenated(stretch.segments)[-n:] if stretch.length >= n else ABSENT
 
 
 def stack(gate: Any, *values: Any) -> NDArray[Any]:

@@ -77,6 +77,7 @@ def borrow(peek: AnalysisSpec, pipeline: int, lender: AnalysisSpec) -> AnalysisS
     return replace(
         peek,
         program=rewritten,
+        stretch=max(peek.stretch, peek.depth + 1),
         state_bytes={},
         renewed_bytes={},
         scratch_bytes=scratch,

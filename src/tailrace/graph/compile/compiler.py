@@ -44,7 +44,7 @@ def compile_job(
 ) -> JobSpec:
     """Compiles named analyses into a job. Without `share`, each analysis has a pipeline of its own.
 
-    A recipe's small lags and windows are carried as state, which goes with a checkpoint.
+    A recipe's lags and windows go with a checkpoint, as state, if they are small or feed a scan.
     """
     if not isinstance(analyses, Mapping) or not analyses:
         raise TypeError('a job needs a dict of named analyses, such as {"peak": x.max(axis=(1, 2))}')
@@ -61,7 +61,7 @@ def compile_job(
     expressions = [x for reaction in reactions.values() for x in reaction.expressions]
     with fallbacks.settled(expressions):
         layouts = {x.layout.name: x.layout for x in fields_behind(expressions) if isinstance(x, Source)}
-        resumed = {n for n, x in reactions.items() if is_recipe and resumable.has_small_past(x.expressions)}
+        resumed = {n for n, x in reactions.items() if is_recipe and resumable.has_past_to_keep(x.expressions)}
         pipelines = sharing.pipelines(reactions, alone=resumed) if share else [[label] for label in reactions]
         specs = [_compile({n: reactions[n] for n in names}, names[0] in resumed) for names in pipelines]
     sent = pushdown.on_their_own(specs, layouts)
@@ -84,7 +84,7 @@ def _compile(analyses: Mapping[str, Reaction], is_resumable: bool) -> AnalysisSp
     steps, warmup = array.timeline.steps, together(x.warmup for x in expressions)
     graph = Graph(steps.stride, max((x.read_bytes for x in expressions), default=0))
     if is_resumable:
-        resumable.make_resumable(graph)
+        resumable.make_resumable(graph, expressions)
     graph.leased_lag = history.longest_leased_lag(graph, expressions)
     graph.narrowed = narrowing.narrowed_arrays(expressions)
     with _room_to_recurse():

@@ -1,69 +1,121 @@
 """Lags and windows that go with a checkpoint.
 
-They go all together or not at all. A gate that had its past beside a value that lacked it would make a scan
-count a step that it never took in. So none may rest on leased pieces, which do not outlive their run.
+Leased pieces do not outlive their run, so these are carried as state. Those that feed a scan always go with a
+checkpoint, or the scan would miss steps at each restart. Others go only if all of the analysis' are small.
 """
 
 from collections.abc import Iterable, Sequence
-from typing import cast
 
 from msgspec.structs import replace
 
-from tailrace.executor.program import PIECE, TIMESTAMP
+from tailrace.executor.kernels import histories
+from tailrace.executor.program import PIECE, RECALL, TIMESTAMP
 from tailrace.graph.dask.scans import describe, scans_behind
 from tailrace.graph.ir.expressions import Expression, Field
-from tailrace.graph.ir.fields import TIME
+from tailrace.graph.ir.fields import TIME, Drawn, Source
 from tailrace.graph.ir.history import longest_leased_lag
 from tailrace.graph.ir.indices import IndexList
 from tailrace.graph.ir.subexpressions import inputs_of
-from tailrace.graph.ir.tasks import Graph, Task
-from tailrace.graph.ir.warmup import together
+from tailrace.graph.ir.tasks import Graph, Slot, Task
 from tailrace.protocol.arrays import boxes
-from tailrace.protocol.control.jobs import StateMap, StateSlot
+from tailrace.protocol.control.jobs import NO_ROLE, StateMap, StateSlot
 
 MOST_BYTES = 64 << 20
-"""An analysis whose lags and windows hold more than this warms up again in each run."""
+"""An analysis whose lags and windows hold more than this, and feed no scan, warms up again in each run."""
+LARGEST_RECORD_BYTES = (1 << 31) - (1 << 20)
+"""A chunk of a lag or a window is saved as one NumPy record, and those are limited to 2 GiB."""
 
 
-def make_resumable(graph: Graph) -> None:
+def make_resumable(graph: Graph, expressions: Sequence[Expression]) -> None:
     graph.is_resumable, graph.leased_lag = True, 0
+    graph.carries_every_lag = _looks_back(_inputs_of_scans(expressions))
 
 
-def has_small_past(expressions: Sequence[Expression]) -> bool:
+def has_past_to_keep(expressions: Sequence[Expression]) -> bool:
     """Whether the expressions look back in time, and can do so without leasing a piece for a lag."""
     trial = Graph(1, max((x.read_bytes for x in expressions), default=0))
-    make_resumable(trial)
-    warmup = together(x.warmup for x in expressions)
-    return bool(warmup.first or warmup.windowed) and not longest_leased_lag(trial, expressions)
+    make_resumable(trial, expressions)
+    return _looks_back(expressions) and not longest_leased_lag(trial, expressions)
+
+
+def _looks_back(expressions: Iterable[Expression]) -> bool:
+    return any(x.warmup.first or x.warmup.windowed for x in expressions)
+
+
+def _inputs_of_scans(expressions: Sequence[Expression]) -> list[Expression]:
+    return [x for scan in scans_behind(expressions) for x in scan.arguments]
 
 
 def with_history(
     states: StateMap, graph: Graph, tasks: Sequence[Task], expressions: Sequence[Expression]
 ) -> StateMap:
     """Adds the slots of the lags and windows to the map, if all of them can go with a checkpoint."""
+    states = replace(states, lags_feed_scans=graph.carries_every_lag)
     slots = [(slot, slot.past_of) for slot in graph.slots if slot.past_of]
-    before = _fields_behind(graph, (x for scan in scans_behind(expressions) for x in scan.arguments))
+    behind = _fields_behind(graph, _inputs_of_scans(expressions)) | _fields_behind(graph, expressions)
     with_past = {past.field for _, past in slots}
-    fields = [field for field in before | _fields_behind(graph, expressions) if field in with_past]
+    fields = [field for field in behind if field in with_past]
+    sizes = [slot.recall.nbytes or 0 for slot, _ in slots]
     if (
         any(task.details[-1] for task in tasks if task.kind in (PIECE, TIMESTAMP))
-        or sum(slot.recall.nbytes or 0 for slot, _ in slots) > MOST_BYTES
-        or any(past.field.opaque and past.kind != "value" for _, past in slots)
-        or any(isinstance(axis, IndexList) for _, past in slots for axis in past.region)
+        or (sum(sizes) > MOST_BYTES and not graph.carries_every_lag)
+        or max(sizes, default=0) > LARGEST_RECORD_BYTES
         or len(fields) < len(with_past)
     ):
         return states
-    names = {
-        field: f"{n} {describe([e[-1] for e in field.edges], field.dtype)}" for n, field in enumerate(fields)
-    }
+    feeds = _steps_that_feed_scans(graph.slots)
+    names = {field: f"{n} {_kind(field)}" for n, field in enumerate(fields)}
+    roles = _roles(fields, {past.field for slot, past in slots if slot.recall in feeds})
     history = []
-    for slot, past in slots:
+    for slot, (kind, field, region) in slots:
         assert slot.recall.partition is not None
-        name = f"{past.kind} {past.lag} of {names[past.field]}"
-        box = tuple(boxes.span(cast(range, axis)) for axis in past.region)
-        length = 0 if past.kind == "value" else slot.find_update().details[1]
-        history.append(StateSlot(slot.recall.details[0], slot.recall.partition, name, box, past.kind, length))
-    return replace(states, history=history, history_feeds_scans=with_past <= before.keys())
+        lists = tuple(axis.packed if isinstance(axis, IndexList) else b"" for axis in region)
+        history.append(
+            StateSlot(
+                slot.recall.details[0],
+                slot.recall.partition,
+                f"{kind} 0 of {names[field]}",
+                tuple(boxes.span(x if isinstance(x, range) else range(x.start, x.stop)) for x in region),
+                kind,
+                slot.find_update().details[1],
+                feeds.get(slot.recall, 0),
+                f"{kind} of {roles[field]}" if field in roles else NO_ROLE,
+                lists if any(lists) else (),
+            )
+        )
+    return replace(states, history=history)
+
+
+def _kind(field: Field) -> str:
+    """Tailrace 0.5.0 saved the input of a `Drawn` field in its place, which must not pass for its values."""
+    return describe([edges[-1] for edges in field.edges], field.dtype) + " drawn" * isinstance(field, Drawn)
+
+
+def _roles(fields: Sequence[Field], feeding: set[Field]) -> dict[Field, str]:
+    """Names for the fields' pasts, which no edit after the scans can change."""
+    computed = [field for field in fields if field in feeding and field.stage]
+    roles = {field: f"input {n}: {_kind(field)}" for n, field in enumerate(computed)}
+    roles |= {x: f"array {x.layout.name}: {_kind(x)}" for x in fields if isinstance(x, Source)}
+    return roles | {TIME: "time"}
+
+
+def _steps_that_feed_scans(slots: Sequence[Slot]) -> dict[Task, int]:
+    """By the task that recalls a lag or a window: how many of its steps the scans' states depend on."""
+    feeds: dict[Task, int] = {}
+    stack = [task for slot in slots if not slot.past_of for task in (slot.recall, slot.find_update())]
+    seen = set(stack)
+    while stack:
+        task = stack.pop()
+        inputs = list(task.inputs)
+        if task.details[0] is histories.look_back:
+            feeds[inputs[0]] = max(feeds.get(inputs[0], 0), task.details[1])
+        elif task.kind == RECALL and (slot := slots[task.details[0]]).past_of:
+            inputs.append(update := slot.find_update())
+            if slot.past_of.kind == "window":
+                feeds[task] = update.details[1]
+        stack += [each for each in inputs if each not in seen]
+        seen.update(inputs)
+    return feeds
 
 
 def _fields_behind(graph: Graph, expressions: Iterable[Expression]) -> dict[Field, None]:

@@ -46,6 +46,7 @@ class _Candidate:
         """Whether it neither acts nor carries state. A lag of more than one step may be carried as state."""
         warmup = together(x.warmup for x in self.expressions)
         has_state = warmup.windowed or warmup.first > 1 or any(field.stateful for field in self.fields)
+        has_state |= any(gate.is_carried for gate in warmup.gates)
         return not (has_state or self.reaction.acts)
 
     @cached_property

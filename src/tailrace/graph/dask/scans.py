@@ -14,7 +14,7 @@ from tailrace.executor.program import APPLY, CALL, INPUT, LITERAL, Formula
 from tailrace.graph.dask.chunks import map_chunks
 from tailrace.graph.dask.tracing import LAZY, Shaped, Trace, Traced, is_sized, lazy_leaves, stand_in, tracing
 from tailrace.graph.ir.expressions import Expression, Region, cells
-from tailrace.graph.ir.history import Ticks, earlier_output, gates
+from tailrace.graph.ir.history import Ticks, gates
 from tailrace.graph.ir.subexpressions import fields_behind
 from tailrace.graph.ir.tasks import Graph, Task
 from tailrace.graph.ir.warmup import Gate, Warmup
@@ -75,25 +75,22 @@ class Scan:
 class Scanned(Traced):
     """An output of a scan. Its past cannot be computed again, so a lag carries it along.
 
-    After a window there is not an output for each step, so there a lag counts steps, as that of time does.
+    After a window, the window's gate says at which steps there is an output. Otherwise the ticks do.
     """
 
     def __init__(self, scan: Scan, ticks: Ticks, trace: Trace, number: int) -> None:
         super().__init__(ticks.arguments, trace, number)
         self.scan = scan
-        self.static, self.stateful, self._ticks = False, True, ticks
-        if self.warmup.windowed:
-            self.replayable = False
-        else:
+        self.static, self.stateful, self.repeats = False, True, True
+        self.replayable = not self.warmup.windowed
+        if self.replayable:
             self.keeps_own_past, self.warmup = True, replace(self.warmup, gates=(Gate(ticks, 0),))
 
     def enclosing(self, region: Region, lag: int) -> Region:
         return region if lag else super().enclosing(region, 0)
 
     def build(self, graph: Graph, region: Region, lag: int) -> Task:
-        if not lag:
-            return super().build(graph, region, 0)
-        return earlier_output(graph, self, self._ticks.warmup, region, lag)
+        return self.remembered(graph, region, lag) if lag else super().build(graph, region, 0)
 
 
 def trace_scan(f: Callable[[Any, Any], Any], initial: Any, value: Any) -> Any:

@@ -143,6 +143,8 @@ class Trace:
             self.collections = [adapter.snapshot(c) if is_sized(c) else delayed(c) for c in collections]
         reader = _Reader()
         self._calls = {key: reader.read(node) for key, node in adapter.nodes_of(self.collections).items()}
+        self.repeats = reader.repeats
+        """Whether its tasks are sure to give the same values if they run again."""
         self._constants: dict[Hashable, Any] = {}
 
     @cached_property
@@ -260,6 +262,7 @@ class _Reader:
     def __init__(self) -> None:
         self._seen: dict[int, tuple[Any, bool]] = {}
         self._cuts: dict[Hashable, Formula] = {}
+        self.repeats = True
 
     def read(self, node: GraphNode | adapter.Slicing) -> _Call | _StandIn:
         if isinstance(node, DaskTask) and isinstance(node.func, _StandIn):
@@ -299,6 +302,7 @@ class _Reader:
             return value
         if id(value) not in self._seen:
             own = foreign.is_foreign(value)
+            self.repeats = self.repeats and not (own and foreign.is_analysts(value))
             kept = foreign.frozen(value) if own or isinstance(value, np.ndarray) else value
             self._seen[id(value)] = kept, own and foreign.needs_copies(value)
         kept, needs_copies = self._seen[id(value)]
@@ -325,6 +329,8 @@ class Traced(Shaped, Derived):
     def __init__(self, arguments: Sequence[Expression], trace: Trace, number: int) -> None:
         super().__init__(arguments)
         self.trace, self._number = trace, number
+        self.replayable = trace.repeats
+        self.repeats &= trace.repeats
         self.shape_like(trace.collections[number])
 
     def published(self) -> Field:

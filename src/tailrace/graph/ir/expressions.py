@@ -114,6 +114,8 @@ class Field(ABC):
     """The size of the largest part of a changing simulation array that it is computed from."""
     replayable = True
     """Whether `build` takes a lag. The earlier values of other fields are always carried as state."""
+    repeats = True
+    """False if an analyst's function is behind it, which could answer otherwise if it were called again."""
     keeps_own_past = False
     """Whether `build` answers a lag from state of its own, rather than from earlier pieces."""
     static = False
@@ -234,9 +236,7 @@ class Expression(Leaf, ABC):
     @property
     def warmup(self) -> Warmup:
         return together(
-            view.field.warmup.lagged(view.lag, not view.field.keeps_own_past)
-            if view.lag
-            else view.field.warmup
+            view.field.warmup.lagged(view.lag, view.field) if view.lag else view.field.warmup
             for view in self.views
         )
 
@@ -363,11 +363,13 @@ class Selection(Expression):
 
     def is_carried(self, graph: Graph, lag: int) -> bool:
         """Whether its value `lag` steps ago is better kept as state than computed again."""
-        if not self.field.replayable:
+        field = self.field
+        if not field.replayable or (graph.carries_every_lag and not field.stage):
             return True
         small = CARRY_RATIO * self.nbytes <= max(graph.read_bytes, LEAST_LEASE_BYTES)
         small |= graph.is_resumable and lag * self.nbytes <= SMALL_BYTES
-        return small and lag > graph.leased_lag and not (self.field.opaque or self.field.keeps_own_past)
+        is_leased = lag <= graph.leased_lag and field.repeats
+        return small and not (is_leased or field.opaque or field.keeps_own_past)
 
     @cached_property
     def _is_whole(self) -> bool:

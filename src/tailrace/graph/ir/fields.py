@@ -176,6 +176,7 @@ class Derived(Field):
         self.read_bytes = max((argument.read_bytes for argument in arguments), default=0)
         self.static = all(field.static for field in fields)
         self.stateful = any(field.stateful for field in fields)
+        self.repeats = all(field.repeats for field in fields)
         self.shifted = any(field.shifted for field in fields)
         self.stage = 1 + max((field.stage for field in fields), default=0)
         if self.stage > MOST_STAGES:
@@ -214,6 +215,16 @@ class Stored(Derived):
 
     def build(self, graph: Graph, region: Region, lag: int) -> Task:
         return compute(graph, self._argument, region, lag)
+
+
+class Drawn(Stored):
+    """The values of an elementwise function that answers otherwise each time, as one that adds noise does."""
+
+    in_whole_cells = replayable = False
+
+    def __init__(self, argument: Expression) -> None:
+        super().__init__(argument)
+        self.repeats, self.weak = False, argument.weak
 
 
 class Reduction(Derived):
@@ -278,7 +289,7 @@ class Reduction(Derived):
 def _common_lag(x: Expression) -> int:
     """Returns the lag that all changing views share, which can be moved to a reduction's result.
 
-    A scan's lag counts that scan's outputs and not steps, so it cannot be moved.
+    A scan keeps its own past, which saved states hold, so its lag stays where it is.
     """
     return min(
         (0 if view.field.stateful else view.lag for view in x.views if not view.field.static), default=0

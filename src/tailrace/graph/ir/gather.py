@@ -30,6 +30,7 @@ class Applied(Derived):
     """
 
     in_whole_cells = True
+    replayable = False
 
     def __init__(
         self,
@@ -39,7 +40,7 @@ class Applied(Derived):
         dtype: np.dtype[Any],
     ) -> None:
         super().__init__(arguments)
-        self._function = function
+        self._function, self.repeats = function, False
         self.edges, self.dtype = tuple((0, length) for length in shape), dtype
 
     def build(self, graph: Graph, region: Region, lag: int) -> Task:

@@ -2,7 +2,11 @@
 
 Earlier steps can be had in two ways. The store can lease their pieces, from which a value is computed again.
 Or the analysis can carry the values themselves as state, which is copied to a second worker on every step.
-A lease suits values that are about as large as the pieces, and state suits much smaller ones.
+A lease suits values that are about as large as the pieces, and state suits much smaller ones. What an
+analyst's function or a scan has given is always carried, since computing it again could give something else.
+
+Either way a lag counts the steps that the analysis was given, also those that failed or were lost. So all
+the lags of an analysis mean the same steps, and one that lacks its step's value has none.
 """
 
 from collections.abc import Sequence
@@ -12,7 +16,7 @@ from numbers import Integral
 import numpy as np
 
 from tailrace.executor.kernels import histories
-from tailrace.executor.program import ABSENT, CALL, LITERAL
+from tailrace.executor.program import ALWAYS, CALL, LITERAL
 from tailrace.graph.ir.expressions import Expression, Field, Region, Selection, count
 from tailrace.graph.ir.fields import TIME, Derived, Source
 from tailrace.graph.ir.lowering import compute
@@ -25,28 +29,18 @@ LONGEST_LEASED_WINDOW = 512
 
 def gates(graph: Graph, warmup: Warmup) -> list[Task]:
     """Returns the gates' tasks. A value exists exactly when none of them gives ABSENT."""
-    leased = max((lag for field, lag in warmup.gates if field is None and lag <= graph.leased_lag), default=0)
+    leases = (lag for field, lag, is_carried in warmup.gates if not (field or is_carried))
+    leased = max((lag for lag in leases if lag <= graph.leased_lag), default=0)
     tasks = []
-    for field, lag in warmup.gates:
+    for field, lag, is_carried in warmup.gates:
         if isinstance(field, Ticks) and not lag:
             tasks += gates(graph, field.warmup)
+        elif is_carried:
+            tasks.append(TIME.remembered(graph, (), lag))
         elif field is not None or lag >= leased:
             view = (field or TIME).view()
             tasks.append(view.chunk(graph, view.ranges, lag))
     return list(dict.fromkeys(tasks))
-
-
-def earlier_output(graph: Graph, field: Field, warmup: Warmup, region: Region, lag: int) -> Task:
-    """What a field gave `lag` values ago. Unlike the lag of a step, this passes over failed steps."""
-    return graph.carry(
-        (LITERAL, ABSENT),
-        (),
-        lambda: field.chunk(graph, region, lag - 1),
-        gates=gates(graph, warmup),
-        nbytes=field.nbytes(region),
-        chunked=field.chunked,
-        past_of=Past("value", field, region, lag),
-    )
 
 
 class Ticks(Derived):
@@ -62,7 +56,7 @@ class Ticks(Derived):
 
     def build(self, graph: Graph, region: Region, lag: int) -> Task:
         if lag:
-            return earlier_output(graph, self, self.warmup, region, lag)
+            return self.remembered(graph, region, lag)
         return graph.add(CALL, (histories.tick,), gates(graph, self.warmup), self.dtype.itemsize, COORDINATOR)
 
 
@@ -83,7 +77,7 @@ class Window(Derived):
             gates=(Gate(self._gate, 0),),
             first=inner.first + span,
             period=inner.period * hop,
-            stretch=inner.stretch + span,
+            stretch=inner.stretch + span + (inner.first + 1 - inner.stretch) % hop * (inner.period == 1),
             windowed=True,
         )
 
@@ -96,20 +90,26 @@ class Window(Derived):
             steps = [compute(graph, self._argument, region[1:], age) for age in reversed(range(self._n))]
             return graph.add(CALL, (histories.stack,), [*gates(graph, self.warmup), *steps], nbytes)
         value = compute(graph, self._argument, region[1:], 0)
+        inner, is_gate = self._inner, self._gate is self
+        counts_every_step = is_gate and inner.period == 1
         before = graph.carry(
             (LITERAL, None),
             (),
             lambda: after,
-            gates=gates(graph, self._inner),
+            gates=() if counts_every_step else gates(graph, inner),
             nbytes=nbytes,
             chunked=self.chunked,
             past_of=Past("window", self, region[1:]),
         )
-        details = (histories.extend, self._n, graph.stride * self._inner.period)
-        after: Task = graph.add(
-            CALL, details, [before, graph.step_numbers(0), value], nbytes, before.fixed_partition
-        )
-        return graph.add(CALL, (histories.when_due, self._n, self._hop), [after], nbytes)
+        inputs, stride = [before, graph.step_numbers(0), value], graph.stride * inner.period
+        partition = before.fixed_partition
+        after: Task
+        if is_gate:
+            kind, head_start = (ALWAYS, -inner.first % self._hop) if counts_every_step else (CALL, 0)
+            after = graph.add(kind, (histories.pace, self._n, stride, head_start), inputs, nbytes, partition)
+            return graph.add(CALL, (histories.when_due, self._n, self._hop), [after], nbytes)
+        after = graph.add(CALL, (histories.extend, self._n, stride), inputs, nbytes, partition)
+        return graph.add(CALL, (histories.when_full, self._n), [after, *gates(graph, self.warmup)], nbytes)
 
     def _is_leased(self, graph: Graph) -> bool:
         """Whether its values are most of the pieces anyway, and too many bytes to copy on every step."""
@@ -117,6 +117,7 @@ class Window(Derived):
         return (
             isinstance(x, Selection)
             and isinstance(x.field, Source)
+            and not graph.carries_every_lag
             and self._n + x.lag <= LONGEST_LEASED_WINDOW
             and self._n * x.nbytes > SMALL_BYTES
             and 2 * x.nbytes >= graph.read_bytes

@@ -104,11 +104,9 @@ class Task:
 class Past(NamedTuple):
     """The earlier values that a slot holds, if it is not a chunk of a scan's state."""
 
-    kind: Literal["value", "lag", "window"]
+    kind: Literal["lag", "window"]
     field: Any
     region: tuple[Indices, ...]
-    lag: int = 0
-    """How many values ago, for a slot that holds a single one."""
 
 
 @dataclass
@@ -133,6 +131,8 @@ class Graph:
         """Values up to this lag are computed again from leased pieces, whatever their size."""
         self.is_resumable = False
         """Whether small earlier values are always carried as state, so that they can go with a checkpoint."""
+        self.carries_every_lag = False
+        """Whether large ones are carried too, because a scan takes them in and must not miss a step."""
         self.tasks: list[Task] = []
         self.slots: list[Slot] = []
         self.known: dict[Hashable, Task] = {}

@@ -18,6 +18,8 @@ class Gate(NamedTuple):
     field: "Field | None"
     """None for the step's time, which exists at any lag that does not reach before the first step."""
     lag: int
+    is_carried: bool = False
+    """Whether that time must be carried as state, so that it is missing for a step that has failed."""
 
 
 @dataclass(frozen=True)
@@ -31,9 +33,11 @@ class Warmup:
     """How many steps in a row its windows need."""
     windowed: bool = False
 
-    def lagged(self, lag: int, counts_steps: bool) -> "Warmup":
-        """A lag of a scan's output counts that scan's outputs, and not the accepted steps."""
-        gates = [Gate(field, own + lag) for field, own in self.gates] + [Gate(None, lag)] * counts_steps
+    def lagged(self, lag: int, field: "Field") -> "Warmup":
+        """The warm-up of a lag of the field. One that keeps its own past has its own gate for that."""
+        gates = [gate._replace(lag=gate.lag + lag) for gate in self.gates]
+        if not field.keeps_own_past:
+            gates.append(Gate(None, lag, not field.repeats))
         stretch = self.stretch + lag * self.windowed
         return replace(self, gates=tuple(gates), first=self.first + lag, stretch=stretch)
 

@@ -49,16 +49,22 @@ def is_foreign(value: Any) -> bool:
     return _holds_foreign_code(value, (np.ufunc, ModuleType))
 
 
+def is_analysts(value: Any) -> bool:
+    """Whether any of that code is not a built-in analysis, and so may answer otherwise on a second call."""
+    return _holds_foreign_code(value, (np.ufunc, ModuleType), ours=("tailrace.",))
+
+
 def needs_copies(value: Any) -> bool:
     """Whether any of that code lacks the mark of `without_copies`."""
     return _holds_foreign_code(value, (np.ufunc, ModuleType, _WithoutCopies))
 
 
-def _is_trusted(module: str) -> bool:
-    return module.partition(".")[0] in _LIBRARIES or module.startswith(_COMPILER)
+def _is_trusted(module: str, ours: tuple[str, ...]) -> bool:
+    is_library = module.partition(".")[0] in _LIBRARIES and not module.startswith("numpy.random")
+    return is_library or module.startswith(ours)
 
 
-def _holds_foreign_code(value: Any, passed_over: tuple[type, ...]) -> bool:
+def _holds_foreign_code(value: Any, passed_over: tuple[type, ...], ours: tuple[str, ...] = _COMPILER) -> bool:
     seen, stack = set(), [value]
     while stack:
         if id(item := stack.pop()) in seen or isinstance(item, passed_over):
@@ -68,7 +74,7 @@ def _holds_foreign_code(value: Any, passed_over: tuple[type, ...]) -> bool:
             return True
         if not isinstance(item, type | FunctionType | BuiltinFunctionType):
             stack += [type(item), *gc.get_referents(item)]
-        elif not _is_trusted(item.__module__ or "builtins"):
+        elif not _is_trusted(item.__module__ or "builtins", ours):
             return True
     return False
 

@@ -9,6 +9,7 @@ import numpy as np
 
 from tailrace.executor.kernels import guards
 from tailrace.graph.ir.expressions import Elementwise, Expression
+from tailrace.graph.ir.fields import Drawn
 from tailrace.graph.rules.operations import samples
 
 TRIAL_LENGTH = 4
@@ -20,7 +21,7 @@ def checked(x: Expression) -> Expression:
     """Raises if a trial shows that an analyst's function is not elementwise.
 
     It returns the same call with a check of the result's type, which may depend on the data in ways that no
-    trial can show.
+    trial can show. A function that does not repeat its answers becomes a field, whose lags are carried.
     """
     assert isinstance(x, Elementwise)
     if isinstance(x.function, np.ufunc):
@@ -31,18 +32,34 @@ def checked(x: Expression) -> Expression:
             "this function is not elementwise, so its answer would depend on how the array is divided: "
             "drop elementwise=True and write it with dask.array functions"
         )
-    return Elementwise(partial(guards.call_checked, x.function, x.dtype), x.operands, x.dtype, x.weak)
+    call = Elementwise(partial(guards.call_checked, x.function, x.dtype), x.operands, x.dtype, x.weak)
+    return Drawn(call).view() if any(_varies(x, *ends) for ends in ((0, 0), (-4, 5), (1, 5))) else call
+
+
+def _blocks(x: Elementwise, lowest: float, highest: float) -> list[Any]:
+    """The operands for a trial, with a small random block for each array."""
+    random = np.random.default_rng(0)
+
+    def block(operand: Expression) -> Any:
+        shape = [min(n, TRIAL_LENGTH) for n in operand.shape]
+        return random.uniform(lowest, highest, shape).astype(operand.dtype)
+
+    return samples(x.operands, block)
+
+
+def _varies(x: Elementwise, lowest: float, highest: float) -> bool:
+    """Whether the function gives different answers for the same block."""
+    with suppress(Exception), np.errstate(all="ignore"):
+        operands = _blocks(x, lowest, highest)
+        first = np.array(x.function(*operands))
+        return not all(np.array_equal(x.function(*operands), first, equal_nan=True) for _ in range(REPEATS))
+    return False
 
 
 def _depends_on_cuts(x: Elementwise, lowest: float) -> bool:
     """Whether cutting a small random block in two, on any axis, changes the result."""
-    random = np.random.default_rng(0)
-
-    def block(operand: Expression) -> Any:
-        return random.uniform(lowest, 5, [min(n, TRIAL_LENGTH) for n in operand.shape]).astype(operand.dtype)
-
     with suppress(Exception), np.errstate(all="ignore"):
-        operands = samples(x.operands, block)
+        operands = _blocks(x, lowest, 5)
         for axis in np.flatnonzero(np.greater(x.shape, 1)):
             both = whole, cut = _whole_and_cut(x, operands, axis)
             scale = abs(np.nan_to_num(whole.astype(complex), posinf=0, neginf=0)).max()

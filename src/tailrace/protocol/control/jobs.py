@@ -3,11 +3,13 @@
 import hashlib
 import sys
 from collections.abc import Iterable
+from itertools import zip_longest
 from typing import Literal, TypeAlias
 
 from msgspec import Struct, msgpack
 from msgspec.structs import asdict, replace
 
+from tailrace.protocol.arrays import index_lists
 from tailrace.protocol.arrays.boxes import Box
 from tailrace.protocol.arrays.index_lists import Digests
 from tailrace.protocol.arrays.labels import Labels
@@ -106,6 +108,10 @@ class Sharer(Struct, frozen=True):
     definition: str = ""
 
 
+NO_ROLE = "none"
+"""The role of a lag or a window that can be recognised only in the very same analysis."""
+
+
 class StateSlot(Struct, frozen=True, array_like=True, gc=False):
     """One chunk of an array that an analysis carries. Any other object is one chunk with no axes."""
 
@@ -116,6 +122,21 @@ class StateSlot(Struct, frozen=True, array_like=True, gc=False):
     kind: Literal["value", "lag", "window"] = "value"
     length: int = 0
     """For a lag or a window: how many steps of the chunk it holds."""
+    feeds: int = 0
+    """How many of those steps the analysis' scans need."""
+    role: str = ""
+    """A name for the lag or the window that outlasts an edit. It is empty if Tailrace 0.5.0 saved it."""
+    lists: tuple[bytes, ...] = ()
+    """If it has only some of the box's elements: for each axis, their packed indices, or nothing for all."""
+
+    @property
+    def shape(self) -> tuple[int, ...]:
+        axes = zip_longest(self.box, self.lists)
+        return tuple(len(index_lists.unpack(packed) if packed else range(*span)) for span, packed in axes)
+
+    def has_elements_of(self, other: "StateSlot") -> bool:
+        """Whether the two have the very same elements."""
+        return (self.box, self.lists) == (other.box, other.lists)
 
 
 class StateMap(Struct, frozen=True):
@@ -129,8 +150,8 @@ class StateMap(Struct, frozen=True):
     """False if the result needs only some of the chunks, so that the others are not carried."""
     history: list[StateSlot] = []
     """The chunks of its lags and windows, if those go with a checkpoint."""
-    history_feeds_scans: bool = False
-    """Whether those all lie before its scans, so that the scans' definitions are theirs too."""
+    lags_feed_scans: bool = False
+    """Whether a scan's input has lags or windows, without whose earlier steps the scan misses a step."""
     signature: Signature | None = None
     """Only a recipe's analyses have one."""
     optional: str = ""

@@ -26,8 +26,6 @@ class Signature(Struct, frozen=True):
     """A digest of the definition of the whole analysis."""
     coverage: str = ""
     """As `StateMap.coverage`, or PADDED."""
-    history: str = ""
-    """A digest of the definitions of its lags and windows, if those go with a checkpoint."""
     doubt: str = ""
     """Why `scans` is not the same on another cluster, if it is not."""
     optional: str = ""
@@ -142,7 +140,7 @@ class RestoreSource(Struct, frozen=True):
     is_whole: bool = True
     """False if its state lacks some of the steps before its first, or cannot be shown to be the right one."""
     with_history: bool = False
-    """Whether its lags and windows go on too."""
+    """Whether no step lies between its origin and its first step, so that lags and windows can go on too."""
     origin: Snapshot | None = None
     awaits: int = 0
     """The pipeline that it replaces, until that has finished and its last state has become the origin."""

@@ -129,7 +129,7 @@ def _going_on(fresh: RestoreSource, old: Signature, line: int, note: str) -> Res
         line=line,
         note=note if is_whole else f"fits its {new.optional} to the steps from here on, and {note}",
         is_whole=is_whole,
-        with_history=bool(new.history) and old.history == new.history,
+        with_history=True,
     )
 
 
@@ -148,9 +148,7 @@ def _resumed(
     if not origin.signature.scans:
         note += ". That was saved in format 1, and is taken up by its name, shape and type alone"
         note += ", with an estimate of its first step"
-        origin = replace(
-            origin, signature=replace(fresh.signature, coverage=origin.signature.coverage, history="")
-        )
+        origin = replace(origin, signature=replace(fresh.signature, coverage=origin.signature.coverage))
         past = replace(past, is_whole=False)
     return replace(past, note=note, origin=origin)
 
@@ -161,7 +159,7 @@ def _with_definitions(usable: list[Snapshot], own: list[Snapshot]) -> list[Snaps
     signed = []
     for each in usable:
         if not each.signature.scans and each.line in known:
-            adopted = replace(known[each.line], coverage=each.signature.coverage, history="")
+            adopted = replace(known[each.line], coverage=each.signature.coverage)
             signed.append(replace(each, signature=adopted))
         elif each.signature.scans or each.line == usable[-1].line:
             signed.append(each)

@@ -407,8 +407,8 @@ class PeekDriver(TaskDriver):
     """The task driver of a peek that needs the state of a running analysis, its *lender*.
 
     Each of its steps starts from the very state that the lender starts that step from, and saves none. It
-    holds no lease on that state, so the lender never waits. If it comes too late for a step, it tries the
-    next.
+    holds no lease on that state, so the lender never waits. If it comes too late for a step, or has missed
+    one that its lags need, it tries the next.
     """
 
     def _due(self) -> int | None:
@@ -422,10 +422,24 @@ class PeekDriver(TaskDriver):
             if lender not in self._view.analyses:
                 self._end(step, "failed", "the job whose state it needs has ended")
             elif step < self._starts_from.step:
-                self._finished.add(step)
-                ended = m.Ended(self._pipeline.id, step, "lost", "the job whose state it needs had moved on")
-                self._tell(self._pipeline.coordinators[0], ended, b"")
+                self._give_up(step, "the job whose state it needs had moved on")
+            elif not cursor or any(other < step for other in cursor.uncommitted(self._starts_from)):
+                return None
+            elif not self._lags_as_lender(step, cursor.leased):
+                self._give_up(step, "it has missed a step that the job whose state it needs was given")
             else:
-                is_next = cursor and all(other >= step for other in cursor.uncommitted(self._starts_from))
-                return step if is_next else None
+                return step
         return None
+
+    def _lags_as_lender(self, step: int, leased: list[int]) -> bool:
+        """Whether it lags to the lender's steps. Before those that the lender leases, it may miss none."""
+        lenders = [each for each in leased if each < step]
+        for earlier in self._windows[step]:
+            if earlier != (lenders.pop() if lenders else step - self._pipeline.steps.stride):
+                return False
+            step = earlier
+        return True
+
+    def _give_up(self, step: int, reason: str) -> None:
+        self._finished.add(step)
+        self._tell(self._pipeline.coordinators[0], m.Ended(self._pipeline.id, step, "lost", reason), b"")

@@ -1,0 +1,35 @@
+# 307: A restart drops a step from a state whose lags are large
+
+State: partly fixed. Harm: lost, wrong. Found by the operator tester.
+
+## How it showed
+
+A sum of a 4 MB field's increments was 11 for 12 after a plain restart. So was that of a small field under a list of 3,000
+indices. A scan whose function has no source text started afresh.
+
+## Cause
+
+Large lags rested on leased pieces, which do not outlive their run. A saved chunk could describe only a box, and not a list.
+
+## Fix
+
+In a recipe, an analysis whose scan takes in a lag or a window carries all of its past as state, whatever the size. Saved chunks
+can hold lists. If only a part of a scan is kept, its lags are padded for other ranks as the scan is.
+[306](306-edit-drops-a-step-from-a-state.md) has the rest of the design.
+
+Two parts remain, and both say so in `reason`. A function without source text needs `version=` to resume on another cluster. A lag
+or window of which one rank's chunk exceeds 2 GiB is not saved.
+
+## Test
+
+`test_a_scan_misses_no_step_at_a_restart` in `tests/unit/campaign/test_earlier_lags.py`, with nine kinds of input. An older test
+asserted that a large lag is not saved, and now asserts that only where no scan needs it.
+
+## Cost
+
+Such an analysis keeps one more copy of the field for each step of its lag, on two workers and in each saved state. That holds for
+a sketched POD of a derivative too. The time was not measured.
+
+## What did not work
+
+Saving the leased pieces in place of carrying them was rejected on paper: they are gone by the time that a checkpoint is saved.

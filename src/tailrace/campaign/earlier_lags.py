@@ -1,0 +1,93 @@
+"""Which of an earlier state's lags and windows a job takes up.
+
+Those that feed its scans are part of their state, and go on whenever that does. They go all together or not
+at all: a gate that had its past beside a value that lacked it would make a scan count a step that it never
+took in. The others only spare the results a warm-up, and each goes on if it is known to be the same.
+"""
+
+from collections import defaultdict
+from collections.abc import Mapping
+from operator import attrgetter
+from typing import Any, NamedTuple
+
+from msgspec.structs import replace
+
+from tailrace.campaign import overlaps, stored_values
+from tailrace.executor.kernels.histories import LagState
+from tailrace.executor.program import ABSENT
+from tailrace.protocol.control.jobs import NO_ROLE, StateMap, StateSlot
+
+
+class Match(NamedTuple):
+    target: StateSlot
+    sources: list[StateSlot]
+    length: int = 0
+    """How many steps of a lag or a window they give it."""
+
+
+def matches(old: StateMap, new: StateMap, is_unchanged: bool) -> list[Match] | None:
+    """The sources of each new slot that has any, or None if a scan's input would lack its earlier steps.
+
+    `is_unchanged` says that both states are those of the very same analysis.
+    """
+    has_roles = any(slot.role for slot in old.history)
+    has_same_names = {slot.array for slot in new.history} <= {slot.array for slot in old.history}
+    if has_same_names and is_unchanged:
+        targets, name = new.history, attrgetter("array")
+    elif has_same_names and not has_roles:
+        targets, name = [slot for slot in new.history if slot.feeds], attrgetter("array")
+    else:
+        targets, name = [slot for slot in new.history if slot.role != NO_ROLE], attrgetter("role")
+    # Such an analysis reads nothing that a partial state lacks, so its lags are padded as its scans are.
+    may_pad = is_unchanged and not old.is_complete
+    found = []
+    for target, near in overlaps.overlapping(old.history, targets, name):
+        sources = [slot for slot in near if slot.feeds] if target.feeds and has_roles else near
+        if match := _match(target, sources, may_pad):
+            found.append(match)
+        elif target.feeds:
+            return None
+    return found if new.history or not new.lags_feed_scans else None
+
+
+def _match(target: StateSlot, near: list[StateSlot], may_pad: bool) -> Match | None:
+    """As many steps as the target holds if the sources have them, and otherwise those that the scans need."""
+    for length in filter(None, (target.length, target.feeds)):
+        sources = [slot for slot in near if slot.length >= length]
+        sources = [slot for slot in sources if slot.has_elements_of(target)][:1] or sources
+        if sources and ((may_pad and target.feeds) or overlaps.covers(sources, target)):
+            return Match(target, sources, length)
+    return None
+
+
+class SingleSteps:
+    """Tailrace 0.5.0 saved the lag of a scan's output as a slot for each step. This joins those into lags."""
+
+    def __init__(self, saved: StateMap) -> None:
+        chains: dict[tuple[str, Any, int], dict[int, int]] = defaultdict(dict)
+        for slot in saved.history:
+            if slot.kind == "value":
+                _, age, name = slot.array.split(" ", 2)
+                chains[name, slot.box, slot.partition][int(age)] = slot.number
+        self._numbers = {
+            StateSlot(by_age[1], partition, f"lag 0 {name}", box, "lag", len(by_age)): [
+                by_age[age] for age in sorted(by_age, reverse=True)
+            ]
+            for (name, box, partition), by_age in chains.items()
+            if max(by_age) == len(by_age)
+        }
+        """For each lag: the numbers of its steps' slots, oldest first."""
+        others = [slot for slot in saved.history if slot.kind != "value"]
+        self.map = replace(saved, history=[*others, *self._numbers])
+
+    def numbers_behind(self, wanted: set[int]) -> set[int]:
+        return wanted.union(*(own for lag, own in self._numbers.items() if lag.number in wanted))
+
+    def joined(self, stored: Mapping[int, Any]) -> dict[int, Any]:
+        slots = dict(stored)
+        for lag, numbers in self._numbers.items():
+            if lag.number in stored:
+                values = tuple(slots.pop(number, ABSENT) for number in numbers)
+                if (record := stored_values.to_record(LagState(-1, (values,)), lag)) is not None:
+                    slots[lag.number] = record
+        return slots

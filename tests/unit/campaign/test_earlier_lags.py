@@ -1,0 +1,149 @@
+"""The lags and windows that feed a scan go on with its state, whatever their size and whatever was edited."""
+
+import dask
+import numpy as np
+import pytest
+
+from tailrace import alert, derivative, scan, time_average
+from tailrace.campaign import file_formats, stored_values
+from tailrace.campaign.rechunk import WITHOUT_LAGS, Rechunk
+from tailrace.executor import packing
+from tailrace.graph import compile_job
+from tailrace.graph.ir import expressions, history
+from tailrace.protocol.control.jobs import Steps
+from tests.unit import harness
+
+RESTART, STEPS = 9, 16
+DATA = np.random.default_rng(0).normal(size=(STEPS, 40, 120))
+TIMES = np.cumsum(np.random.default_rng(1).uniform(0.5, 2, STEPS))
+CHOSEN = np.sort(np.random.default_rng(2).permutation(4800)[:2500])
+SPACE = (1, 2)
+
+
+def total(x):
+    return scan(lambda old, new: (old + new,) * 2, 0.0, x)
+
+
+def run(monkeypatch, analysis, splits, steps, seed=None):
+    """The results of a recipe's job, its map, and its last state in the stored form, by partition."""
+    arrays = {"a": DATA, "b": DATA[::-1], "flat": DATA.reshape(STEPS, -1)}
+    sim = harness.Simulation(arrays, {"a": splits, "b": splits, "flat": splits[:1]}, times=TIMES)
+    (spec,) = compile_job(
+        "", {"x": analysis({name: sim[name] for name in arrays})}, None, is_recipe=True
+    ).analyses
+    finish = harness._Run.finish
+
+    def from_seed(played):
+        for partition, state in seed(spec) if seed else ():
+            played.state[partition] = packing.PackedState(packing.pack(state, ""), {})
+        return finish(played)
+
+    with monkeypatch.context() as patch:
+        patch.setattr(harness._Run, "finish", from_seed)
+        results = sim.run(harness.replace(spec, steps=Steps(steps.start, steps.stop)))
+    stored = {
+        partition: stored_values.from_carried(packing.unpack(state.packed, state.blobs.values()), spec.states)
+        for partition, state in sim.last_run.state.items()
+    }
+    return results, spec.states, stored
+
+
+def resumed(monkeypatch, old_map, stored, analysis, is_unchanged):
+    def seed(spec):
+        rechunk = Rechunk(old_map, spec.states, spec.state_bytes, True, is_unchanged)
+        for partition, numbers in rechunk.needs.items():
+            rechunk.take(partition, {n: value for n, value in stored[partition].items() if n in numbers})
+        return rechunk.states()
+
+    return run(monkeypatch, analysis, (3, 2), range(RESTART, STEPS), seed)[0]
+
+
+def restarted(monkeypatch, before, after):
+    """The results from a restart on, where the ranks change too."""
+    _, states, stored = run(monkeypatch, before, (2,), range(RESTART))
+    saved = file_formats.decode_parts(file_formats.encode_parts(file_formats.Parts(states, {}))).map
+    return resumed(monkeypatch, saved, stored, after, before is after)
+
+
+def assert_as_if_never_stopped(monkeypatch, results, analysis, warm_up=0):
+    expected = run(monkeypatch, analysis, (2,), range(STEPS))[0][RESTART + warm_up :]
+    assert [each.reason for each in results] == [""] * len(results)
+    assert [each.status for each in results] == ["warmup"] * warm_up + [each.status for each in expected]
+    for found, true in zip(results[warm_up:], expected, strict=True):
+        if true.status == "ok":
+            np.testing.assert_allclose(found.value, true.value, atol=1e-9)
+
+
+def change(x, lag=1):
+    return x - x.lag(lag)
+
+
+UNCHANGED = {
+    "field": lambda x: total(change(x["a"]).mean(SPACE)),
+    "stencil": lambda x: time_average(derivative(np.gradient(x["a"], axis=1), order=2)),
+    "list": lambda x: total(change(x["flat"])[:, CHOSEN]),
+    "window": lambda x: total(x["a"].window(4, hop=2).std(axis=1)),
+    "window of a lag": lambda x: total(change(x["a"]).window(4, hop=3).std(axis=1)),
+    "scan": lambda x: total(change(time_average(x["a"]), 2)),
+    "function": lambda x: total(change(x["a"].map_blocks(lambda block: block**3))),
+    "object": lambda x: total(change(peak_of_object(x["a"]))),
+    "part of a scan": lambda x: time_average(derivative(x["a"]))[:, 14:18],
+}
+
+
+def peak_of_object(x):
+    found = x.map(dask.delayed(lambda step: {"peak": step.max()}))
+    return found.lag(1).apply(lambda each: each["peak"], shape=(), dtype=float)
+
+
+@pytest.mark.parametrize("small_bytes", [0, 1 << 20])
+@pytest.mark.parametrize("name", UNCHANGED)
+def test_a_scan_misses_no_step_at_a_restart(monkeypatch, name, small_bytes):
+    monkeypatch.setattr(expressions, "SMALL_BYTES", small_bytes)
+    monkeypatch.setattr(history, "SMALL_BYTES", small_bytes)
+    analysis = UNCHANGED[name]
+    assert_as_if_never_stopped(monkeypatch, restarted(monkeypatch, analysis, analysis), analysis)
+
+
+def rate(x):
+    return time_average(derivative(x["a"].mean(SPACE)))
+
+
+def product(x):
+    return time_average(x["a"] * x["b"])
+
+
+EDITS = {
+    "a level": (
+        *(
+            lambda x, n=n: alert(rate(x) - derivative(x["b"].max(SPACE)), above=n).apply(
+                lambda found: found.peak, shape=(), dtype=float
+            )
+            for n in (1, 2)
+        ),
+        1,
+    ),
+    "the code before": (lambda x: time_average(derivative((1.0 * x["a"]).mean(SPACE))), rate, 0),
+    "a longer lag after": (
+        lambda x: total(change(x["a"])),
+        lambda x: total(change(x["a"])) + x["a"].lag(3),
+        3,
+    ),
+    "another lag after": (lambda x: product(x) - x["a"].lag(1), lambda x: product(x) - x["b"].lag(1), 1),
+    "the same lag after": (lambda x: product(x) - x["a"].lag(1), lambda x: product(x) + x["a"].lag(1), 0),
+}
+
+
+@pytest.mark.parametrize("name", EDITS)
+def test_a_scan_misses_no_step_at_an_edit(monkeypatch, name):
+    before, after, warm_up = EDITS[name]
+    results = restarted(monkeypatch, before, after)
+    warm_up = min(warm_up, [each.status for each in results].index("ok"))
+    assert_as_if_never_stopped(monkeypatch, results, after, warm_up)
+
+
+@pytest.mark.parametrize("after", [lambda x: change(x["b"]), lambda x: change(x["a"], 2)])
+def test_a_scan_whose_new_lags_have_no_past_says_that_it_misses_steps(monkeypatch, after):
+    first, *later = restarted(monkeypatch, lambda x: total(change(x["a"])), lambda x: total(after(x)))
+    assert (first.status, first.reason) == ("warmup", WITHOUT_LAGS)
+    assert not any(each.reason for each in later)
