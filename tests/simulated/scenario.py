@@ -48,6 +48,8 @@ class Cluster:
         self.world, self.machines = world, machines
         self._numbers = count()
         self.workers = []
+        self.check_exit = lambda store: None
+        """Runs when a worker leaves of its own accord."""
         self.first_epoch = 0
         """What the contact file hands on to the next scheduler."""
         self._marks = random.Random(workers)
@@ -63,11 +65,24 @@ class Cluster:
             is_silent = earlier.alive or not earlier.powered
             self.scheduler.machine.predecessor = Predecessor.SILENT if is_silent else Predecessor.ENDED
 
-    def add_worker(self, limit_bytes=MACHINE_BYTES):
+    def add_worker(self, limit_bytes=MACHINE_BYTES, machine=None):
         number = next(self._numbers)
-        machine = f"machine{number % self.machines if self.machines else number}"
+        machine = machine or f"machine{number % self.machines if self.machines else number}"
         member = Member(f"worker{number}", f"worker{number}", machine, 64 * MACHINE_BYTES, limit_bytes)
         self.workers.append(self.world.start(member.address, Store(member)))
+
+    def retire(self, node):
+        """Sends the worker SIGTERM."""
+
+        def leave_when_free():
+            if node.machine.may_leave and node.alive and not node.paused:
+                self.check_exit(node.machine)
+                self.world.kill(node)
+            elif node.alive:
+                self.world.after(0.05, leave_when_free)
+
+        node.machine.leave()
+        self.world.after(0.05, leave_when_free)
 
     def live_workers(self):
         return [node for node in self.workers if node.alive and not node.machine.refusal]
@@ -164,14 +179,7 @@ class Faults:
         self.cluster.add_worker()
 
     def fault_leave(self, victim):
-        def leave_when_free():
-            if victim.machine.may_leave and not victim.paused:
-                self.world.kill(victim)
-            elif victim.alive:
-                self.world.after(0.05, leave_when_free)
-
-        victim.machine.leave()
-        self.world.after(0.05, leave_when_free)
+        self.cluster.retire(victim)
         return self.cluster.add_worker
 
     def fault_pause_scheduler(self, victim):

@@ -49,14 +49,6 @@ class Survey:
         stall_s = max((each.stall_s for each in current), default=0.0)
         run = _run(await self._directory.run(placement.run), run_state, stall_s) if placement.run else None
         bottleneck = run_state.bottleneck if placement.fed() else ""
-        degradation = _degradation(placement, run_state)
-        state: Literal["healthy", "overloaded", "degraded", "recovering"] = "healthy"
-        if not _is_current(placement, stats) or not (run_state.complete or run is None or not absent):
-            state = "recovering"
-        elif degradation:
-            state = "degraded"
-        elif bottleneck:
-            state = "overloaded"
         jobs = [
             _campaign(each, placement, run_state) if isinstance(each, Campaign) else _job(each, run_state)
             for each in placement.listed()
@@ -64,7 +56,7 @@ class Survey:
         workers = _workers(placement, stats)
         silent = _silent(absent, workers, current)
         return Status(
-            state,
+            state_of(placement, stats, run_state),
             placement.epoch,
             waiting_for,
             run,
@@ -72,7 +64,7 @@ class Survey:
             workers,
             bottleneck,
             silent,
-            degradation,
+            degradation_of(placement, run_state),
             placement.departed,
         )
 
@@ -93,11 +85,42 @@ def _is_current(placement: Placement, stats: list[m.WorkerStats | None]) -> bool
     )
 
 
-def _degradation(placement: Placement, run_state: RunState) -> str:
+def state_of(
+    placement: Placement, stats: list[m.WorkerStats | None], run_state: RunState
+) -> Literal["healthy", "overloaded", "degraded", "recovering"]:
+    if not _is_current(placement, stats) or (placement.run and not run_state.complete):
+        return "recovering"
+    if degradation_of(placement, run_state):
+        return "degraded"
+    return "overloaded" if placement.fed() and run_state.bottleneck else "healthy"
+
+
+def degradation_of(placement: Placement, run_state: RunState) -> str:
+    """Why the loss of one worker, or of one of several machines, would not be survived. Else empty."""
     if any(worker == standby for worker, standby in enumerate(placement.standbys)):
         return "one worker is left, so state and results have one copy"
+    if reason := _why_on_one_machine(placement):
+        return f"both copies of some data lie on one machine, because the other machines' workers {reason}"
     if placement.fed() and not run_state.is_covered:
         return "cover for a lost worker is gone: the jobs would not fit in the memory of one worker fewer"
+    return ""
+
+
+def _why_on_one_machine(placement: Placement) -> str:
+    """What keeps the second copies from another machine. Empty if they are there, or there is none."""
+    members = placement.members
+    shared = {
+        members[w].machine
+        for w, s in enumerate(placement.standbys)
+        if members[w].machine == members[s].machine
+    }
+    for workers, reason in (
+        (members, "have too little memory"),
+        (placement.benched, "are benched"),
+        (placement.absent, "are silent"),
+    ):
+        if shared and any(each.machine not in shared for each in workers):
+            return reason
     return ""
 
 

@@ -44,6 +44,8 @@ class Running:
     progress_reports: list[ProgressReport] = field(default_factory=list)
     regroup_at: int | None = None
     """The tick at which newcomers get work. Workers come in groups, and one epoch serves them all."""
+    stalled: set[Link] = field(default_factory=set)
+    """The leaving workers whose handover has stalled. They may go once all copies are in their places."""
 
 
 class Scheduler(Machine):
@@ -199,6 +201,14 @@ class Scheduler(Machine):
                 self._handle_unfit(worker, pipeline, error)
             case m.Drained(self._epoch), Running():
                 self.absences.drained(name)
+            case m.Stalled(self._epoch), Running() as running:
+                running.stalled.add(worker.link)
+                if any(each.id == name for each in self._awaited()):  # A new epoch dials the links again.
+                    self.seal()
+            case m.Healed(self._epoch), Running():
+                for each in self.placement.benched:
+                    if each.machine == worker.member.machine:
+                        self.membership.blocklist.release(each.id, self.ticks)
 
     def _from_anyone(self, link: Link, message: Message, payload: Payload) -> None:
         match message:
@@ -299,6 +309,8 @@ class Scheduler(Machine):
         is_sealed = self.phase is not phase  # The root's silence may just have caused that.
         if is_sealed or self.membership.blocklist.has_detour_begun(self.ticks):
             return True
+        if self._is_closing and not self.placement.closing:
+            return True
         moving = self._balance.wants_move
         planned = (
             moving
@@ -329,6 +341,8 @@ class Scheduler(Machine):
             self.absences.settle(self.placement)
             if not awaited:
                 admission.declare_complete()
+        while phase.stalled and (admission.run_state.complete or not registry.run):
+            self.send(phase.stalled.pop(), m.Drained(self._epoch))
         if admission.progress and admission.progress.present:
             self._is_run_forming = False
         admission.give_up_ranks(self._ranks_given_up)
@@ -365,6 +379,8 @@ class Scheduler(Machine):
         if reports and (inherited := takeover.catch_up(reports, self.placement, self._run_state)):
             self.placement, self._run_state = inherited
             phase.inherit(self.placement)
+            if self._run_state.complete:  # The placement still names the holders from before it was.
+                self.absences.pairs.clear()
         if takeover.is_fetching or self._awaits_old_workers or not phase.has_expected_reports(self.placement):
             return
         phase.look_for_the_missing(self.placement, self._epoch)
@@ -404,6 +420,12 @@ class Scheduler(Machine):
         """Whether an earlier scheduler's workers may yet come. Nobody else knows of their jobs."""
         return self.ticks < self.predecessor.value and not self.placement.documents()
 
+    @property
+    def _is_closing(self) -> bool:
+        """Whether every worker wants to leave, and no silent one might come back for what they hold."""
+        may_find_taker = bool(self.absences.absent and (self.registry.jobs or self.registry.table.campaigns))
+        return not may_find_taker and all(each.leaving for each in self.membership.workers.values())
+
     def _awaited(self) -> list[Member]:
         """The silent workers without which the cluster cannot safely go on."""
         if isinstance(self.phase, Running):
@@ -437,7 +459,7 @@ class Scheduler(Machine):
             placement,
             rank_timeout_ticks=self._rank_timeout_ticks,
             timeout_factor=self.membership.timeout_factor.factor(self.ticks),
-            closing=serving[0].leaving and not (self.absences.absent and registry.unfinished()),
+            closing=self._is_closing,
             absent=self.absences.absent,
             departed=departed_workers(before, placement),
             former_holders=sorted(self.absences.pairs),

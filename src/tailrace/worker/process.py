@@ -53,7 +53,11 @@ from tailrace.worker.storage.arena import Arena, fault_in
 
 logger = logging.getLogger("tailrace")
 
-HANDOVER_TIMEOUT_S = 30.0
+PATIENCE_S = 3.0
+"""A handover says what it waits for after this long, and only then does another signal cut it short.
+
+A batch system signals a worker and its parent, which passes the signal on. So the first often comes twice.
+"""
 FILES_NEEDED = 256
 MEMORY_CHECK_TICKS = 10
 REUSED_STATE_BYTES = 1 << 20
@@ -69,6 +73,7 @@ def serve(
 ) -> None:
     """Runs a worker until SIGTERM or SIGINT, and then hands its data over.
 
+    It raises `ClusterError` if it has to leave although other workers might have taken that data.
     `host` defaults to the local address that leads to the scheduler, and `machine` to the host name.
     """
     scheduler = contact.check(address)
@@ -106,12 +111,11 @@ def serve(
         stopping: asyncio.Future[bool] = asyncio.create_task(stop.wait())
         await asyncio.wait([stopping, shell.cluster_ended], return_when=asyncio.FIRST_COMPLETED)
         stopping.cancel()
-        if not shell.cluster_ended.done():
-            await shell.hand_over()
+        failure = await shell.hand_over(stop) if stop.is_set() else ""
         server.close()
         shell.stop()
-        if shell.machine.refusal:
-            raise ClusterError(shell.machine.refusal)
+        if error := shell.machine.refusal or failure:
+            raise ClusterError(error)
 
     loops.serve(main)
 
@@ -166,12 +170,28 @@ class _StoreShell(Shell[Store]):
         """Idle buffers are given back above this, so that they never take memory that executors are using."""
         return min(self._shares.data_bytes, self._shares.common_bytes - self._executor_bytes)
 
-    async def hand_over(self) -> None:
-        self.machine.leave()
+    async def hand_over(self, stop: asyncio.Event) -> str:
+        """Waits until the store may leave, or `stop` is set again. Returns what went wrong, if anything."""
+        store = self.machine
+        store.leave()
         with suppress(TimeoutError):
-            async with asyncio.timeout(HANDOVER_TIMEOUT_S):
-                while not self.machine.may_leave:
-                    await asyncio.sleep(TICK_S / 2)
+            await asyncio.wait_for(self._until_free(asyncio.Event()), PATIENCE_S)
+        if not self._is_free:
+            stop.clear()
+            logger.info("waiting for other workers to take this one's data; signal again to stop at once")
+            await self._until_free(stop)
+            stop.set()
+        if store.is_drained or self.cluster_ended.done() or not store.departure.has_takers(store.view):
+            return ""
+        return "stopped before other workers had taken its data, of which it may have held the only copies"
+
+    @property
+    def _is_free(self) -> bool:
+        return self.machine.may_leave or self.cluster_ended.done()
+
+    async def _until_free(self, stop: asyncio.Event) -> None:
+        while not (self._is_free or stop.is_set()):
+            await asyncio.sleep(TICK_S / 2)
 
     def may_join(self, found: contact.Contact) -> bool:
         if self._cluster is None:

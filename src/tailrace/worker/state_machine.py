@@ -20,8 +20,10 @@ from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire import blobs, campaign_messages, documents, tasks
 from tailrace.protocol.wire import messages as m
 from tailrace.protocol.wire.documents import Run
+from tailrace.worker.cluster.departure import Departure
 from tailrace.worker.cluster.downloads import Downloads
 from tailrace.worker.cluster.peers import Peers
+from tailrace.worker.cluster.reconnection import Reconnection
 from tailrace.worker.cluster.relay import Relay
 from tailrace.worker.cluster.scheduler_link import SchedulerLink
 from tailrace.worker.execution.helpers import HelperManager
@@ -49,7 +51,7 @@ class Store(Machine):
         super().__init__()
         self.member = member
         self.view = View(Placement(), RunState(), member.id, {}, {})
-        self.leaving = False
+        self.departure = Departure(self)
         self.timing: StepTiming | None = None
         """How long this worker takes over a step. The shell measures and sets it."""
         self.refusal = ""
@@ -63,6 +65,9 @@ class Store(Machine):
         self._installed: m.Install | None = None
         self._timestamps = Timestamps()
         self._peers = Peers(self)
+        self._reconnection = Reconnection(self)
+        self._is_released = False
+        """Whether the scheduler has said that the serving workers hold everything without this one."""
         self._replicas = Replicas(
             self, self._peers, self.view, added=self._added, replicated=self._replicated
         )
@@ -92,24 +97,29 @@ class Store(Machine):
     @property
     def is_drained(self) -> bool:
         """Whether it is on the bench, and others have taken over everything that it held."""
-        return self.running and not (self.view.serving or self._replicas.items or self._replicas.results)
+        return self._is_released or not (self.view.serving or self._replicas.items or self._replicas.results)
+
+    @property
+    def leaving(self) -> bool:
+        return self.departure.is_wanted
 
     @property
     def may_leave(self) -> bool:
         """Whether everything has been handed over, or there is nobody to take it."""
-        if self.running and not self.view.serving:
-            return self.is_drained
-        is_cut_off = self._scheduler_link.stale_ticks > TIMEOUTS.failover
-        return self.view.placement.closing or not self.view.epoch or is_cut_off
+        return self.is_drained or bool(self.refusal) or self.departure.is_pointless_to_wait(self.view)
 
     def leave(self) -> None:
-        self.leaving = True
-        self._scheduler_link.tell(m.Register(self.member, self._sealed, self.leaving))
+        self.departure.is_wanted = True
+        self._scheduler_link.tell_once(m.Register(self.member, self._sealed, self.leaving))
 
     def receive(self, link: Link, message: Message, payload: Payload) -> None:
         self._dirty = self._dirty or not isinstance(message, _ROUTINE)
         if isinstance(message, m.EpochChecked) and self._epoch_check:
             self._epoch_check.answered(link, message)
+        elif self.departure.owns(link):
+            self.departure.answered(link, message)
+        elif link == self._reconnection.link:
+            self._reconnection.answered()
         elif self._ranks.owns(link):
             self._ranks.receive(link, message, payload, isinstance(message, m.Complaint) and self._stale)
         elif self.pipelines.owns(link):
@@ -128,6 +138,11 @@ class Store(Machine):
         if link == self._scheduler_link.link:
             self._scheduler_link.closed()
             self._downloads.abandon()
+            self.departure.scheduler_closed(ending)
+        elif self.departure.owns(link):
+            self.departure.closed(link, ending)
+        elif link == self._reconnection.link:
+            self._reconnection.closed()
         elif self._ranks.owns(link):
             self._ranks.closed(link, ending)
         elif self.pipelines.owns(link):
@@ -147,6 +162,8 @@ class Store(Machine):
         if self._scheduler_link.is_dead:
             self._drop_scheduler_link()
         self._downloads.watch(heard)
+        self.departure.watch(self.view, self._scheduler_link.is_answered)
+        self._reconnection.watch()
         for link in self._peers.watch(heard):
             self.hangup(link)
             self.closed(link, Ending.UNKNOWN)
@@ -174,13 +191,16 @@ class Store(Machine):
         self._dirty = False
         if self._relay:
             self._relay.pass_up(self._progress(), self._scheduler_link.link)
-        # A stalled handover needs a new epoch too.
-        if (self._relay or self.leaving) and (suspects := self.suspects):
+        if self._relay and (suspects := self.suspects):
             self._scheduler_link.tell_once(m.Accuse(self.view.epoch, suspects))
+        elif self.leaving and self.suspects:
+            self._scheduler_link.tell_once(m.Stalled(self.view.epoch))
         for unfit in self.pipelines.unfit():
             self._scheduler_link.tell_once(unfit)
-        if self.is_drained:
+        if self.running and self.is_drained:
             self._scheduler_link.tell_once(m.Drained(self.view.epoch))
+        if self.running and self._reconnection.has_healed:
+            self._scheduler_link.tell_once(m.Healed(self.view.epoch))
         self._results.answer(self.running, self._stale)
 
     @property
@@ -208,6 +228,8 @@ class Store(Machine):
                 self._epoch_check = EpochCheck(self, self._control_links, message)
             case m.Wait():
                 self.refusal = message.reason
+            case m.Drained() if message.epoch == self.view.epoch:
+                self._is_released = True
             case m.Fetch():
                 self._scheduler_link.tell(m.Fetched(message.name), self._documents.get(message.name, b""))
             case m.Fetched():
@@ -313,6 +335,7 @@ class Store(Machine):
             member=self.member.id,
             version=self.view.placement.version,
             stale=self._scheduler_link.stale_ticks > TIMEOUTS.retry,
+            leaving=self.leaving,
             silent_ranks=self._ranks.silent(),
             checkpoint=self._timestamps.latest_checkpoint,
             ending_run=self.view.placement.run if self._ranks.has_any_left else "",
@@ -352,6 +375,8 @@ class Store(Machine):
         self.timing = None
         self._timestamps.clear(new_run=placement.run != before.placement.run)
         self._peers.install(view, before)
+        self._reconnection.install(view)
+        self._is_released = False
         self._relay = Relay(self, self._peers, view) if view.serving else None
         self._replicas.install(view, fencing.rule(before, view))
         self._results.install(view)

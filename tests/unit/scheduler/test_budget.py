@@ -5,10 +5,12 @@ from bisect import bisect_left
 import pytest
 from msgspec.structs import replace
 
+from tailrace.client.cluster_status import degradation_of
 from tailrace.protocol.arrays.declaration import Layout
 from tailrace.protocol.control import memory
 from tailrace.protocol.control.jobs import COORDINATOR, AnalysisSpec, Program, Read, Steps
 from tailrace.protocol.control.placement import Member, Placement
+from tailrace.protocol.control.run_state import RunState
 from tailrace.protocol.wire.documents import Run
 from tailrace.scheduler.placement import assignment, memory_plan
 from tailrace.scheduler.placement.demand import Claim, Demand
@@ -35,10 +37,12 @@ def rows(ranks, length):
     return {"x": Layout("x", (ranks, length), "uint8", blocks)}
 
 
-def placed(analyses=None, limits=(1000 * MB,) * 4, buffer_bytes=None):
+def placed(analyses=None, limits=(1000 * MB,) * 4, buffer_bytes=None, machines=None):
     run = Run("run", rows(RANKS, 10**9), [""] * RANKS, [buffer_bytes] * RANKS, 0.2)
     demand = Demand(run, [Claim(pipeline, 0, spec) for pipeline, spec in enumerate(analyses or [reading()])])
-    members = [Member(str(number), "", "", 0, limit) for number, limit in enumerate(limits)]
+    members = [
+        Member(str(n), "", machines[n] if machines else "", 0, limit) for n, limit in enumerate(limits)
+    ]
     return assignment.arrange(Placement(), members, demand, {}), demand
 
 
@@ -71,6 +75,20 @@ def test_a_worker_with_ample_memory_gets_an_equal_share_beside_larger_ones():
 def test_workers_whose_memory_differs_a_little_all_hold_second_copies():
     placement, _ = placed(limits=[300 * MB - 4096 * worker for worker in range(4)])
     assert (sorted(placement.standbys), placement.weights) == ([0, 1, 2, 3], [1.0] * 4)
+
+
+@pytest.mark.parametrize("machines", ["aabb", "aaab", "aab", "ab", "aaabc"])
+@pytest.mark.parametrize("less", [540 * MB, 400 * MB, 250 * MB])
+def test_second_copies_lie_on_another_machine_though_it_has_less_memory(machines, less):
+    limits = [600 * MB if machine == "a" else less for machine in machines]
+    placement, _ = placed(limits=limits, machines=machines)
+    assert all(machines[worker] != machines[other] for worker, other in enumerate(placement.standbys))
+
+
+def test_a_machine_without_room_for_a_single_step_does_not_stop_the_job():
+    placement, demand = placed(limits=[600 * MB, 600 * MB, 120 * MB], machines="aab")
+    assert (placement.standbys[:2], memory_plan.plan(placement, demand).shortfall) == ([1, 0], "")
+    assert degradation_of(placement, RunState()).endswith("have too little memory")
 
 
 @pytest.mark.parametrize(("limit", "credits"), [(3200 * MB, 2), (4300 * MB, 3), (6300 * MB, 4)])

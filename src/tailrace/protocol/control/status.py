@@ -90,7 +90,10 @@ class Silence(Struct, frozen=True):
 
 class Status(Struct, frozen=True):
     state: Literal["healthy", "overloaded", "degraded", "recovering"]
-    """Overloaded: steps are being skipped. Degraded: the loss of one more worker would stop the jobs."""
+    """Overloaded: steps are being skipped. Recovering: work or copies are on their way to other workers.
+
+    Degraded: the loss of one more worker, or of one of several machines, would lose data or stop the jobs.
+    """
     epoch: int
     waiting_for: str
     """What must happen before steps can flow, in words. Empty while they can."""
@@ -101,7 +104,7 @@ class Status(Struct, frozen=True):
     """Why steps are being skipped, if they are."""
     silent: list[Silence] = []
     degradation: str = ""
-    """Why the cluster could not go on after the loss of one more worker, if it could not."""
+    """Why the cluster could not go on after the loss of one more worker or machine, if it could not."""
     departed: list[str] = []
     """The names of the workers that have gone during this run, and that no new worker has replaced."""
 

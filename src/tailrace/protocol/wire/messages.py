@@ -515,7 +515,22 @@ class Unfit(Message):
 
 
 class Drained(Message):
-    """From a benched worker: others have taken over everything that it held."""
+    """Others hold everything that a benched worker held.
+
+    The worker says so, or the scheduler tells one whose handover has stalled.
+    """
+
+    epoch: int
+
+
+class Healed(Message):
+    """From a benched worker: the one machine that serves was out of its reach, and now answers."""
+
+    epoch: int
+
+
+class Stalled(Message):
+    """From a benched worker that wants to leave: it has lost touch with a worker that is to take its data."""
 
     epoch: int
 
@@ -689,6 +704,7 @@ class WorkerStats(Message):
     """The version of the worker's placement."""
     stale: bool = False
     """It has no link to the scheduler."""
+    leaving: bool = False
     silent_ranks: dict[int, float] = {}
     """For each of its ranks that it has not heard lately: for how many seconds."""
     checkpoint: int | None = None
@@ -724,7 +740,7 @@ Wire: TypeAlias = (
     | Attach | Detach | Ping | Route | Assignment | Complaint | RankStatus | Schedule | Replicate | Replicated
     | Hello | LinkReport | Alive | Padding | Routed | Saved | Ended | NextState | RunState | ProgressReport
     | Register | Seal | Report | Install | Redirect | Pull | Amend | Fetch | Fetched
-    | Accuse | Unreachable | Unfit | Drained | CheckEpoch | EpochChecked | CheckedRanks
+    | Accuse | Unreachable | Unfit | Drained | Healed | Stalled | CheckEpoch | EpochChecked | CheckedRanks
     | Describe | Overview | Count | Counted | Submit | Cancel | Hold | Steer | GiveUp | Answer
     | Poll | Records | Take | Slice | Upload | Uploaded | Probe | WorkerStats
     | campaign_messages.Wire | tasks.Input | tasks.Output

@@ -34,8 +34,9 @@ class Blocklist:
         self._impose(_Entry(worker, None), ticks)
 
     def release(self, worker: str, ticks: int) -> None:
-        """Ends a worker's term on the bench now."""
-        self._terms[_Entry(worker, None)] = self._terms[_Entry(worker, None)]._replace(ends_at=ticks)
+        """Ends a worker's term on the bench now, if it has one."""
+        if worker in self.avoided(ticks):
+            self._terms[_Entry(worker, None)] = self._terms[_Entry(worker, None)]._replace(ends_at=ticks)
 
     def avoided(self, ticks: int, by: str | None = None) -> set[str]:
         """The workers that a machine's ranks avoid, or without one, those that are benched."""

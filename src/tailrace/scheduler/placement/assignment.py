@@ -14,7 +14,9 @@ MACHINE_SHARE = 0.8
 LEAST_SHARE = 0.5
 """Whatever the others claim, a worker without a limit gets this much of an equal share."""
 STANDBY_WEIGHT = 0.25
-"""A worker with a lower weight is not made a standby, since its small memory would limit its primary."""
+"""A worker with a lower weight would limit its primary, so it stands by only for want of another machine."""
+PEER_SHARE = 0.5
+"""Of the workers that must stand by for another machine, those with this share of the most memory do so."""
 TOLERANCE = 0.05
 """Loads that differ by less than this share of the mean are even enough."""
 
@@ -54,13 +56,46 @@ def new_places(before: Placement, members: Sequence[Member]) -> list[int | None]
 def arrange(
     before: Placement, members: Sequence[Member], demand: Demand | None, barred: Mapping[str, Set[int]]
 ) -> Placement:
-    """Spreads the ranks and the standbys. `barred` has the workers that each machine's ranks must avoid."""
-    moved = new_places(before, members)
+    """Spreads the ranks and the standbys. `barred` has the workers that each machine's ranks must avoid.
+
+    Second copies go to another machine even if its workers have less memory, and so limit the backlog. They
+    share a machine with the first copies only if the jobs could not otherwise run at all.
+    """
     weights = memory_plan.memory_weights(members, demand) if demand else [1.0] * len(members)
     roomiest = sorted(range(len(members)), key=lambda worker: -weights[worker])
     able = {w for w in roomiest if weights[w] >= 1} | {
         w for w in roomiest[:2] if weights[w] >= STANDBY_WEIGHT
     }
+    elsewhere = _on_a_second_machine(members, able)
+    apart = _spread(before, members, demand, barred, weights, able | elsewhere)
+    if not (elsewhere and demand) or memory_plan.plan(apart, demand).fits:
+        return apart
+    together = _spread(before, members, demand, barred, weights, able)
+    return together if memory_plan.plan(together, demand).fits else apart
+
+
+def _on_a_second_machine(members: Sequence[Member], able: Set[int]) -> set[int]:
+    """If the `able` workers share one machine, returns the roomiest workers of the other machines."""
+    machines = {members[worker].machine for worker in able}
+    limits = {
+        w: each.memory_limit_bytes or 0 for w, each in enumerate(members) if each.machine not in machines
+    }
+    if len(machines) > 1 or not limits:
+        return set()
+    least_bytes = PEER_SHARE * max(limits.values())
+    return {worker for worker, limit_bytes in limits.items() if limit_bytes >= least_bytes}
+
+
+def _spread(
+    before: Placement,
+    members: Sequence[Member],
+    demand: Demand | None,
+    barred: Mapping[str, Set[int]],
+    weights: list[float],
+    able: Set[int],
+) -> Placement:
+    """Places the ranks by the workers' weights, and the second copies on the `able` workers."""
+    moved = new_places(before, members)
     old_standbys = dict(zip(moved, (moved[standby] for standby in before.standbys), strict=True))
     chosen = standbys([old_standbys.get(w) for w in range(len(members))], [m.machine for m in members], able)
     known = dict(zip(moved, before.speeds, strict=False))

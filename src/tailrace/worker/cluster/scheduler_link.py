@@ -15,7 +15,7 @@ class SchedulerLink:
         self._dial_at = self._missed_in = 0
         self._told: list[Message] = []
         self._ignored_ticks = 0
-        """The ticks since it sent an accusation, which a scheduler answers at once with a seal."""
+        """The ticks since it accused a peer or asked to leave, which a scheduler answers with a seal."""
 
     def dial_if_due(self, register: Register) -> None:
         if self.link is None and self._machine.ticks >= self._dial_at:
@@ -38,14 +38,19 @@ class SchedulerLink:
         return is_news and self._answered
 
     @property
+    def is_answered(self) -> bool:
+        """Whether a scheduler has spoken on the present link."""
+        return self._answered
+
+    @property
     def is_dead(self) -> bool:
         """Whether the scheduler may have gone with its machine, which closes no link."""
         return self._answered and self._ignored_ticks > TIMEOUTS.stall
 
     def watch(self, running: bool) -> None:
         self.stale_ticks = 0 if running and self._answered else self.stale_ticks + 1
-        has_accused = any(isinstance(message, Accuse) for message in self._told)
-        self._ignored_ticks = self._ignored_ticks + 1 if has_accused and self._answered else 0
+        expects_seal = any(isinstance(message, Accuse | Register) for message in self._told)
+        self._ignored_ticks = self._ignored_ticks + 1 if expects_seal and self._answered else 0
 
     def tell(self, message: Message, payload: Payload = b"") -> None:
         if self.link is not None:

@@ -1,0 +1,88 @@
+"""When a worker that has been told to stop may go without having handed its data over.
+
+It stays while another worker could take the data, which is any worker that is neither dead nor leaving too.
+The scheduler normally knows whether there is one. Without a scheduler nothing can be handed over, so the
+worker asks its peers whether it is worth waiting for the next. That is how a whole cluster stops quickly.
+"""
+
+from tailrace.protocol.control.placement import Member
+from tailrace.protocol.state_machine import Ending, Link, Machine, Message
+from tailrace.protocol.timeouts import TIMEOUTS
+from tailrace.protocol.wire import messages as m
+from tailrace.worker.view import View
+
+
+class Departure:
+    def __init__(self, machine: Machine) -> None:
+        self.is_wanted = False
+        self._machine = machine
+        self._probes: dict[Link, str] = {}
+        self._ruled_out: set[str] = set()
+        """The peers that are dead or leaving. Neither is ever taken back."""
+        self._stayer = ""
+        """The peer that last answered that it stays."""
+        self._unanswered_ticks = 0
+        """For how long no scheduler has answered."""
+        self._lonely_ticks = 0
+        """For how long the worker has asked its peers, and none has answered that it stays."""
+        self._has_scheduler_ended = False
+
+    def has_takers(self, view: View) -> bool:
+        """Whether the cluster has data, and a known worker may be there to take it."""
+        return bool(view.placement.jobs and not view.placement.closing and self._takers(view))
+
+    def is_pointless_to_wait(self, view: View) -> bool:
+        if view.placement.closing:
+            return True
+        if self._unanswered_ticks <= TIMEOUTS.failover:
+            return False
+        # One fault cannot both end the scheduler and silence a peer. This is how a batch job that has lost a
+        # node stops its cluster, and it must not wait for that node.
+        is_abandoned = self._has_scheduler_ended and self._lonely_ticks > TIMEOUTS.rejoin
+        return is_abandoned or not self.has_takers(view)
+
+    def scheduler_closed(self, ending: Ending) -> None:
+        self._has_scheduler_ended = self._has_scheduler_ended or ending is not Ending.UNKNOWN
+
+    def watch(self, view: View, has_scheduler: bool) -> None:
+        if has_scheduler:
+            self._unanswered_ticks = self._lonely_ticks = 0
+            self._has_scheduler_ended = False
+            return
+        self._unanswered_ticks += 1
+        if not self.is_wanted:
+            return
+        if self._lonely_ticks % TIMEOUTS.uneasy == 0:
+            self._ask(self._takers(view))
+        self._lonely_ticks += 1
+
+    def owns(self, link: Link) -> bool:
+        return link in self._probes
+
+    def answered(self, link: Link, message: Message) -> None:
+        self._machine.hangup(link)
+        name = self._probes.pop(link)
+        if isinstance(message, m.WorkerStats) and message.member == name and not message.leaving:
+            self._stayer, self._lonely_ticks = name, 1
+        else:
+            self._ruled_out.add(name)
+
+    def closed(self, link: Link, ending: Ending) -> None:
+        name = self._probes.pop(link)
+        if ending is Ending.REFUSED:
+            self._ruled_out.add(name)
+
+    def _takers(self, view: View) -> list[Member]:
+        """The other workers that may be alive and staying. Silence is no evidence against that."""
+        others = [each for place, each in enumerate(view.workers) if place != view.me]
+        return [each for each in others + view.placement.absent if each.id not in self._ruled_out]
+
+    def _ask(self, takers: list[Member]) -> None:
+        """One peer that stays is reason enough to wait, so the others are asked only without one."""
+        stayers, self._stayer = [each for each in takers if each.id == self._stayer], ""
+        asked = set(self._probes.values())
+        for member in stayers or takers:
+            if member.id not in asked:
+                link = self._machine.dial(member.address)
+                self._probes[link] = member.id
+                self._machine.send(link, m.Probe())

@@ -1,0 +1,57 @@
+"""SIGTERM on real processes: how long a worker stays, and what its exit code says."""
+
+import os
+import signal
+from contextlib import ExitStack
+from types import SimpleNamespace
+
+import pytest
+
+import tailrace
+from tests.cluster.commands import Command, one_rank
+from tests.system import eventually
+
+WAITING = "signal again to stop at once"
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    """Two workers, of which each has a copy of a finished job's result."""
+    contact = tmp_path / "contact.json"
+    with ExitStack() as stack:
+        scheduler = stack.enter_context(Command("scheduler", "--contact-file", contact))
+        workers = [stack.enter_context(Command("worker", contact)) for _ in range(2)]
+        client = stack.enter_context(tailrace.Client(contact))
+        eventually(lambda: len(client.status().workers) == 2)
+        with one_rank(contact) as put:
+            job = client.submit({"peak": client.array("phi").max(axis=(1, 2))})
+            step = put(7.0)
+        eventually(lambda: client.status().jobs[0].state == "finished")
+        yield SimpleNamespace(scheduler=scheduler, workers=workers, job=job, step=step)
+
+
+def test_a_worker_waits_for_a_paused_peer_and_leaves_once_that_has_its_data(cluster):
+    leaving, taker = cluster.workers
+    os.killpg(taker.process.pid, signal.SIGSTOP)
+    leaving.process.terminate()
+    leaving.line(WAITING)
+    os.killpg(taker.process.pid, signal.SIGCONT)
+    assert leaving.wait() == 0
+    assert {each.step: each.value for each in cluster.job.results("peak")}[cluster.step] == 7.0
+
+
+def test_one_that_is_forced_out_by_a_second_signal_says_so_and_fails(cluster):
+    leaving, _ = cluster.workers
+    cluster.scheduler.process.kill()
+    leaving.process.terminate()
+    leaving.line(WAITING)
+    leaving.process.terminate()
+    assert leaving.wait() == 1
+    assert "may have held the only copies" in "".join(leaving.err)
+
+
+def test_a_whole_cluster_stops_without_an_error(cluster):
+    commands = [cluster.scheduler, *cluster.workers]
+    for command in commands:
+        command.process.terminate()
+    assert [command.wait() for command in commands] == [0, 0, 0]

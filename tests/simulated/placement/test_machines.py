@@ -1,0 +1,69 @@
+"""Second copies lie on another machine, and the status is `healthy` only while they do."""
+
+from tailrace.client.cluster_status import degradation_of, state_of
+from tests.simulated.story import Story
+from tests.simulated.world import both_ways
+
+
+def status(story):
+    """The state and the degradation, as a client would put them together from the workers' answers."""
+    placement = story.scheduler.placement
+    stores = [story.world.nodes[member.address].machine for member in placement.members]
+    run_state = stores[placement.root].view.run_state
+    stats = [store._stats() for store in stores]
+    return state_of(placement, stats, run_state), degradation_of(placement, run_state)
+
+
+def test_a_benched_machine_degrades_the_cluster_and_returns_as_soon_as_its_cut_heals():
+    story = Story(workers=4, machines=2)
+    workers = story.cluster.workers
+    cuts = both_ways(workers[::2], workers[1::2])
+    story.world.cuts |= cuts
+    story.world.run(25)
+    assert status(story) == (
+        "degraded",
+        "both copies of some data lie on one machine, because the other machines' workers are benched",
+    )
+    story.world.heal(cuts)
+    assert story.world.run(3, story.cluster.is_repaired)
+    assert story.world.run(1, lambda: status(story)[0] != "recovering")
+    assert status(story)[1] == ""
+    for node in workers[::2]:
+        story.world.kill(node)
+    assert story.finish() == []
+
+
+def test_the_cluster_is_recovering_until_the_second_copies_are_made_again():
+    story = Story(workers=3, waits=True)
+    story.world.hung.add(100)
+    story.world.run(1)
+    story.world.copy_s = 1.0
+    epochs = story.scheduler.epochs
+    story.world.kill(story.primary(0))
+    assert story.world.run(1, lambda: story.scheduler.epochs > epochs)
+    story.world.run(0.5)
+    assert not all(node.machine._replicas.settled for node in story.cluster.live_workers())
+    assert status(story)[0] == "recovering"
+    assert story.world.run(60, lambda: status(story)[0] != "recovering")
+    assert all(node.machine._replicas.settled for node in story.cluster.live_workers())
+
+
+def test_a_worker_whose_data_was_copied_again_is_not_waited_for_by_the_next_scheduler():
+    story = Story(workers=4)
+    world, placement = story.world, story.scheduler.placement
+    crashing, silent = (world.nodes[placement.members[w].address] for w in placement.pair(0))
+    silent.paused = True
+    world.run(10)
+    assert status(story) == ("healthy", "")
+    for node in (story.cluster.scheduler, crashing):
+        world.kill(node)
+    story.cluster.restart_scheduler()
+    assert world.run(
+        20,
+        lambda: (
+            story.cluster.scheduler.machine.registry.admission.run_state.complete
+            and story.cluster.scheduler.machine.epochs
+        ),
+    )
+    assert story.cluster.scheduler.machine.waiting_for == ""
+    assert story.finish() == []

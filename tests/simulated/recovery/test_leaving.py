@@ -1,0 +1,109 @@
+"""A worker that is told to stop stays while another could take its data, and no longer."""
+
+import pytest
+
+from tailrace.protocol.state_machine import TICK_S
+from tailrace.protocol.timeouts import TIMEOUTS
+from tests.simulated.scenario import LONG_S
+from tests.simulated.story import Story
+from tests.simulated.world import both_ways
+
+QUICK_S = TIMEOUTS.failover * TICK_S + 1.5
+
+
+def retire(story, workers):
+    """Returns a test of whether they have all left."""
+    for node in workers:
+        story.cluster.retire(node)
+    return lambda: not any(node.alive for node in workers)
+
+
+def coordinators(story):
+    placement = story.scheduler.placement
+    return [story.world.nodes[placement.members[w].address] for w in placement.pipelines()[100].coordinators]
+
+
+def end_the_run(story):
+    assert story.finish() == []
+    assert story.world.run(5, lambda: not story.scheduler.registry.unfinished())
+
+
+def assert_results_kept(story):
+    (late,) = story.cluster.read(100, ("total",), "late")
+    assert story.world.run(20, lambda: late.done)
+    assert [got.value for got in late.reading.results] == [got.value for got in story.results]
+
+
+def test_it_waits_for_the_next_scheduler_beside_peers_that_stay():
+    story = Story(workers=4)
+    leaving = coordinators(story)
+    story.world.kill(story.cluster.scheduler)
+    have_left = retire(story, leaving)
+    story.world.run(LONG_S)
+    assert all(node.alive for node in leaving)
+    story.cluster.restart_scheduler()
+    assert story.world.run(10, have_left)
+    assert story.finish() == []
+
+
+def test_it_waits_for_a_taker_that_is_paused_between_runs():
+    story = Story(workers=3)
+    end_the_run(story)
+    leaving = coordinators(story)
+    (taker,) = set(story.cluster.workers).difference(leaving)
+    taker.paused = True
+    have_left = retire(story, leaving)
+    story.world.run(LONG_S)
+    story.world.resume(taker)
+    assert story.world.run(10, have_left)
+    assert_results_kept(story)
+
+
+def test_it_waits_for_a_taker_that_is_cut_off_with_the_scheduler():
+    story = Story(workers=3)
+    end_the_run(story)
+    leaving = coordinators(story)
+    cuts = both_ways(leaving, {story.cluster.scheduler, *story.cluster.workers}.difference(leaving))
+    story.world.cuts |= cuts
+    have_left = retire(story, leaving)
+    story.world.run(2 * LONG_S)
+    story.world.heal(cuts)
+    assert story.world.run(30, have_left)
+    assert_results_kept(story)
+
+
+def test_it_leaves_once_the_silent_taker_is_known_to_be_dead():
+    story = Story(workers=3)
+    *leaving, taker = story.cluster.workers
+    story.world.kill(taker, silently=True)
+    have_left = retire(story, leaving)
+    assert not story.world.run(10, have_left)
+    story.world.reboot(taker)
+    assert story.world.run(10, have_left)
+
+
+def test_one_that_reaches_no_peer_leaves_once_they_have_everything_and_does_not_disturb_them():
+    story = Story(workers=3)
+    leaving, *others = story.cluster.workers
+    story.world.cuts |= both_ways([leaving], others)
+    epochs = story.scheduler.epochs
+    assert story.world.run(10, retire(story, [leaving]))
+    assert story.scheduler.epochs <= epochs + 2
+    assert story.finish() == []
+
+
+@pytest.mark.parametrize("scheduler", ["stays", "stops"])
+def test_a_whole_cluster_stops_quickly(scheduler):
+    story = Story(workers=5)
+    if scheduler == "stops":
+        story.world.kill(story.cluster.scheduler)
+    assert story.world.run(QUICK_S, retire(story, story.cluster.workers))
+
+
+def test_it_stops_without_a_machine_that_was_lost():
+    story = Story(workers=3)
+    lost, *others = story.cluster.workers
+    story.world.lose_power(lost)
+    story.world.run(5)
+    story.world.kill(story.cluster.scheduler)
+    assert story.world.run(TIMEOUTS.rejoin * TICK_S + 1, retire(story, others))
