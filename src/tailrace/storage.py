@@ -3,10 +3,10 @@
 import errno
 import hashlib
 import logging
-import math
 import os
 import secrets
 import shutil
+import threading
 import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
@@ -18,8 +18,10 @@ T = TypeVar("T")
 
 TRUE_NAME = "tailrace_name"
 """The attribute of a Zarr array or group that has the name from which its `file_name` was made."""
+TIME_UNITS = "tailrace_units"
+"""The attribute that has the units in place of `units`, if xarray would take those for a calendar's."""
 MOST_FILE_NAME_BYTES = 200
-PASSING_FAULTS = {errno.ENOSPC, errno.EDQUOT, errno.EFBIG, errno.EIO, errno.ESTALE}
+PASSING_FAULTS = {errno.ENOSPC, errno.EDQUOT, errno.EFBIG, errno.EIO, errno.ESTALE, errno.EROFS}
 RETRY_S = 1.0
 LEASE_S = 10.0
 """How long a writer on another machine must have been silent before its directory is taken over."""
@@ -57,18 +59,43 @@ def file_name(name: str) -> str:
     return f"{escaped[:64].decode(errors='ignore')}%-{hashlib.sha256(escaped).hexdigest()[:16]}"
 
 
-def despite_disk_faults(action: Callable[[], T], meanwhile: str, patience_s: float = math.inf) -> T:
+def unit_attributes(units: str | None) -> dict[str, str]:
+    return {TIME_UNITS if "since" in units else "units": units} if units else {}
+
+
+@contextmanager
+def durable(path: Path) -> Iterator[BinaryIO]:
+    """Opens a new file, whose contents are on disk once the context has ended."""
+    with path.open("wb") as file:
+        yield file
+        file.flush()
+        os.fsync(file.fileno())
+
+
+def sync(path: Path) -> None:
+    """Returns once a file's contents, or the names in a folder, are on disk."""
+    descriptor = os.open(path, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    except OSError as error:
+        if error.errno != errno.EINVAL:  # Some network file systems cannot sync a folder, and need not.
+            raise
+    finally:
+        os.close(descriptor)
+
+
+def despite_disk_faults(action: Callable[[], T], meanwhile: str) -> T:
     """Calls `action` again for as long as the disk is full or fails. It logs `meanwhile` once."""
-    give_up_at = None
+    has_warned = False
     while True:
         try:
             return action()
         except OSError as error:
-            if error.errno not in PASSING_FAULTS or (give_up_at and time.monotonic() >= give_up_at):
+            if error.errno not in PASSING_FAULTS:
                 raise
-            if give_up_at is None:
+            if not has_warned:
                 logger.warning("%s: %s. It is tried again every %g s.", meanwhile, error, RETRY_S)
-                give_up_at = time.monotonic() + patience_s
+            has_warned = True
         time.sleep(RETRY_S)
 
 
@@ -88,6 +115,7 @@ class WriterLock:
 
         self.directory, self._prefix = path.parent, f"{path.name}.drafts-"
         self._drafts = self.directory / f"{self._prefix}{secrets.token_hex(8)}"
+        self._unsynced: set[Path] = set()
         self._lease = filelock.SoftFileLease(
             path, lease_duration=LEASE_S, heartbeat_interval=RENEWAL_S, thread_local=False
         )
@@ -117,14 +145,27 @@ class WriterLock:
         return self._drafts / secrets.token_hex(8)
 
     def replace_file(self, path: Path, contents: bytes) -> None:
-        """Readers see the old contents or the new, whenever the writer dies."""
+        """Readers see the old contents or the new, whenever the writer dies or the power fails."""
         draft = self.new_draft()
         try:
-            draft.write_bytes(contents)
+            with durable(draft) as file:
+                file.write(contents)
             draft.replace(path)
+            self._unsynced.add(path.parent)
         except OSError:
             draft.unlink(missing_ok=True)  # Part of a file would keep a full disk full.
             raise
+
+    def make_folder(self, path: Path) -> None:
+        if not exists(path):
+            path.mkdir()
+            self._unsynced.add(path.parent)
+
+    def sync(self) -> None:
+        """Returns once every file that it has replaced would survive a loss of power."""
+        for folder in filter(exists, self._unsynced):
+            sync(folder)
+        self._unsynced.clear()
 
     def remove(self, path: Path) -> None:
         """Removes a file or a folder, if there is one."""
@@ -140,11 +181,26 @@ class WriterLock:
         with path.open("r+b") as file:
             note.stat()  # If the note is still there, then the file is not yet a successor's.
             yield file
+            file.flush()
+            os.fsync(file.fileno())
         note.unlink()
 
     def release(self) -> None:
         shutil.rmtree(self._drafts, ignore_errors=True)
-        self._lease.release()
+        if not self._try_to_release():
+            # The library goes on renewing such a lease, and would hang if the exit had to release it.
+            threading.Thread(target=self._release_later, daemon=True).start()
+
+    def _try_to_release(self) -> bool:
+        try:
+            self._lease.release()
+        except OSError:
+            return False
+        return True
+
+    def _release_later(self) -> None:
+        while not self._try_to_release():
+            time.sleep(RETRY_S)
 
     def _fence_predecessors(self) -> None:
         names = [name for name in os.listdir(self.directory) if name.startswith(self._prefix)]
@@ -157,7 +213,8 @@ class WriterLock:
                 drafts.rename(taken)
                 # A copy takes the place of an open file, so that further writes go to one without a name.
                 edited = self.directory / os.fsdecode((taken / _EDITING).read_bytes())
-                shutil.copyfile(edited, self.new_draft()).replace(edited)
+                sync(copy := shutil.copyfile(edited, self.new_draft()))
+                copy.replace(edited)
             shutil.rmtree(taken, ignore_errors=True)
 
     def __enter__(self) -> Self:

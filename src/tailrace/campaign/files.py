@@ -12,7 +12,7 @@ import zipfile
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
-from typing import IO, Any
+from typing import Any
 
 import numpy as np
 
@@ -50,11 +50,11 @@ def read_history(directory: Path) -> History:
 def write_history(lock: storage.WriterLock, history: History) -> None:
     """Replaces the directory's manifest in one step."""
     draft = lock.new_draft()
-    with _durable(draft) as file:
+    with storage.durable(draft) as file:
         file.write(file_formats.encode_history(history))
-    _sync(lock.directory)  # The folders that it names must not vanish in a loss of power.
+    storage.sync(lock.directory)  # The folders that it names must not vanish in a loss of power.
     draft.replace(lock.directory / MANIFEST)
-    _sync(lock.directory)
+    storage.sync(lock.directory)
 
 
 def remove_unnamed_folders(lock: storage.WriterLock) -> None:
@@ -79,9 +79,9 @@ def copy_state(source: Path, folder: Path) -> None:
     """Returns once the copy is on disk."""
     folder.mkdir()
     for path in source.iterdir():
-        with path.open("rb") as original, _durable(folder / path.name) as copy:
+        with path.open("rb") as original, storage.durable(folder / path.name) as copy:
             shutil.copyfileobj(original, copy)
-    _sync(folder)
+    storage.sync(folder)
 
 
 def read_parts(folder: Path) -> Parts:
@@ -89,14 +89,14 @@ def read_parts(folder: Path) -> Parts:
 
 
 def write_parts(folder: Path, parts: Parts) -> None:
-    with _durable(folder / PARTS) as file:
+    with storage.durable(folder / PARTS) as file:
         file.write(file_formats.encode_parts(parts))
-    _sync(folder)
+    storage.sync(folder)
 
 
 @contextmanager
 def writing(path: Path) -> Iterator[zipfile.ZipFile]:
-    with _durable(path) as file, zipfile.ZipFile(file, "w") as archive:
+    with storage.durable(path) as file, zipfile.ZipFile(file, "w") as archive:
         yield archive
 
 
@@ -136,19 +136,3 @@ class _Unpickler(pickle.Unpickler):
         if module.partition(".")[0] == "tailrace" and (name in ours or name in tailrace.__all__):
             return ours.get(name) or getattr(tailrace, name)
         return super().find_class(module, name)
-
-
-@contextmanager
-def _durable(path: Path) -> Iterator[IO[bytes]]:
-    with path.open("wb") as file:
-        yield file
-        file.flush()
-        os.fsync(file.fileno())
-
-
-def _sync(directory: Path) -> None:
-    descriptor = os.open(directory, os.O_RDONLY)
-    try:
-        os.fsync(descriptor)
-    finally:
-        os.close(descriptor)

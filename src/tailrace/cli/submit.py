@@ -4,15 +4,12 @@ import hashlib
 import logging
 import runpy
 import sys
-import time
 import traceback
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager
 from importlib.util import find_spec
-from itertools import dropwhile
 from pathlib import Path
-from threading import Event, Thread
-from typing import TYPE_CHECKING, Literal, NamedTuple, TypeAlias
+from typing import TYPE_CHECKING, NamedTuple, TypeAlias
 
 import cloudpickle
 
@@ -20,24 +17,19 @@ from tailrace import storage
 from tailrace.campaign import files
 from tailrace.cli.text import note, say
 from tailrace.cli.watch import fail_if_aborted
-from tailrace.client import Client, Job
+from tailrace.client import Client, saving
 from tailrace.client.recipe_job import RecipeJob
 from tailrace.dashboard.views.figures import latest_jobs
-from tailrace.errors import ClusterError
+from tailrace.errors import JobRefused
+from tailrace.recording import Until as Until
 
 if TYPE_CHECKING:
     from tailrace.graph import Analysis, VirtualArray
     from tailrace.recording.manifest import Contents
 
 Recipe: TypeAlias = Callable[[Mapping[str, "VirtualArray"]], Mapping[str, "Analysis"]]
-Until: TypeAlias = Literal["closed", "ended", "stopped", "cancelled"]
 
 logger = logging.getLogger("tailrace")
-
-STATES = "states"
-"""The folder of a `--keep` directory that has the analyses' states."""
-LONGEST_RETRY_S = 60.0
-"""A save that failed is tried again after a pause, which doubles up to this long."""
 
 
 class Submission(NamedTuple):
@@ -92,58 +84,75 @@ def submit_and_keep(client: Client, wanted: Submission, keep: Keep) -> None:
     """If the same command was run before and its job is still there, it goes on with that job."""
     if not (find_spec("xarray") and find_spec("zarr")):
         raise ValueError("--keep needs xarray and zarr: install tailrace[tables]")
-    from tailrace.recording.captures import CaptureSaver
+    from tailrace.recording.keeper import STATES, Keeper
     from tailrace.recording.recorder import Recorder
 
-    digest, states = hashlib.sha256(wanted.file.read_bytes()).hexdigest(), keep.directory / STATES
+    keep = keep._replace(directory=keep.directory.expanduser().resolve())
+    digest, states = hashlib.sha256(wanted.file.read_bytes()).hexdigest(), (keep.directory / STATES).resolve()
     with Recorder(keep.directory) as recorder:
+        storage.despite_disk_faults(lambda: saving.take_directory(states).release(), f"{states} is not ready")
+        recorder.note_runs(files.read_history(states).segments)
         before = recorder.manifest
-        earlier = _jobs_of_recording(client, before)
+        earlier = _jobs_of_recording(client, before, states)
         active = next((job for job in earlier if job.campaign().is_active), None)
-        if active and active.id == before.job_id and before.job != wanted.name:
+        if active and active.name != wanted.name:
             raise ValueError(
-                f"{keep.directory} records the running job {before.job!r}: pass that as --name, "
+                f"{keep.directory} records the running job {active.name!r}: pass that as --name, "
                 "end it with `tailrace cancel`, or use another directory"
             )
         over: list[str] = []
-        if active and _is_same(active, wanted, before, digest):
+        if active and _goes_on_with(active, wanted, before, digest):
             job, run = active, client.status().run
             over = [
                 a.run for a in job.campaign().attempts if run and (a.run != run.id or run.state != "running")
             ]
         else:
-            job = submit(client, wanted, states if files.has_history(states) else None)
-            replaced_id = earlier[0].id if earlier else 0
-            recorder.note(job=wanted.name, recipe=digest, job_id=job.id, replaced_id=replaced_id)
+            recorder.note(job=wanted.name)
+            try:
+                job = submit(client, wanted, states)
+            except JobRefused:  # The recipe stays for the next run, and this one has to be noted too.
+                refused = _jobs_of_recording(client, recorder.manifest, states)[-1:]
+                if not refused or refused[0].id in [each.id for each in earlier]:
+                    raise
+                job = refused[0]
+        earlier = [each for each in earlier if each.id != job.id]
+        recorder.note(
+            job=wanted.name, recipe=digest, job_id=job.id, replaced_id=earlier[0].id if earlier else 0
+        )
         logger.info(
             "Recording job %r in %s. Ctrl-C stops the recording, and not the job.", job.name, keep.directory
         )
-        captures = CaptureSaver(keep.directory, keep.captures_bytes)
-
-        def record(recipe: RecipeJob, of_run: Job) -> None:
-            segment, savers = recipe.segment(of_run.run), captures.start(of_run)
-            asked = {name: analysis.steps for name, analysis in of_run.spec.by_name().items()}
-            recorder.record(of_run, segment.first_step, segment.follows, asked)
-            for saver in savers:
-                saver.join()
-
-        for replaced in (each for each in earlier if not each.campaign().is_active):
-            for of_run in replaced.runs():
-                record(replaced, of_run)
-        recorder.note(replaced_id=0)
-        _follow(job, record, keep, over)
+        keeper = Keeper(recorder, [*earlier, job], over, keep.until, keep.states_bytes, keep.captures_bytes)
+        if last := keeper.run():
+            fail_if_aborted(last)
 
 
-def _jobs_of_recording(client: Client, contents: "Contents") -> list[RecipeJob]:
-    """The jobs that may have results which the recording lacks, oldest first."""
-    named = [job for job in client.jobs() if isinstance(job, RecipeJob) and job.name == contents.job]
-    return list(dropwhile(lambda job: job.id not in (contents.replaced_id, contents.job_id), named))
+def _jobs_of_recording(client: Client, contents: "Contents", states: Path) -> list[RecipeJob]:
+    """The jobs that may have results which the recording lacks, oldest first.
+
+    Those are the ones that it names, and any later one that was submitted with its states.
+    """
+    found: list[RecipeJob] = []
+    for job in (each for each in client.jobs() if isinstance(each, RecipeJob)):
+        campaign = job.campaign()
+        is_later = campaign.saved == str(states) and (campaign.is_active or bool(found))
+        if job.id in (contents.replaced_id, contents.job_id) or (job.name == contents.job and is_later):
+            found.append(job)
+    return found
 
 
-def _is_same(job: RecipeJob, wanted: Submission, contents: "Contents", digest: str) -> bool:
-    """Whether the job is the one that this command would submit."""
-    found = (job.id, contents.recipe, job.campaign().priority)
-    return found == (contents.job_id, digest, wanted.priority) and not wanted.replace
+def _goes_on_with(job: RecipeJob, wanted: Submission, contents: "Contents", digest: str) -> bool:
+    """Whether the command records the directory's running job, in place of submitting its own."""
+    if wanted.replace:
+        return False
+    if job.id == contents.job_id and contents.recipe:
+        return (contents.recipe, job.campaign().priority) == (digest, wanted.priority)
+    logger.warning(
+        "Job %r was submitted by another command, and goes on as it is. To submit %s, pass --replace.",
+        job.name,
+        wanted.file,
+    )
+    return True
 
 
 def cancel(client: Client, name: str) -> None:
@@ -153,74 +162,6 @@ def cancel(client: Client, name: str) -> None:
     else:
         job.cancel()
         note(f"Job {name!r} is cancelled. Its results stay readable.")
-
-
-def _follow(job: RecipeJob, record: Callable[[RecipeJob, Job], None], keep: Keep, over: list[str]) -> None:
-    """Records and saves run after run. Those that were `over` before the command began do not end it."""
-    attempt = None
-    while attempt := job.next_attempt(attempt, None):
-        if (of_run := job.job_of(attempt)) is None:
-            if attempt.run not in over:
-                raise job.refusal(attempt)
-            continue
-        with _saving(job, of_run, keep):
-            try:
-                record(job, of_run)
-            except ClusterError as error:
-                raise job.late_refusal(attempt) or error from None
-        if attempt.run in over or keep.until == "cancelled":
-            continue
-        if keep.until == "stopped":
-            return
-        if keep.until == "ended" or not of_run.aborted:
-            fail_if_aborted(of_run)
-            return
-        logger.info("Waiting for the simulation to restart.")
-
-
-@contextmanager
-def _saving(job: RecipeJob, of_run: Job, keep: Keep) -> Iterator[None]:
-    """Saves as the run begins, whenever its analyses have passed a checkpoint, and at its end.
-
-    A save that fails is tried again: while the run goes on without limit, and at its end for a minute.
-    """
-    stopped = Event()
-
-    def save() -> None:
-        if job.campaign().is_active:
-            job.save(keep.directory / STATES, keep.states_bytes)
-
-    def has_saved(pause_s: float) -> bool:
-        try:
-            save()
-        except (ClusterError, OSError, ValueError) as error:
-            logger.warning("The states are not saved, and it is tried again in %g s: %s", pause_s, error)
-            return False
-        return True
-
-    def save_at_checkpoints() -> None:
-        for checkpoint in job.checkpoints(of_run, stopped):
-            pause_s = storage.RETRY_S
-            while not has_saved(pause_s):
-                if stopped.wait(pause_s):
-                    return
-                pause_s = min(2 * pause_s, LONGEST_RETRY_S)
-            if checkpoint is not None:
-                logger.info("Saved the states after step %d.", checkpoint)
-
-    thread = Thread(target=save_at_checkpoints, daemon=True)
-    thread.start()
-    try:
-        yield
-    finally:
-        stopped.set()
-    thread.join()
-    give_up_at = time.monotonic() + LONGEST_RETRY_S
-    while time.monotonic() < give_up_at:
-        if has_saved(storage.RETRY_S):
-            return
-        time.sleep(storage.RETRY_S)
-    save()
 
 
 def _state(client: Client, name: str) -> str:

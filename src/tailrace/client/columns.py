@@ -1,6 +1,7 @@
 """How a result is split into named columns, and how their axes are named, in tables and in recordings."""
 
 import dataclasses
+from collections import Counter
 from collections.abc import Container, Iterator, Mapping, Sequence
 from typing import TYPE_CHECKING, Any, NamedTuple
 
@@ -68,24 +69,40 @@ def row_labels(rows: Sequence["Result"]) -> dict[str, NDArray[Any]]:
 
 
 def fields_of(value: Any, labels: Mapping[str, Labels]) -> Iterator[ValueField]:
-    """Nested keys are joined by dots. A value that has no parts is called `value`."""
-    for path, dims, leaf in _leaves(value, (), None):
-        key = ".".join(path)
-        name = f"value.{key}" if key in ROW_LABELS else key or "value"
-        yield ValueField(name, leaf, labels.get(key, Labels(dims) if dims else None))
+    """Nested keys are joined by dots. A value that has no parts is called `value`.
+
+    Fields that would get one name are called as Python would reach them, such as `value[1]` and `value['1']`.
+    """
+    leaves = list(_leaves(value, (), None))
+    keys = [".".join(map(str, path)) for path, _, _ in leaves]
+    names = [f"value.{key}" if key in ROW_LABELS else key or "value" for key in keys]
+    counts, given = Counter(names), set(names)
+    for (path, dims, leaf), key, name in zip(leaves, keys, names, strict=True):
+        unique = name
+        if counts[name] > 1:
+            unique = "value" + "".join(f"[{each!r}]" for each in path)
+            while unique in given:
+                unique += "_"
+            given.add(unique)
+        yield ValueField(unique, leaf, labels.get(key, Labels(dims) if dims else None))
 
 
 def _leaves(
-    value: Any, path: tuple[str, ...], dims: tuple[str, ...] | None
-) -> Iterator[tuple[tuple[str, ...], tuple[str, ...] | None, Any]]:
-    if dataclasses.is_dataclass(value):
+    value: Any, path: tuple[Any, ...], dims: tuple[str, ...] | None
+) -> Iterator[tuple[tuple[Any, ...], tuple[str, ...] | None, Any]]:
+    if dataclasses.is_dataclass(value) and not isinstance(value, type):
         for field in dataclasses.fields(value):
             yield from _leaves(getattr(value, field.name), (*path, field.name), field.metadata.get("dims"))
     elif isinstance(value, Mapping):
         for key, part in value.items():
-            yield from _leaves(part, (*path, str(key)), None)
-    elif isinstance(value, tuple | list) and any(map(np.ndim, value)):
+            yield from _leaves(part, (*path, key), None)
+    elif isinstance(value, tuple | list) and any(map(_has_parts, value)):
         for key, part in zip(getattr(value, "_fields", range(len(value))), value, strict=True):
-            yield from _leaves(part, (*path, str(key)), None)
+            yield from _leaves(part, (*path, key), None)
     elif value is not None:
         yield path, dims, value[()] if isinstance(value, np.ndarray) else value
+
+
+def _has_parts(value: Any) -> bool:
+    """NumPy cannot count the axes of a ragged list."""
+    return isinstance(value, tuple | list) or np.ndim(value) > 0

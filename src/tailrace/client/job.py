@@ -136,6 +136,8 @@ class Results(ABC):
     def __init__(self, job: Job, analysis: str) -> None:
         self._job, self._analysis = job, analysis
         self._tabulated: list[Result] = []
+        self.is_strict = True
+        """If not, a value that cannot be loaded in this process gives a `failed` result, and no error."""
 
     def __iter__(self) -> Self:
         return self

@@ -3,9 +3,7 @@
 import os
 import time
 from collections.abc import Callable, Iterator
-from contextlib import suppress
 from pathlib import Path
-from threading import Event
 from typing import TYPE_CHECKING, Any
 
 from msgspec.structs import replace
@@ -23,7 +21,6 @@ from tailrace.protocol.arrays.labels import Labels
 from tailrace.protocol.control.jobs import JobSpec
 from tailrace.protocol.control.placement import Attempt, Campaign, JobEntry, Placement
 from tailrace.protocol.state import snapshots
-from tailrace.protocol.state.snapshots import Segment
 from tailrace.protocol.state_machine import TICK_S
 from tailrace.protocol.wire import messages as m
 from tailrace.protocol.wire.campaign_messages import Propose
@@ -66,6 +63,10 @@ class RecipeJob(Job):
     def __init__(self, directory: Directory, campaign: Campaign) -> None:
         super().__init__(directory, campaign.name, campaign.id)
         self._jobs: dict[int, Job] = {}
+
+    @property
+    def directory(self) -> Directory:
+        return self._directory
 
     @property
     def run(self) -> str:
@@ -165,9 +166,6 @@ class RecipeJob(Job):
             return True
         return job is not None and job.pipelines[0].id not in run_state.cursors and not run_state.has_ended
 
-    def segment(self, run: str) -> Segment:
-        return next(segment for segment in self.campaign().history.segments if segment.run == run)
-
     def job_of(self, attempt: Attempt) -> Job | None:
         """Returns the attempt's job, or None if the recipe was refused or the job is no longer retained."""
         entry = next((job for job in self._directory.placement.jobs if job.id == attempt.job), None)
@@ -185,19 +183,6 @@ class RecipeJob(Job):
         """Returns the refusal of a job that was listed at first and then failed to load, or None."""
         failed = (each for each in self.campaign().attempts if each.run == attempt.run and each.error)
         return next(map(self.refusal, failed), None)
-
-    def checkpoints(self, of_run: Job, stopped: Event) -> Iterator[int | None]:
-        """Yields None at once, and then a checkpoint's step whenever the job's states have passed it."""
-        yield None
-        passed, due = -1, None
-        while not stopped.wait(POLL_S):
-            with suppress(ClusterError):
-                latest, settled = loops.call(saving.progress(self._directory, of_run.id))
-                if due is None and latest is not None and latest > passed:
-                    due = latest
-                if due is not None and due < settled:
-                    passed, due = latest if latest is not None and latest < settled else due, None
-                    yield passed
 
     def next_attempt(
         self, after: Attempt | None, timeout_s: float | None, wait: bool = True

@@ -157,9 +157,11 @@ class RunResults(Results):
             if status == "ok" and self._pipeline.sharers:
                 status, reason, value = pickle.loads(value)[self._pipeline.sharers.index(self._pipeline.name)]
             loaded = pickle.loads(value) if status == "ok" else None
-        except Exception:  # A value that cannot be loaded here must not bar the way to later ones.
-            self._step = steps[0] + 1
-            raise
+        except Exception as error:  # A value that cannot be loaded here must not bar the way to later ones.
+            if self.is_strict:
+                self._step = steps[0] + 1
+                raise
+            status, loaded, reason = "failed", None, f"its value cannot be loaded here: {error!r}"
         if record.watermark.capture_index and record.status == "ok":
             event = record.watermark.capture_index.event_at(steps[0])
             loaded = event and Capture(event, self._job.shards_of(self._pipeline))

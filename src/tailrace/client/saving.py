@@ -4,6 +4,7 @@ import asyncio
 import secrets
 import time
 from collections import Counter
+from contextlib import ExitStack
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -33,19 +34,28 @@ class _DisturbedError(ClusterError):
     """The cluster changed during a save, so that another try may succeed."""
 
 
-async def save(
-    directory: Directory, campaign: int, name: str, path: Path, keep_bytes: int | None, keeps: bool = False
-) -> None:
-    """With `keeps`, the directory is a recorder's, and stays the one in which later runs look for states."""
+def take_directory(path: Path) -> WriterLock:
+    """Waits to be the only writer of a directory of states, which it makes if need be."""
     try:
         path.mkdir(parents=True, exist_ok=True)
     except FileExistsError:
         raise NotADirectoryError(
             f"{path} is a file, and states are saved in a directory: choose another path"
         ) from None
-    with await asyncio.to_thread(WriterLock, path / LOCK, wait=True) as lock:
+    with ExitStack() as stack:
+        lock = stack.enter_context(WriterLock(path / LOCK, wait=True))
         if not files.has_history(path):
             files.write_history(lock, History())
+            storage.sync(path.parent)
+        stack.pop_all()
+    return lock
+
+
+async def save(
+    directory: Directory, campaign: int, name: str, path: Path, keep_bytes: int | None, keeps: bool = False
+) -> None:
+    """With `keeps`, the directory is a recorder's, and stays the one in which later runs look for states."""
+    with await asyncio.to_thread(take_directory, path) as lock:
         deadline, misses = None, Counter[tuple[int, int]]()
         while True:
             try:
@@ -61,29 +71,6 @@ async def save(
             finally:
                 await asyncio.to_thread(files.remove_unnamed_folders, lock)
             await asyncio.sleep(2 * TICK_S)
-
-
-async def progress(directory: Directory, job_id: int) -> tuple[int | None, int]:
-    """The run's latest checkpoint, and the step before which the job's states have taken in every step."""
-    placement = directory.placement
-    try:
-        stats = await directory.probe_root()
-    except ClusterError:
-        await directory.describe_once()
-        raise
-    if stats.version != placement.version:
-        await directory.describe_once()
-    run_state = stats.run_state
-    pipelines = [
-        pipeline for job in placement.jobs if job.id == job_id for pipeline in job.pipelines if pipeline.past
-    ]
-    cursors = [
-        cursor
-        for pipeline in pipelines
-        if (cursor := run_state.cursors.get(pipeline.id)) and not cursor.suspended
-    ]
-    open_steps = [step for cursor in cursors for step in cursor.uncommitted()]
-    return stats.checkpoint, min([run_state.schedule.reached, run_state.schedule.decided, *open_steps])
 
 
 async def _try_to_save(

@@ -1,12 +1,14 @@
 """One analysis' results as a Zarr group that only grows, with a row for each result.
 
 Nothing is ever removed from it. A recorder that starts again overwrites whatever lies beyond the last commit.
+The only committed rows that change are `missed` ones, which are filled in if their results come after all.
 """
 
 import hashlib
 import json
 import logging
-from collections.abc import Mapping, Sequence
+from collections.abc import Container, Mapping, Sequence
+from itertools import groupby, takewhile
 from math import prod
 from pathlib import Path
 from typing import Any, TypeAlias
@@ -20,12 +22,14 @@ from zarr.storage import LocalStore, WrapperStore
 
 from tailrace import storage
 from tailrace.client import Result
-from tailrace.client.columns import ROW_LABELS, Axes, ColumnAxis, ValueField, fields_of, row_labels
+from tailrace.client.columns import ROW_LABELS, Axes, ColumnAxis, ValueField, row_labels
 from tailrace.protocol.arrays.labels import Labels
+from tailrace.protocol.state.formats import DamagedError
 from tailrace.protocol.state.schemas import ResultSchema
-from tailrace.recording import manifest, schemas, shards, stores
-from tailrace.recording.manifest import DEFINITION, ITEMS, MISSED, ORDER, ROW, SUPERSEDED, RecordedRun
+from tailrace.recording import manifest, schemas, shards, stores, values
+from tailrace.recording.manifest import DEFINITION, ITEMS, LARGE, MISSED, ORDER, ROW, SUPERSEDED, RecordedRun
 from tailrace.recording.stores import Commit
+from tailrace.recording.values import TEXT, missing
 
 logger = logging.getLogger("tailrace")
 
@@ -35,15 +39,18 @@ CHUNK_BYTES = 1 << 20
 SHARDED_ROW_BYTES = 8 << 10
 """Rows larger than this are appended to shards, since too few of them would fit in a chunk's file."""
 MOST_FORMS = 16
-"""A field gets a variable for each shape, type and set of coordinates that it takes, up to this many."""
+"""A field gets a variable for each shape, type and set of coordinates that it takes, up to this many.
+
+One more variable has its values of any other form, as text.
+"""
 REDEFINED = "the analysis has another definition than in the rows before"
 
-_TEXT = np.dtypes.StringDType()
+_ANY_FORM = "text"
 _LABEL_TYPES: dict[str, Any] = {
-    name: _TEXT if kind is np.str_ else kind for name, kind in ROW_LABELS.items()
+    name: TEXT if kind is np.str_ else kind for name, kind in ROW_LABELS.items()
 } | {
     SUPERSEDED: bool,
-    DEFINITION: _TEXT,
+    DEFINITION: TEXT,
 }
 _RESERVED = {ROW, *_LABEL_TYPES}
 _Array: TypeAlias = "zarr.Array[Any]"
@@ -58,7 +65,7 @@ class _FencedStore(WrapperStore[LocalStore]):
 
     async def set(self, key: str, value: Buffer) -> None:
         for folder in reversed(Path(key).parents[:-1]):  # A store that is gone is not made again.
-            (self._path / folder).mkdir(exist_ok=True)
+            self._lock.make_folder(self._path / folder)
         self._lock.replace_file(self._path / key, value.to_bytes())
 
     async def set_if_not_exists(self, key: str, value: Buffer) -> None:
@@ -74,6 +81,16 @@ class _FencedStore(WrapperStore[LocalStore]):
 
 class Archive:
     def __init__(self, lock: storage.WriterLock, path: Path) -> None:
+        """Raises DamagedError if a file that it would have to add to cannot be read."""
+        try:
+            self._open(lock, path)
+        except (ValueError, KeyError, RuntimeError, FileNotFoundError) as error:
+            # Zarr's decompressor has no error of its own.
+            if not lock.is_held() or (isinstance(error, RuntimeError) and "Zstd" not in str(error)):
+                raise
+            raise DamagedError(f"{path} is damaged ({error})") from None
+
+    def _open(self, lock: storage.WriterLock, path: Path) -> None:
         self._lock, self._path, self._store = lock, path, _FencedStore(lock, path)
         self._attributes, self._members = commit = stores.read_commit(path)
         keys = commit.keys_by_name()
@@ -89,7 +106,21 @@ class Archive:
         self._definition: str | None = None
         """That of the last surviving row with a value, once it has been looked up."""
         self._axes = Axes()
-        self._left_out: set[str] = set()
+        self._schema: ResultSchema | None = None
+        self._runs: list[RecordedRun] = []
+        self._stops: dict[str, int] = {}
+        """As `manifest.surviving` gives them for those runs."""
+        self._last_steps: dict[str, int] = {}
+        """By run."""
+        self._missed_rows: dict[tuple[str, int], int] = {}
+        """By run and step."""
+        labels = {name: self._read(name).tolist() for name in _LABEL_TYPES}
+        for row, (run, step, status) in enumerate(
+            zip(labels["run"], labels["step"], labels["status"], strict=True)
+        ):
+            self._note_row(row, run, step, status)
+        for name in self._along_rows():
+            self._read(name, max(0, self.rows - 1))
         for array in self._arrays.values():
             for dim, size in zip(_dims(array), array.shape, strict=True):
                 coords = None if dim in _RESERVED else self._arrays.get(dim)
@@ -102,51 +133,115 @@ class Archive:
         draft.mkdir()
         stores.write_commit(lock, draft, Commit({storage.TRUE_NAME: analysis}, {}))
         cls(lock, draft)
-        return cls(lock, draft.rename(path))
+        draft.rename(path)
+        storage.sync(path.parent)
+        return cls(lock, path)
 
     def note_schema(self, schema: ResultSchema) -> None:
-        schemas.note(self._lock, self._path, self.rows, schema)
+        if schema != self._schema:
+            schemas.note(self._lock, self._path, self.rows, schema)
+            self._schema = schema
 
-    def next_step(self, run: str) -> int:
-        """The step after the last that is recorded of this run, which must be the latest run."""
-        if self.rows and self._read("run", self.rows - 1)[0] == run:
-            return int(self._read("step", self.rows - 1)[0]) + 1
-        return 0
+    def last_step(self, run: str) -> int | None:
+        return self._last_steps.get(run)
 
-    def last_surviving_step(self) -> int | None:
-        steps = self._read("step")[~self._read(SUPERSEDED)]
-        return int(steps[-1]) if len(steps) else None
+    def first_missed_step(self, run: str) -> int | None:
+        return min((step for own, step in self._missed_rows if own == run), default=None)
 
-    def supersede(self, runs: Sequence[RecordedRun]) -> None:
-        """Flags each row that a later run has gone back over."""
-        limits = manifest.surviving(runs)
-        flags = self._read("step") >= np.array([limits.get(run, 0) for run in self._read("run")], np.int64)
+    def supersede(self, runs: list[RecordedRun]) -> None:
+        """Flags each row that a later run has gone back over, and does the same for the rows to come."""
+        if runs == self._runs:
+            return
+        stops = manifest.surviving(runs)
+        flags = self._read("step") >= np.array([stops.get(run, 0) for run in self._read("run")], np.int64)
         if (flags != self._read(SUPERSEDED)).any():
             self._arrays[SUPERSEDED][: self.rows] = flags
+            self._lock.sync()
+        self._runs, self._stops, self._definition = runs, stops, None
+
+    def is_open_for(self, run: str) -> bool:
+        """Whether no later run has a row, so that the rows of this one can be appended in order."""
+        later = takewhile(lambda each: each.id != run, reversed(self._runs))
+        return all(each.id not in self._last_steps for each in later)
 
     def append(self, results: Sequence[Result], labels: Mapping[str, Labels], definition: str) -> None:
-        cells = {name: dict(enumerate(column)) for name, column in row_labels(results).items()}
-        cells[DEFINITION] = {row: definition for row, result in enumerate(results) if result.status != MISSED}
-        for row, result in enumerate(results):
-            if result.status == "ok" and self._last_definition() != definition:
-                if self._definition and definition:
-                    cells["reason"][row] = "; ".join(filter(None, [REDEFINED, result.reason]))
-                self._definition = definition
-            fields = list(fields_of(result.value, labels))
-            for field in fields:
-                value = _storable(field.value)
-                if name := self._variable(field._replace(value=value), fields):
-                    cells.setdefault(name, {})[row] = value
-                else:
-                    cells["reason"][row] = self._leave_out(field.name)
+        rows = range(self.rows, self.rows + len(results))
+        cells = self._cells(results, labels, definition)
         for name, array in self._along_rows().items():
-            self._extend(array, range(self.rows, self.rows + len(results)), cells.get(name, {}))
+            array.resize((rows.stop, *array.shape[1:]))
+            self._write(array, rows, cells.get(name, {}))
         self._commit()
-        self.rows += len(results)
+        self.rows = rows.stop
+        for row, result in zip(rows, results, strict=True):
+            self._note_row(row, result.run, result.step, result.status)
         if missed := [each for each in results if each.status == MISSED]:
             first, last = missed[0], missed[-1]
             message = "%s: %d steps from %d to %d are recorded as missed: %s"
             logger.warning(message, self._path, len(missed), first.step, last.step, first.reason)
+
+    def fill_in(self, results: Sequence[Result], labels: Mapping[str, Labels], definition: str) -> None:
+        """Gives the results to their rows, where those are `missed`. The status is written last."""
+        late = [
+            (self._missed_rows[each.run, each.step], each)
+            for each in results
+            if each.status != MISSED and (each.run, each.step) in self._missed_rows
+        ]
+        for _, group in groupby(enumerate(late), lambda item: item[1][0] - item[0]):
+            places, own = zip(*(each for _, each in group), strict=True)
+            rows, self._definition = range(places[0], places[-1] + 1), definition
+            cells = self._cells(own, labels, definition)
+            for name in cells.keys() - {"status"}:
+                self._write(self._arrays[name], rows, cells[name])
+            self._commit()
+            self._write(self._arrays["status"], rows, cells["status"])
+            self._lock.sync()
+            self._definition = None
+            for each in own:
+                del self._missed_rows[each.run, each.step]
+
+    def _note_row(self, row: int, run: str, step: int, status: str) -> None:
+        self._last_steps[run] = step
+        if status == MISSED:
+            self._missed_rows[run, step] = row
+
+    def _cells(
+        self, results: Sequence[Result], labels: Mapping[str, Labels], definition: str
+    ) -> dict[str, dict[int, Any]]:
+        """By variable and by the result's place. It makes the variables that are lacking."""
+        cells = {name: dict(enumerate(column)) for name, column in row_labels(results).items()}
+        cells[DEFINITION] = {row: definition for row, result in enumerate(results) if result.status != MISSED}
+        cells[SUPERSEDED] = {
+            row: each.step >= self._stops.get(each.run, 0) for row, each in enumerate(results)
+        }
+        for row, result in enumerate(results):
+            remarks = [result.reason]
+            if result.status == "ok" and self._last_definition() != definition:
+                if self._definition and definition:
+                    remarks.insert(0, REDEFINED)
+                self._definition = definition
+            try:
+                cells_of_row = self._cells_of_value(result.value, labels)
+            except OSError:
+                raise
+            except Exception as error:  # An analyst's object may raise anything.
+                cells_of_row = {}
+                remarks.append(f"the value is not recorded: {error!r}")
+                logger.warning("%s: at step %d, %s", self._path, result.step, remarks[-1])
+            for name, cell in cells_of_row.items():
+                cells.setdefault(name, {})[row] = cell
+            cells["reason"][row] = values.as_text("; ".join(filter(None, remarks)))
+        return cells
+
+    def _cells_of_value(self, value: Any, labels: Mapping[str, Labels]) -> dict[str, NDArray[Any]]:
+        fields, cells = values.storable_fields(value, labels), dict[str, NDArray[Any]]()
+        siblings = [field for field, _ in fields]
+        for field, stored in fields:
+            name = self._variable(field._replace(value=stored), siblings, cells)
+            array = self._arrays[name]
+            cells[name] = values.as_text(field.value) if array.attrs["tailrace_form"] == _ANY_FORM else stored
+            if values.has_large_integers(cells[name]) and LARGE not in array.attrs:
+                array.attrs[LARGE] = True
+        return cells
 
     def _last_definition(self) -> str:
         if self._definition is None:
@@ -167,20 +262,25 @@ class Archive:
     def _read(self, name: str, start: int = 0) -> NDArray[Any]:
         return np.asarray(self._arrays[name][start : self.rows])
 
-    def _variable(self, field: ValueField, siblings: list[ValueField]) -> str | None:
+    def _variable(self, field: ValueField, siblings: list[ValueField], taken: Container[str]) -> str:
         """The name of the variable that can hold the field without loss. It is made if there is none."""
         form = hashlib.sha256(msgspec.msgpack.encode((field.value.shape, field.labels))).hexdigest()[:16]
         # Format 1 gave these names a prefix too, and its variables are continued.
         is_reserved = field.name in (*_RESERVED, stores.METADATA) or field.name.startswith((".", "__"))
         base = f"value.{field.name}" if is_reserved else field.name
-        for name in [base, *(f"{base}#{number}" for number in range(2, MOST_FORMS + 1))]:
+        number = 0
+        while True:
+            number += 1
+            name = f"{base}#{number}" if number > 1 else base
+            if number > MOST_FORMS:
+                field, form = ValueField(field.name, values.as_text(""), None), _ANY_FORM
             array = self._arrays.get(name)
             if array is None and name not in self._axes.known:
                 self._add_variable(name, field, form, siblings)
                 return name
-            if array is not None and array.attrs.get("tailrace_form") == form and _holds(array, field.value):
+            fits = array is not None and array.attrs.get("tailrace_form") == form
+            if fits and array is not None and name not in taken and values.holds(array.dtype, field.value):
                 return name
-        return None
 
     def _add_variable(self, name: str, field: ValueField, form: str, siblings: list[ValueField]) -> None:
         value, labels = field.value, field.labels
@@ -189,17 +289,16 @@ class Archive:
         dims = self._axes.name(name, value.shape, labels, reserved)
         for dim in dims:
             if (axis := self._axes.known[dim]).coords and dim not in self._arrays:
-                data = _storable(axis.coords)
-                self._add_array(dim, [dim], axis.attrs, data=data)
+                data = values.storable(axis.coords)
+                self._add_array(dim, [dim], storage.unit_attributes(axis.units), data=data)
         attributes: dict[str, Any] = {"tailrace_form": form}
         if place := names.index(field.name):
             attributes[ORDER] = place
-        if isinstance(given := siblings[place].value, tuple):
+        if isinstance(given := siblings[place].value, tuple) and form != _ANY_FORM:
             attributes[ITEMS] = list(map(str, getattr(given, "_fields", range(len(given)))))
-        if labels and labels.units:
-            attributes["units"] = labels.units
+        attributes |= storage.unit_attributes(labels.units if labels else None)
         if value.dtype.kind in "iu":  # xarray then shows a missing integer as NaN.
-            attributes["_FillValue"] = _missing(value.dtype)
+            attributes["_FillValue"] = missing(value.dtype)
         self._add_rows(name, value.dtype, value.shape, dims, attributes)
 
     def _add_rows(
@@ -213,9 +312,11 @@ class Archive:
         cell = [max(1, size) for size in shape]
         row_bytes = prod(cell) * dtype.itemsize
         layout: dict[str, Any] = {"chunks": (min(CHUNK_ROWS, max(1, CHUNK_BYTES // row_bytes)), *cell)}
-        if row_bytes > SHARDED_ROW_BYTES and dtype != _TEXT and all(shape):
+        if attributes.get("tailrace_form") == _ANY_FORM:  # Such a text may be as large as any array.
+            layout = {"chunks": (1,)}
+        elif row_bytes > SHARDED_ROW_BYTES and dtype != TEXT and all(shape):
             layout = shards.layout(cell)
-        options = {"shape": (self.rows, *shape), "dtype": dtype, "fill_value": _missing(dtype)}
+        options = {"shape": (self.rows, *shape), "dtype": dtype, "fill_value": missing(dtype)}
         self._add_array(name, [ROW, *dims], attributes, **options, **layout)
 
     def _add_array(self, name: str, dims: list[str], attributes: dict[str, Any], **options: Any) -> None:
@@ -232,51 +333,22 @@ class Archive:
             **options,
         )
 
-    def _extend(self, array: _Array, rows: range, cells: Mapping[int, Any]) -> None:
-        """Adds these rows. `cells` counts from the first, and a row without a cell is missing."""
-        array.resize((rows.stop, *array.shape[1:]))
+    def _write(self, array: _Array, rows: range, cells: Mapping[int, Any]) -> None:
+        """Sets these rows. `cells` counts from the first, and a row without a cell is missing."""
         file_rows = (array.shards or array.chunks)[0]
         for first in range(rows.start - rows.start % file_rows, rows.stop, file_rows):
             own = range(max(first, rows.start), min(first + file_rows, rows.stop))
             given = {row: cells[row - rows.start] for row in own if row - rows.start in cells}
             if array.shards:
                 key = array.metadata.encode_chunk_key((first // file_rows, *[0] * (array.ndim - 1)))
-                values = {row - first: np.asarray(cell, array.dtype) for row, cell in given.items()}
+                arrays = {row - first: np.asarray(cell, array.dtype) for row, cell in given.items()}
                 places = range(own.start - first, own.stop - first)
-                shards.append(self._lock, self._path / array.path / key, places, values)
+                shards.append(self._lock, self._path / array.path / key, places, arrays, self.rows - first)
             elif given or file_rows > 1:  # A row that has a file to itself is missing if the file is.
                 block = np.full((len(own), *array.shape[1:]), array.fill_value, array.dtype)
                 for row, cell in given.items():
                     block[row - own.start, ...] = cell
                 array[own.start : own.stop] = block
-
-    def _leave_out(self, field: str) -> str:
-        reason = (
-            f"{field!r} is not recorded, as it has had over {MOST_FORMS} shapes or types: give it one shape"
-        )
-        if field not in self._left_out:
-            self._left_out.add(field)
-            logger.warning("%s: %s", self._path, reason)
-        return reason
-
-
-def _storable(value: Any) -> NDArray[Any]:
-    """Numbers stay numbers, and anything else becomes text. Integers widen, to leave room for `_missing`."""
-    array = np.asarray(value)
-    if array.dtype != np.uint64 and array.dtype.kind in "iu":
-        return array.astype(np.int64)
-    return array if np.can_cast(array.dtype, np.complex128) else array.astype(_TEXT)
-
-
-def _holds(array: _Array, value: NDArray[Any]) -> bool:
-    return array.dtype == value.dtype or (array.dtype.kind in "fc" and np.can_cast(value.dtype, array.dtype))
-
-
-def _missing(dtype: np.dtype[Any]) -> Any:
-    """What a row without a value holds."""
-    if dtype.kind in "iu":
-        return np.iinfo(dtype).min if dtype.kind == "i" else np.iinfo(dtype).max
-    return {"b": False, "T": ""}.get(dtype.kind, np.nan)
 
 
 def _dims(array: _Array) -> list[str]:
@@ -285,5 +357,5 @@ def _dims(array: _Array) -> list[str]:
 
 
 def _axis(coords: _Array) -> ColumnAxis:
-    units = coords.attrs.get("units")
+    units = coords.attrs.get("units", coords.attrs.get(storage.TIME_UNITS))
     return ColumnAxis(coords.shape[0], tuple(np.asarray(coords[:]).tolist()), str(units) if units else None)

@@ -11,14 +11,12 @@ from pathlib import Path
 from tailrace import storage
 from tailrace.client import Job, Result
 from tailrace.client.captures.handle import Capture
-from tailrace.client.streams import with_gaps
+from tailrace.client.streams import merged, with_gaps
 from tailrace.errors import ClusterError
 
 logger = logging.getLogger("tailrace")
 
 FOLDER = "captures"
-PATIENCE_S = 60.0
-"""How long one capture waits for a disk that fails, while later ones wait behind it."""
 
 
 class CaptureSaver:
@@ -34,27 +32,21 @@ class CaptureSaver:
                     shutil.rmtree(entry.rename(entry.with_suffix(".swept.partial")))
             self._used_bytes += _size_bytes(path)
 
-    def start(self, job: Job) -> list[threading.Thread]:
-        """Returns a thread for each analysis that captures. It ends once its last capture is saved."""
-        threads = [
-            threading.Thread(target=self._follow, args=(job, analysis, held), daemon=True)
-            for analysis, held in job.captures().items()
-        ]
-        for thread in threads:
-            thread.start()
-        return threads
+    def follow(self, job: Job) -> None:
+        """Returns once the job's last capture is saved."""
+        held = job.captures()
+        for _ in merged({analysis: self._saving(job, analysis, held[analysis]) for analysis in held}):
+            pass
 
-    def _follow(self, job: Job, analysis: str, held: list[Capture]) -> None:
+    def _saving(self, job: Job, analysis: str, held: list[Capture]) -> Iterator[None]:
         """The cluster may hold a capture whose result it has dropped, so those that it holds come first."""
         seen: set[int] = set()
-        try:
-            results = (each for each in with_gaps(job.results(analysis)) if isinstance(each, Result))
-            for capture in chain(held, (each.value for each in results if each.value is not None)):
-                if capture.step not in seen:
-                    seen.add(capture.step)
-                    self._save(capture, analysis, job.run)
-        except ClusterError as error:
-            logger.warning("No more captures of %r are saved: %s", analysis, error)
+        results = (each for each in with_gaps(job.results(analysis)) if isinstance(each, Result))
+        for capture in chain(held, (each.value for each in results if each.value is not None)):
+            if capture.step not in seen:
+                seen.add(capture.step)
+                self._save(capture, analysis, job.run)
+                yield
 
     def _save(self, capture: Capture, analysis: str, run: str) -> None:
         path = self._folder / storage.file_name(analysis) / f"step-{capture.step}-{run}.zarr"
@@ -63,7 +55,7 @@ class CaptureSaver:
             if storage.exists(path):
                 return
             reserved_bytes = self._reserve(capture.nbytes)
-            storage.despite_disk_faults(lambda: capture.save(path), f"{what} is not yet saved", PATIENCE_S)
+            storage.despite_disk_faults(lambda: capture.save(path), f"{what} is not yet saved")
             logger.info("%s is saved in %s.", what, path)
         except (ClusterError, OSError) as error:
             with self._lock:

@@ -8,7 +8,7 @@ from msgspec import Struct
 
 from tailrace import storage
 from tailrace.protocol.control.jobs import ResultStatus
-from tailrace.protocol.state import formats, snapshots
+from tailrace.protocol.state import formats, lineage, snapshots
 from tailrace.protocol.state.snapshots import Segment
 
 FORMAT = 2
@@ -23,6 +23,8 @@ DEFINITION = "definition"
 """The digest of the analysis that made each row. It is empty where that is not known."""
 ORDER = "tailrace_order"
 """The attribute that has a variable's place among the fields of its first value, unless that is 0."""
+LARGE = "tailrace_large"
+"""The attribute of a variable that has integers which a float64 would round."""
 ITEMS = "tailrace_items"
 """The attribute of a variable that came from a tuple of numbers. It has their names."""
 
@@ -41,21 +43,32 @@ class Contents(formats.Versioned, frozen=True):
     job: str = ""
     """The name of the job that was last submitted for this directory."""
     recipe: str = ""
-    """A digest of that job's source file."""
+    """A digest of that job's source file. It is empty if another command submitted the job."""
     job_id: int = 0
     replaced_id: int = 0
-    """The first of the jobs before that one whose results may not all be recorded yet."""
+    """A job before that one whose results may not all be recorded yet."""
 
 
 def surviving(runs: Sequence[RecordedRun]) -> dict[str, int]:
-    """For each run in the history of the latest: the step from which a later run supersedes it."""
+    """For the latest run and then each that it follows: the step from which a later run supersedes it."""
     ids = ["", *(run.id for run in runs)]
+    known = set(ids[1:])
     return snapshots.surviving(
         [
-            Segment(run.id, run.first_step, run.first_step, run.follows if run.follows in ids[1:] else before)
+            Segment(run.id, run.first_step, run.first_step, run.follows if run.follows in known else before)
             for before, run in zip(ids, runs, strict=False)
         ]
     )
+
+
+def with_segments(runs: Sequence[RecordedRun], segments: Sequence[Segment]) -> list[RecordedRun]:
+    """The runs, with what a campaign's history says of them and of others."""
+    by_id = {run.id: run for run in runs}
+    order = lineage.interleaved(list(by_id), [segment.run for segment in segments])
+    for segment in segments:
+        follows = segment.follows or (by_id[segment.run].follows if segment.run in by_id else "")
+        by_id[segment.run] = RecordedRun(segment.run, segment.first_step, follows)
+    return [by_id[run] for run in order]
 
 
 def read(directory: Path) -> Contents:
@@ -69,3 +82,4 @@ def read(directory: Path) -> Contents:
 
 def write(lock: storage.WriterLock, manifest: Contents) -> None:
     lock.replace_file(lock.directory / FILE_NAME, formats.encode(manifest))
+    lock.sync()

@@ -9,7 +9,8 @@ import numpy as np
 
 from tailrace import storage
 from tailrace.recording import manifest, stores
-from tailrace.recording.manifest import DEFINITION, ROW, SUPERSEDED
+from tailrace.recording.manifest import DEFINITION, LARGE, ROW, SUPERSEDED
+from tailrace.recording.values import has_large_integers, missing
 
 if TYPE_CHECKING:
     import xarray as xr
@@ -23,8 +24,11 @@ def open_results(directory: str | os.PathLike[str], superseded: bool = False) ->
     With `superseded=True` the datasets also have the results that a later run went back over. A step can then
     occur twice, so they lie along `row`, in the order in which they were recorded.
     """
-    datasets = read_datasets(Path(directory).expanduser(), superseded)
-    for analysis, data in datasets.items():
+    datasets = read_datasets(directory := Path(directory).expanduser(), superseded=True)
+    paths = stores.by_analysis(directory)
+    for analysis, stored in datasets.items():
+        stored.update(_exact_values(stored, paths[analysis]))
+        data = datasets[analysis] = stored if superseded else _surviving(stored)
         # xarray cannot mask NumPy's own strings, so one text would make `where` fail for the whole dataset.
         data.update({name: each.astype(object) for name, each in data.items() if each.dtype.kind == "T"})
         known = (data[DEFINITION].values != "") & (data["status"].values == "ok")
@@ -38,16 +42,45 @@ def open_results(directory: str | os.PathLike[str], superseded: bool = False) ->
     return datasets
 
 
+def _exact_values(data: "xr.Dataset", path: Path) -> dict[str, "xr.Variable"]:
+    """The variables that need Python's objects, because their own type has no place for a missing value.
+
+    Those are integers that xarray would round to floats, and flags. A missing flag is None, since NaN would
+    count as true.
+    """
+    import zarr
+
+    exact, has_value, keys = {}, data["status"].values == "ok", stores.read_commit(path).keys_by_name()
+    for name, each in data.items():
+        is_large = each.attrs.pop(LARGE, False)
+        if each.dtype == bool and each.ndim == 1 and not has_value.all():
+            exact[str(name)] = each.variable.copy(data=np.where(has_value, each.values, np.array(None)))
+        elif is_large or (each.ndim == 1 and np.dtype(each.encoding.get("dtype", float)).kind in "iu"):
+            array = zarr.open_array(
+                zarr.storage.LocalStore(path, read_only=True), path=keys[str(name)], mode="r"
+            )
+            if has_large_integers(stored := np.asarray(array[: len(has_value)])):
+                cells = np.where(stored == missing(stored.dtype), np.nan, stored.astype(object))
+                exact[str(name)] = each.variable.copy(data=cells)
+    return exact
+
+
 def read_datasets(directory: Path, superseded: bool = False) -> dict[str, "xr.Dataset"]:
     """As `open_results`, but silent about changed definitions, for a reader that comes again and again."""
     manifest.read(directory)
     datasets = {}
     for analysis, path in stores.by_analysis(directory).items():
-        data = _open_store(path)
-        if not superseded:
-            data = data.isel({ROW: ~data[SUPERSEDED].values}).drop_vars(SUPERSEDED).swap_dims({ROW: "step"})
-        datasets[analysis] = data
+        try:
+            data = _open_store(path)
+        except (ValueError, RuntimeError) as error:  # The second is what Zarr's decompressor raises.
+            logger.warning("%s is damaged, and is left out: %s", path, error)
+            continue
+        datasets[analysis] = data if superseded else _surviving(data)
     return datasets
+
+
+def _surviving(data: "xr.Dataset") -> "xr.Dataset":
+    return data.isel({ROW: ~data[SUPERSEDED].values}).drop_vars(SUPERSEDED).swap_dims({ROW: "step"})
 
 
 def _open_store(path: Path) -> "xr.Dataset":
@@ -66,6 +99,8 @@ def _open_store(path: Path) -> "xr.Dataset":
         if key in data.variables:
             variable = data.variables[key]
             variable.attrs.pop(storage.TRUE_NAME, None)
+            if storage.TIME_UNITS in variable.attrs:
+                variable.attrs["units"] = variable.attrs.pop(storage.TIME_UNITS)
             (coords if key in data.coords or ROW not in variable.dims else variables)[name] = variable
         elif key in data.dims:  # Format 1 put the coordinates of an axis like `r/a` in a group of their own.
             array = zarr.open_array(store, path=key, mode="r")
@@ -77,4 +112,5 @@ def _open_store(path: Path) -> "xr.Dataset":
         name: xr.Variable([ROW], np.repeat(value, rows), fastpath=True) for name, value in unknown.items()
     }
     data.attrs.pop(storage.TRUE_NAME, None)
+    coords[SUPERSEDED].load()  # This shows most damage here, where the store can be named.
     return xr.Dataset(variables, blank | coords, data.attrs)

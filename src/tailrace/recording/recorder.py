@@ -1,11 +1,17 @@
-"""Follows a job's analyses, and appends their results to a recording."""
+"""Appends the results of a campaign's analyses to a recording."""
 
 import errno
+import logging
 import os
-from collections.abc import Callable, Iterator, Mapping
+import secrets
+import threading
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from contextlib import suppress
+from dataclasses import dataclass
+from functools import partial
 from itertools import chain
 from pathlib import Path
-from typing import Any, Self
+from typing import Any, Self, TypeVar
 
 from msgspec.structs import replace
 
@@ -13,31 +19,63 @@ from tailrace import storage
 from tailrace.client import Job, Result
 from tailrace.client.columns import fields_of
 from tailrace.client.job import Results
-from tailrace.client.streams import merged, with_gaps
+from tailrace.client.streams import with_gaps
 from tailrace.errors import ResultsMissed
 from tailrace.protocol.control.jobs import Steps
-from tailrace.recording import manifest, stores
+from tailrace.protocol.state.formats import DamagedError
+from tailrace.protocol.state.snapshots import Segment
+from tailrace.recording import manifest, schemas, stores
 from tailrace.recording.archive import Archive
-from tailrace.recording.manifest import MISSED, Contents, RecordedRun
+from tailrace.recording.manifest import MISSED, Contents
+
+logger = logging.getLogger("tailrace")
+T = TypeVar("T")
 
 LOCK = "recording.lease"
 BATCH_ROWS = 4096
 BATCH_BYTES = 16 << 20
 UNRECORDED = "the run before the restart ended before this result was recorded"
 REPLACED = "its job was replaced before this result was recorded"
+NOT_BEGUN = "its job had not begun"
 MOST_GAP_ROWS = 100_000
 """A longer gap comes from a wrong `first_step`, and only its beginning is marked."""
+
+
+@dataclass
+class Reading:
+    """How far the recording of one analysis of one job has come. Another thread may watch it."""
+
+    next_step: int = 0
+    """The results before this step are on disk."""
+    idle_polls: int | None = None
+    """How often it was found waiting for the same result. None unless it is waiting for the cluster."""
+
+    def __post_init__(self) -> None:
+        self._mutex = threading.Lock()
+
+    def poll(self) -> None:
+        with self._mutex:
+            if self.idle_polls is not None:
+                self.idle_polls += 1
+
+    def set_waiting(self, is_waiting: bool) -> None:
+        with self._mutex:
+            self.idle_polls = 0 if is_waiting else None
 
 
 class Recorder:
     """The only writer of a directory. If it is killed, another goes on where it stopped.
 
     It does the same itself after the disk was full or failed: it starts again from what is committed.
+    Threads may share it, and write in turn.
     """
 
     def __init__(self, directory: str | os.PathLike[str]) -> None:
-        self._directory = Path(directory).expanduser()
+        self.directory = Path(directory).expanduser()
         self._lock: storage.WriterLock | None = None
+        self._mutex, self._is_closed = threading.Lock(), False
+        self._archives: dict[str, Archive] | None = None
+        """By analysis. None until the stores are opened, and again after a write has failed."""
         self.manifest = Contents(manifest.FORMAT)
         try:
             self.note(format=manifest.FORMAT)
@@ -49,21 +87,63 @@ class Recorder:
         """Changes fields of the manifest."""
         self._persist(lambda lock: self._write_manifest(lock, replace(self.manifest, **changes)))
 
-    def record(
-        self, job: Job, first_step: int = 0, follows: str = "", asked: Mapping[str, Steps] = {}
-    ) -> None:
-        """Appends what is not yet recorded of the job's run, and returns once the job's results end.
+    def note_runs(self, segments: Sequence[Segment]) -> None:
+        """Enters a campaign's runs, and hides the rows that they supersede."""
 
-        `first_step` is the number of the run's first put. Earlier runs are superseded from that step on.
-        `follows` is the run that it restarted from, by default the latest that is recorded.
-        `asked` has the steps of each analysis that does not ask for all.
+        def write(lock: storage.WriterLock) -> None:
+            if not self.knows(segments):
+                runs = manifest.with_segments(self.manifest.runs, segments)
+                self._write_manifest(lock, replace(self.manifest, runs=runs))
+            self._open_archives(lock)
+
+        self._persist(write)
+
+    def knows(self, segments: Sequence[Segment]) -> bool:
+        runs = self.manifest.runs
+        return manifest.with_segments(runs, segments) == runs
+
+    def has_runs(self, runs: Iterable[str]) -> bool:
+        return {each.id for each in self.manifest.runs}.issuperset(runs)
+
+    def record(self, job: Job, analysis: str, asked: Steps, reading: Reading) -> None:
+        """Adds what is not yet recorded of the analysis, and returns once its results end.
+
+        The job's run must be noted. If a later job is recorded first, the steps between are marked as
+        missed, and this fills those rows in.
         """
-        self._persist(lambda lock: self._record(lock, job, RecordedRun(job.run, first_step, follows), asked))
+        run, labels, definition = job.run, job.labels(analysis), job.definition(analysis)
+        schema = job.schema(analysis)
+
+        def add(lock: storage.WriterLock, batch: list[Result]) -> int:
+            archive = self._archive(lock, analysis)
+            if archive.is_open_for(run):
+                last = archive.last_step(run)
+                new = [each for each in batch if last is None or each.step > last]
+                archive.note_schema(schema)
+                if rows := self._gap(archive, run, asked, new[0].step if new else None) + new:
+                    archive.append(rows, labels, definition)
+            archive.fill_in(batch, labels, definition)
+            last, missed = archive.last_step(run), None if batch else archive.first_missed_step(run)
+            return missed if missed is not None else 0 if last is None else last + 1
+
+        reading.next_step = self._persist(lambda lock: add(lock, []))
+        results = job.results(analysis, start=reading.next_step)
+        results.is_strict = False
+        reading.set_waiting(True)
+        for batch in _batches(results, run):
+            reading.set_waiting(False)
+            self._persist(partial(add, batch=batch))
+            reading.next_step = batch[-1].step + 1 if batch else reading.next_step
+            reading.set_waiting(True)
 
     def close(self) -> None:
+        self._is_closed = True
+        self._let_go()
+
+    def _let_go(self) -> None:
         if self._lock:
             self._lock.release()
-        self._lock = None
+        self._lock = self._archives = None
 
     def __enter__(self) -> Self:
         return self
@@ -71,93 +151,115 @@ class Recorder:
     def __exit__(self, *exception: object) -> None:
         self.close()
 
-    def _persist(self, write: Callable[[storage.WriterLock], None]) -> None:
-        def attempt() -> None:
+    def _persist(self, write: Callable[[storage.WriterLock], T]) -> T:
+        def attempt() -> T:
+            if self._is_closed:
+                raise ValueError("the recorder is closed")
             lock = self._lock if self._lock and self._lock.is_held() else self._take_directory()
             try:
-                write(lock)
-            except OSError:
-                if lock.is_held():
+                return write(lock)
+            except Exception as error:
+                self._archives = None
+                if lock.is_held() or not isinstance(error, OSError | ValueError):
                     raise
                 raise OSError(errno.ESTALE, "its lock has lapsed") from None
 
-        storage.despite_disk_faults(attempt, f"The recording in {self._directory} is held up")
+        with self._mutex:
+            return storage.despite_disk_faults(attempt, f"The recording in {self.directory} is held up")
 
     def _take_directory(self) -> storage.WriterLock:
-        directory = self._directory
-        self.close()
+        directory, path = self.directory, self.directory / manifest.FILE_NAME
+        self._let_go()
         directory.mkdir(parents=True, exist_ok=True)
         try:
-            self._lock = storage.WriterLock(directory / LOCK, wait=False)
+            lock = self._lock = storage.WriterLock(directory / LOCK, wait=False)
         except storage.LockedError:
             raise OSError(f"another recorder is writing to {directory}: stop it, or use another") from None
         try:
-            if storage.exists(directory / manifest.FILE_NAME):
+            if storage.exists(path):
                 self.manifest = manifest.read(directory)
-            elif foreign := stores.paths(directory):
+                return lock
+            if foreign := stores.paths(directory):
                 raise ValueError(
                     f"{directory} has {foreign[0].name}, but is no recording: use another directory"
                 )
-        except OSError:
-            self.close()  # The next try must not write a manifest in place of one that it has not read.
+            if self.manifest.job:
+                logger.warning("%s was moved or removed, so a new recording begins there.", directory)
+            manifest.write(lock, self.manifest)
+            storage.sync(directory.parent)
+        except DamagedError:
+            logger.warning("%s is damaged, and is made again from the saved states' list of runs.", path)
+        except BaseException:
+            self._let_go()  # The next try must not write a manifest in place of one that it has not read.
             raise
-        return self._lock
+        return lock
 
     def _write_manifest(self, lock: storage.WriterLock, contents: Contents) -> None:
         manifest.write(lock, contents)
         self.manifest = contents
 
-    def _record(
-        self, lock: storage.WriterLock, job: Job, run: RecordedRun, asked: Mapping[str, Steps]
-    ) -> None:
-        if all(each.id != run.id for each in self.manifest.runs):
-            self._write_manifest(lock, replace(self.manifest, runs=[*self.manifest.runs, run]))
-        if self.manifest.runs[-1].id != run.id:
-            return
-        archives = {name: Archive(lock, path) for name, path in stores.by_analysis(self._directory).items()}
-        for name in job.analyses:
-            archives[name] = archives.get(name) or Archive.create(
-                lock, stores.new_path(self._directory, name), name
-            )
+    def _open_archives(self, lock: storage.WriterLock) -> dict[str, Archive]:
+        if (archives := self._archives) is None:
+            archives = {}
+            for analysis, path in stores.by_analysis(self.directory).items():
+                try:
+                    archives[analysis] = Archive(lock, path)
+                    schemas.read(path)
+                except DamagedError as error:
+                    logger.warning("%s", error)
+                    if analysis in archives:
+                        _set_aside(path.with_suffix(schemas.ENDING))
         for archive in archives.values():
             archive.supersede(self.manifest.runs)
-        streams = {}
-        for name in job.analyses:
-            steps = asked.get(name, Steps())
-            if gap := self._gap_before_run(archives[name], steps):
-                archives[name].append(gap, {}, "")
-            archives[name].note_schema(job.schema(name))
-            start = archives[name].next_step(run.id)
-            streams[name] = _batches(job.results(name, start=start), run.id, steps, start)
-        for name, batch in merged(streams):
-            archives[name].append(batch, job.labels(name), job.definition(name))
+        self._archives = archives
+        return archives
 
-    def _gap_before_run(self, archive: Archive, asked: Steps) -> list[Result]:
-        """A row for each step before the latest run's first that the run before it left unrecorded."""
-        runs, last = self.manifest.runs, archive.last_surviving_step()
-        earlier = list(manifest.surviving(runs))[1:]
-        if last is None or not earlier:
-            return []
-        return _missed(asked.between(last + 1, runs[-1].first_step), UNRECORDED, earlier[0])
+    def _archive(self, lock: storage.WriterLock, analysis: str) -> Archive:
+        if analysis not in (archives := self._open_archives(lock)):
+            path = stores.new_path(self.directory, analysis)
+            if path in stores.paths(self.directory):
+                for damaged in filter(storage.exists, (path.with_suffix(schemas.ENDING), path)):
+                    _set_aside(damaged)
+            archives[analysis] = Archive.create(lock, path, analysis)
+            archives[analysis].supersede(self.manifest.runs)
+        return archives[analysis]
+
+    def _gap(self, archive: Archive, run: str, asked: Steps, next_step: int | None) -> list[Result]:
+        """A row for each step that lacks one, in the runs that this one follows and then up to its next."""
+        runs, rows = self.manifest.runs, list[Result]()
+        first_steps = {each.id: each.first_step for each in runs}
+        if (last := archive.last_step(run)) is None:
+            _, *stops = manifest.surviving(runs[: list(first_steps).index(run) + 1]).items()
+            last_steps = [archive.last_step(earlier) for earlier, _ in stops]
+            count = next((n + 1 for n, each in enumerate(last_steps) if each is not None), 0)
+            for (earlier, stop), recorded in zip(stops[:count][::-1], last_steps[:count][::-1], strict=True):
+                start = first_steps[earlier] if recorded is None else recorded + 1
+                rows += _missed(asked.between(start, stop)[: MOST_GAP_ROWS - len(rows)], UNRECORDED, earlier)
+        if next_step is None:
+            return rows
+        start, reason = (first_steps[run], NOT_BEGUN) if last is None else (last + 1, REPLACED)
+        return rows + _missed(asked.between(start, next_step), reason, run)
 
 
-def _batches(results: Results, run: str, asked: Steps, start: int) -> Iterator[list[Result]]:
-    """Waits for one result, and adds those that are published already. So a slow disk gets larger writes.
+def _set_aside(path: Path) -> None:
+    aside = path.rename(path.with_name(f"{path.name}.damaged-{secrets.token_hex(4)}"))
+    logger.warning("%s is kept as %s, and the recording goes on without it.", path, aside.name)
 
-    If an earlier job has recorded the run up to `start`, the steps between that and this job's are marked.
-    """
+
+def _batches(results: Results, run: str) -> Iterator[list[Result]]:
+    """Waits for one result, and adds those that are published already. So a slow disk gets larger writes."""
     for first in with_gaps(results):
         batch: list[Result] = []
         size_bytes = 0
-        if start:
-            stop = first.steps[0] if isinstance(first, ResultsMissed) else first.step
-            batch, start = _missed(asked.between(start, stop), REPLACED, run), 0
         for each in chain([first], _so_far(results)):
             if isinstance(each, ResultsMissed):
                 batch += _missed(each.steps, "no longer retained", run)
             else:
                 batch.append(each)
-                size_bytes += sum(getattr(field.value, "nbytes", 0) for field in fields_of(each.value, {}))
+                with suppress(Exception):  # The archive says what is wrong with such a value.
+                    size_bytes += sum(
+                        getattr(field.value, "nbytes", 0) for field in fields_of(each.value, {})
+                    )
             if len(batch) >= BATCH_ROWS or size_bytes >= BATCH_BYTES:
                 break
         yield batch

@@ -34,12 +34,17 @@ def layout(row_shape: list[int]) -> dict[str, Any]:
     return {"chunks": (SHARD_ROWS, *row_shape), "serializer": codec, "compressors": None}
 
 
-def append(lock: storage.WriterLock, path: Path, places: range, rows: Mapping[int, NDArray[Any]]) -> None:
-    """Sets the places after a shard's committed rows to the given rows, or to missing."""
+def append(
+    lock: storage.WriterLock, path: Path, places: range, rows: Mapping[int, NDArray[Any]], committed: int
+) -> None:
+    """Sets places that have no committed value to the given rows, or to missing.
+
+    `committed` counts the rows that the store has from the shard's first on.
+    """
     if not storage.exists(path):
         lock.replace_file(path, _NO_ROW * SHARD_ROWS)
     with lock.editing(path) as file:
-        earlier = file.read(places.start * _ENTRY.size)
+        earlier = file.read(min(max(committed, places.start), SHARD_ROWS) * _ENTRY.size)
         ends = (offset + size for offset, size in _ENTRY.iter_unpack(earlier) if offset != _NOWHERE)
         file.truncate(max(ends, default=SHARD_ROWS * _ENTRY.size))  # A failed append may have left bytes.
         entries = dict.fromkeys(places, _NO_ROW)
@@ -47,5 +52,7 @@ def append(lock: storage.WriterLock, path: Path, places: range, rows: Mapping[in
             data = Zstd().encode(row.astype(row.dtype.newbyteorder("<"), copy=False).tobytes())
             entries[place] = _ENTRY.pack(file.seek(0, os.SEEK_END), len(data))
             file.write(data)
+        file.flush()
+        os.fsync(file.fileno())  # No entry may reach the disk before its bytes.
         file.seek(places.start * _ENTRY.size)
         file.write(b"".join(entries.values()))

@@ -7,11 +7,13 @@ array's length, and is written last, so it commits new rows. Readers see no row 
 import json
 import os
 from collections.abc import Mapping
+from contextlib import suppress
 from pathlib import Path
 from typing import Any, NamedTuple
 from urllib.parse import unquote
 
 from tailrace import storage
+from tailrace.protocol.state.formats import DamagedError
 from tailrace.recording.manifest import DEFINITION
 
 ENDING = ".zarr"
@@ -31,8 +33,11 @@ class Commit(NamedTuple):
 
 
 def read_commit(store: Path) -> Commit:
-    group = json.loads((store / METADATA).read_bytes())
-    return Commit(group["attributes"], group["consolidated_metadata"]["metadata"])
+    try:
+        group = json.loads((store / METADATA).read_bytes())
+        return Commit(group["attributes"], group["consolidated_metadata"]["metadata"])
+    except (FileNotFoundError, ValueError, KeyError) as error:
+        raise DamagedError(f"{store / METADATA} is damaged ({error!r})") from None
 
 
 def write_commit(lock: storage.WriterLock, store: Path, commit: Commit) -> None:
@@ -40,7 +45,9 @@ def write_commit(lock: storage.WriterLock, store: Path, commit: Commit) -> None:
     by_key = {key: commit.members[key] for key in sorted(commit.members, key=str.casefold)}
     members = {"kind": "inline", "must_understand": False, "metadata": by_key}
     group = {"zarr_format": 3, "node_type": "group", "attributes": commit.attributes}
+    lock.sync()  # What it commits must reach the disk first.
     lock.replace_file(store / METADATA, json.dumps(group | {"consolidated_metadata": members}).encode())
+    lock.sync()
 
 
 def paths(directory: Path) -> list[Path]:
@@ -48,10 +55,14 @@ def paths(directory: Path) -> list[Path]:
 
 
 def by_analysis(directory: Path) -> dict[str, Path]:
-    return {
-        read_commit(path).attributes.get(storage.TRUE_NAME, unquote(path.name.removesuffix(ENDING))): path
-        for path in paths(directory)
-    }
+    return {_analysis(path): path for path in paths(directory)}
+
+
+def _analysis(path: Path) -> str:
+    name = unquote(path.name.removesuffix(ENDING))
+    with suppress(DamagedError):  # Whoever opens the store says so.
+        name = read_commit(path).attributes.get(storage.TRUE_NAME, name)
+    return name
 
 
 def new_path(directory: Path, analysis: str) -> Path:

@@ -21,11 +21,11 @@ from tailrace.dashboard.server import link, serving
 from tailrace.dashboard.views.sheets import Viewpoint
 from tailrace.dashboard.views.values import summary
 from tailrace.protocol.arrays.labels import Labels
-from tailrace.recording.recorder import Recorder
 from tests.cluster.browser import PHONE, card, hover, open_page, point, saved_table
 from tests.cluster.commands import Command, run
 from tests.system import eventually
 from tests.unit.campaign.test_recording import SAMPLES, Job, ok
+from tests.unit.campaign.test_recording import record as record_job
 
 PLANE = Labels(("r", "z"), {"r": (0.5, 1.0, 1.5, 2.0), "z": (3.0, 2.0, 1.0)}, "V", {"r": "m", "z": "m"})
 
@@ -47,8 +47,7 @@ def record(directory, run, data, first_step):
         name: [replace(each, step=first_step + each.step, time=first_step + each.time) for each in rows]
         for name, rows in results.items()
     }
-    with Recorder(directory) as recorder:
-        recorder.record(Job(run, moved, {"": PLANE}), first_step)
+    record_job(directory, Job(run, moved, {"": PLANE}), first_step)
     return moved
 
 
@@ -56,9 +55,8 @@ def test_a_recording_is_drawn_as_its_results_were(tmp_path):
     data = np.random.default_rng(0).random((8, 4, 3))
     data[[2, 3, 4, 7], 1, 2] = 3, 5, 4, np.nan
     results = record(tmp_path, "first", data[:7], 0)
-    with Recorder(tmp_path) as recorder:
-        late = [Result(7, None, "skipped", reason="overload"), Result(8, 8.0, "failed", reason="oops")]
-        recorder.record(Job("first", dict.fromkeys(results, late)))
+    late = [Result(7, None, "skipped", reason="overload"), Result(8, 8.0, "failed", reason="oops")]
+    record_job(tmp_path, Job("first", dict.fromkeys(results, late)))
     recording = Recording(tmp_path)
     snapshot = recording.snapshot()
     assert (snapshot.counts, snapshot.skip_reason, snapshot.held) == ((8, 8, 1), "overload", (0, 6))
@@ -114,7 +112,7 @@ def test_a_recorded_campaign_is_drawn_as_the_live_one_was(cluster, client, tmp_p
         "psi": tailrace.Block((4, 3), (0, 0), (4, 3), float, dims=PLANE.dims, coords=PLANE.coords, units="V"),
     }
     job = client.submit(recipe)
-    with Monitor(client) as live, Recorder(tmp_path) as recorder:
+    with Monitor(client) as live:
         for fields, steps in zip(data, [range(8), range(5, 10)], strict=True):
             with tailrace.Bridge(
                 cluster.address, rank=0, size=1, arrays=blocks, first_step=steps[0]
@@ -122,7 +120,7 @@ def test_a_recorded_campaign_is_drawn_as_the_live_one_was(cluster, client, tmp_p
                 for step in steps:
                     assert bridge.wait_for_analysis(60)
                     bridge.put({"phi": fields[step], "psi": fields[step, 54:58, 6:9]}, time=step / 4).wait(60)
-            recorder.record(job.latest(), steps[0])
+            record_job(tmp_path, job.latest(), steps[0])
         eventually(lambda: {panel.step for panel in live.snapshot().panels} == {9})
         recording = Recording(tmp_path)
         shown, recorded = drawn(live), drawn(recording)
@@ -169,8 +167,7 @@ def test_a_recorded_value_may_be_empty_or_lack_members_and_an_alert_may_be_none(
         "found": [np.arange(2), np.zeros(1, int), np.zeros(0)],
         "members": [{"count": 0}, {"name": "edge"}],
     }
-    with Recorder(tmp_path) as recorder:
-        recorder.record(Job("first", {name: ok(values) for name, values in analyses.items()}))
+    record_job(tmp_path, Job("first", {name: ok(values) for name, values in analyses.items()}))
     recording = Recording(tmp_path)
     assert [stretch.first_step for stretch in recording.snapshot().alerts] == [1]
     for name in "found", "members":
@@ -180,8 +177,7 @@ def test_a_recorded_value_may_be_empty_or_lack_members_and_an_alert_may_be_none(
 
 def test_a_long_recording_is_read_in_batches_and_a_value_may_change_its_shape(tmp_path):
     values = [np.full(2 + (step >= 1500), float(step)) for step in range(2500)]
-    with Recorder(tmp_path) as recorder:
-        recorder.record(Job("first", {"curve": ok(values)}, batch=4096))
+    record_job(tmp_path, Job("first", {"curve": ok(values)}, batch=4096))
     recording = Recording(tmp_path)
     assert recording.snapshot().banner.state == "Still reading"
     with recording:
@@ -195,8 +191,7 @@ def test_a_recording_shows_the_steps_that_triggered_a_capture(tmp_path):
     def recipe(arrays):
         return {"kept": tailrace.capture(arrays["phi"], when=arrays["phi"].max(axis=1) > 0)}
 
-    with Recorder(tmp_path) as recorder:
-        recorder.record(Job("first", tailrace.evaluate(recipe, {"phi": np.array([[0.0], [1], [0]])})))
+    record_job(tmp_path, Job("first", tailrace.evaluate(recipe, {"phi": np.array([[0.0], [1], [0]])})))
     (tmp_path / "kept.schemas.json").unlink()  # Format 1 has none.
     recording = Recording(tmp_path)
     sheets = [recording.sheet("recorded kept", Viewpoint(step)) for step in (1, 2)]
@@ -242,8 +237,9 @@ def test_a_phone_shows_every_burst_and_what_is_left_out_and_a_tap_only_reads_a_v
     curves[50:950:75, 1] = 0.7  # These twelve bursts lie nearer to the median than the rest of their row.
     noisy = [Alert(step % 2 == 1, step % 2, 1.0, ()) for step in range(1000)]
     rare = [Alert(step == 3, int(step == 3), 1.0, ()) for step in range(1000)]
-    with Recorder(tmp_path) as recorder:
-        recorder.record(Job("first", {"curve": ok(curves), "noisy": ok(noisy), "rare": ok(rare)}, batch=1000))
+    record_job(
+        tmp_path, Job("first", {"curve": ok(curves), "noisy": ok(noisy), "rare": ok(rare)}, batch=1000)
+    )
     with (
         Recording(tmp_path) as recording,
         serving(recording, "token", "127.0.0.1", 0) as url,

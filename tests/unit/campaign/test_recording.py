@@ -18,8 +18,9 @@ from tailrace.client.tables import to_xarray
 from tailrace.protocol.arrays.labels import Labels
 from tailrace.protocol.control.jobs import Steps
 from tailrace.protocol.state.schemas import ResultSchema
+from tailrace.protocol.state.snapshots import Segment
 from tailrace.recording import archive, shards
-from tailrace.recording.recorder import LOCK, Recorder
+from tailrace.recording.recorder import LOCK, Reading, Recorder
 
 SAMPLES = Path(__file__).parents[1] / "samples"
 RADIUS = Labels(("r",), {"r": (0.5, 1.0)}, "V", {"r": "m"})
@@ -64,9 +65,12 @@ def ok(values, first=0):
     return [Result(step, step / 2, "ok", value) for step, value in enumerate(values, first)]
 
 
-def record(directory, job, first_step=0):
+def record(directory, job, first_step=0, follows="", asked={}):  # noqa: B006
     with Recorder(directory) as recorder:
-        recorder.record(job, first_step)
+        if not recorder.has_runs([job.run]):
+            recorder.note_runs([Segment(job.run, first_step, first_step, follows)])
+        for name in job.analyses:
+            recorder.record(job, name, asked.get(name, Steps()), Reading())
 
 
 def write_sample(directory):
@@ -284,7 +288,7 @@ def test_a_disk_that_is_full_for_a_while_costs_no_row(tmp_path, monkeypatch, fil
 
 
 @pytest.mark.parametrize(
-    "paused_in", [(shards, "Zstd"), (archive.Archive, "_extend"), (archive.Archive, "_commit")]
+    "paused_in", [(shards, "Zstd"), (archive.Archive, "_write"), (archive.Archive, "_commit")]
 )
 def test_a_recorder_that_wakes_after_it_was_replaced_changes_no_row(tmp_path, monkeypatch, paused_in):
     def rows(first, stop, offset=0):
@@ -331,9 +335,14 @@ def test_a_value_that_changes_its_shape_type_or_coordinates_gets_another_variabl
     moved = Labels(("r",), {"r": (2.0, 3.0)})
     record(tmp_path, Job("b", {"x": ok([[5, 6], 7], 3)}, {"": moved}), first_step=3)
     data = tailrace.open_results(tmp_path)["x"]
-    assert [list(data[name].dropna("step").step) for name in sorted(data)] == [[0, 2], [1], [3]]
+    assert [list(data[name].dropna("step").step) for name in sorted(data)] == [
+        [0, 2],
+        [1],
+        [3],
+        list(range(5)),
+    ]
     assert list(data["value#3_r"]) == [2, 3]
-    assert "is not recorded" in data.reason.values[4]
+    assert list(data["value#4"].values) == ["", "", "", "", "7"]
 
 
 def test_to_xarray_labels_the_axes_and_keeps_different_coordinates_apart():
@@ -361,9 +370,8 @@ def test_what_is_not_this_recorders_is_refused(tmp_path, monkeypatch):
 def test_steps_that_a_killed_recorder_left_out_before_a_restart_are_marked(tmp_path):
     record(tmp_path, Job("a", {"x": ok([0, 1]), "rare": ok([0])}))
     for _ in range(2):
-        with Recorder(tmp_path) as recorder:
-            second = Job("b", {"x": ok([5], 5), "rare": ok([6], 6), "added": ok([5], 5)})
-            recorder.record(second, 5, "a", {"rare": Steps(stride=3)})
+        second = Job("b", {"x": ok([5], 5), "rare": ok([6], 6), "added": ok([5], 5)})
+        record(tmp_path, second, 5, "a", {"rare": Steps(stride=3)})
     found = {
         name: dict(zip(data.step.values.tolist(), data.status.values.tolist(), strict=True))
         for name, data in tailrace.open_results(tmp_path).items()

@@ -55,8 +55,11 @@ def writing(path: Path, plan: ShardPlan, event_step: int, steps: Sequence[int]) 
 
         yield sink
         times[:] = np.array([by_step[step] for step in steps])
+        for each in (*draft.rglob("*"), draft):
+            storage.sync(each)
         marker.unlink()  # This fails if a later recorder swept the draft, and Zarr made part of it again.
         draft.rename(path)
+        storage.sync(path.parent)
     finally:
         shutil.rmtree(folder)
 
@@ -83,8 +86,8 @@ def _lay_out(path: Path, plan: ShardPlan, event_step: int, steps: Sequence[int])
     coords: dict[str, Any] = {"step": list(steps), "time": ("step", np.zeros(len(steps)))}
     for dim, axis in axes.known.items():
         if axis.coords:  # The axis keeps its name, even if the array of its coordinates cannot have it.
-            coords[storage.file_name(dim)] = (dim, list(axis.coords), axis.attrs)
-    units = {"units": plan.labels.units} if plan.labels.units else {}
+            coords[storage.file_name(dim)] = (dim, list(axis.coords), storage.unit_attributes(axis.units))
+    units = storage.unit_attributes(plan.labels.units)
     dataset = xr.Dataset(
         {"value": (("step", *dims), da.zeros(shape, dtype=plan.dtype, chunks=-1), units)},
         coords,

@@ -6,6 +6,10 @@ import msgspec
 from msgspec import Struct
 
 
+class DamagedError(ValueError):
+    """A file cannot be read in any format."""
+
+
 class Versioned(Struct, frozen=True):
     format: int
 
@@ -23,7 +27,7 @@ def decode(text: bytes, kind: type[Described], known_format: int, path: object) 
         if 1 <= (found := msgspec.json.decode(text, type=Versioned).format) <= known_format:
             return msgspec.json.decode(text, type=kind)
     except msgspec.DecodeError as error:
-        raise ValueError(f"{path} is damaged ({error}): restore it, or use another directory") from None
+        raise DamagedError(f"{path} is damaged ({error}): restore it, or use another directory") from None
     raise ValueError(
         f"{path} has format {found}, and this Tailrace reads up to {known_format}: upgrade Tailrace"
     )

@@ -1,0 +1,409 @@
+"""Keeps a campaign in a directory: follows its recipe from run to run and through replacements.
+
+One loop watches the cluster, and starts a thread for each piece of work: recording one analysis of one job,
+noting the runs, and saving the states. So nothing that hangs or waits for the disk holds up anything else.
+"""
+
+import logging
+import time
+from collections.abc import Callable, Sequence
+from contextlib import suppress
+from dataclasses import dataclass, field
+from threading import Event, Thread
+from typing import NamedTuple
+
+from tailrace import storage
+from tailrace.client import Job, saving
+from tailrace.client.recipe_job import POLL_S, RecipeJob
+from tailrace.errors import ClusterError
+from tailrace.net import loops
+from tailrace.protocol.control.jobs import Steps
+from tailrace.protocol.control.placement import Campaign, JobEntry, Pipeline, Placement
+from tailrace.protocol.control.run_state import RunState
+from tailrace.recording import Until
+from tailrace.recording.captures import CaptureSaver
+from tailrace.recording.recorder import Reading, Recorder
+
+logger = logging.getLogger("tailrace")
+
+STATES = "states"
+"""The folder of the directory that has the analyses' states."""
+LONGEST_RETRY_S = 60.0
+"""A save that failed is tried again after a pause, which doubles up to this long."""
+STALLED_POLLS = 50
+"""After so many polls without a result, an analysis no longer holds up the same analysis of a later job."""
+
+
+class _Task(Thread):
+    """Work that does not keep the process from exiting."""
+
+    def __init__(self, work: Callable[[], object]) -> None:
+        super().__init__(daemon=True)
+        self._work = work
+        self.error: Exception | None = None
+        self.start()
+
+    def run(self) -> None:
+        try:
+            self._work()
+        except Exception as error:
+            self.error = error
+
+
+@dataclass
+class _Follower:
+    """The recording of one analysis of one job."""
+
+    job: Job
+    pipeline: Pipeline
+    reading: Reading = field(default_factory=Reading)
+    task: _Task | None = None
+    """None while the same analysis of an earlier job is still being recorded."""
+
+    @property
+    def is_done(self) -> bool:
+        return self.task is not None and not self.task.is_alive() and not self.task.error
+
+    @property
+    def is_stalled(self) -> bool:
+        return (self.reading.idle_polls or 0) >= STALLED_POLLS
+
+
+class _Occasion(NamedTuple):
+    """The states are saved whenever this changes."""
+
+    campaign: int
+    run: str
+    is_served: bool
+    checkpoint: int | None
+    finished: frozenset[int]
+    """The pipelines that have reached the end of that run, or of their job."""
+
+
+class Keeper:
+    def __init__(
+        self,
+        recorder: Recorder,
+        recipes: Sequence[RecipeJob],
+        over: Sequence[str],
+        until: Until,
+        states_bytes: int | None,
+        captures_bytes: int,
+    ) -> None:
+        """`recipes` may have results that the directory lacks, and the last is the one to follow.
+
+        The runs that were `over` before the command began are recorded, but do not end it.
+        """
+        self._recorder, self._over, self._until, self._states_bytes = recorder, set(over), until, states_bytes
+        self._directory, self._states = recipes[-1].directory, (recorder.directory / STATES).resolve()
+        self._recipes = {recipe.id: recipe for recipe in recipes}
+        self._campaign = recipes[-1].campaign()
+        self._earlier = {recipe.id for recipe in recipes[:-1]}
+        self._placement, self._run_state = self._directory.placement, RunState()
+        self._heard_at = time.monotonic()
+        self._stopped = Event()
+        self._captures = CaptureSaver(recorder.directory, captures_bytes)
+        self._capturing: dict[int, _Task] = {}
+        """By job. It has every job that is followed."""
+        self._followers: list[_Follower] = []
+        self._noting: _Task | None = None
+        self._saver = _Saver()
+        self._checkpoint: int | None = None
+        """The present run's latest checkpoint that every state has passed."""
+        self._awaited: int | None = None
+        """The checkpoint that they are to pass next."""
+        self._said: set[str] = set()
+
+    def run(self) -> Job | None:
+        """Returns once the command is to end, with the job of the run that ends it."""
+        try:
+            while True:
+                self._look()
+                self._follow()
+                occasion = self._occasion()
+                self._saver.advance(occasion, self._save if self._campaign.is_active else None)
+                self._announce()
+                is_ending, outcome = self._outcome()
+                if is_ending and self._is_noted() and self._saver.has_finished(occasion):
+                    if isinstance(outcome, ClusterError):
+                        raise outcome
+                    return outcome
+                time.sleep(POLL_S)
+        finally:
+            self._stopped.set()
+
+    def _look(self) -> None:
+        """Asks the root worker, and the scheduler only if the root has news of the jobs or cannot tell."""
+        directory, before = self._directory, self._placement
+        stats = None
+        with suppress(ClusterError):
+            stats = loops.call(directory.probe_root()) if directory.placement.members else None
+        placement = directory.placement
+        if stats and not stats.stale:
+            self._heard_at = time.monotonic()
+        if not stats or stats.stale or stats.version != placement.version:
+            try:
+                described = loops.call(directory.describe_once()).placement
+                placement = described if described and described.epoch else directory.placement
+                self._heard_at = time.monotonic()
+            except ClusterError as error:
+                if not stats and time.monotonic() - self._heard_at > directory.timeout_s:
+                    raise ClusterError(
+                        f"the cluster has been silent for {directory.timeout_s:g} s: {error}"
+                    ) from None
+        self._placement = placement
+        self._find_recipes(placement)
+        if placement.run != before.run:
+            self._run_state, self._checkpoint, self._awaited = RunState(), None, None
+        if stats and stats.version == placement.version:
+            self._run_state = stats.run_state
+            self._pass_checkpoints(stats.checkpoint)
+
+    def _find_recipes(self, placement: Placement) -> None:
+        """Goes on to each recipe that has replaced the followed one, and so has taken over its directory."""
+        listed = {each.id: each for each in placement.campaigns}
+        for campaign in placement.campaigns:
+            is_heir = (campaign.cluster, campaign.saved) == (self._campaign.cluster, str(self._states))
+            if is_heir and campaign.id not in self._recipes and campaign.revision >= self._campaign.revision:
+                logger.info("Job %r was replaced, and the recording goes on with the new one.", campaign.name)
+                self._recipes[campaign.id] = RecipeJob(self._directory, campaign)
+        if (latest := listed.get(next(reversed(self._recipes)))) is None:
+            raise ClusterError(f"the cluster no longer retains job {self._campaign.name!r}")
+        self._campaign = latest
+
+    def _campaigns(self) -> list[Campaign]:
+        return [each for each in self._placement.campaigns if each.id in self._recipes]
+
+    def _jobs(self, run: str) -> list[JobEntry]:
+        """The run's jobs that the cluster retains, oldest first."""
+        listed = {job.id: job for job in self._placement.jobs}
+        attempts = [attempt for each in self._campaigns() for attempt in each.attempts if attempt.run == run]
+        return [listed[attempt.job] for attempt in attempts if attempt.job in listed]
+
+    def _follow(self) -> None:
+        listed = {job.id: job for job in self._placement.jobs}
+        for task in [self._noting, *self._capturing.values(), *(each.task for each in self._followers)]:
+            if task and task.error:
+                raise task.error
+        # A job that is discarded before it starts may come again with the same id.
+        self._followers = [each for each in self._followers if each.job.id in listed or not each.is_done]
+        followed = {each.job.id for each in self._followers}
+        self._capturing = {n: task for n, task in self._capturing.items() if n in followed or task.is_alive()}
+        for campaign in self._campaigns():
+            for attempt in campaign.attempts:
+                is_new = attempt.job not in followed and attempt.job in listed
+                if is_new and (job := self._recipes[campaign.id].job_of(attempt)):
+                    self._add(job, listed[attempt.job])
+        busy = set()
+        for follower in self._followers:
+            if follower.task is None and follower.pipeline.name not in busy:
+                self._start(follower)
+            follower.reading.poll()
+            if not (follower.is_done or follower.is_stalled):
+                busy.add(follower.pipeline.name)
+        if not (self._noting and self._noting.is_alive()) and not self._is_noted():
+            self._noting = _Task(self._note)
+
+    def _add(self, job: Job, entry: JobEntry) -> None:
+        self._followers += [_Follower(job, pipeline) for pipeline in entry.by_name().values()]
+        self._capturing[job.id] = _Task(lambda: self._persist(job, lambda: self._captures.follow(job)))
+
+    def _start(self, follower: _Follower) -> None:
+        job, analysis = follower.job, follower.pipeline.name
+
+        def record() -> None:
+            self._note()
+            asked: Steps = job.spec.by_name()[analysis].steps
+            self._recorder.record(job, analysis, asked, follower.reading)
+
+        follower.task = _Task(lambda: self._persist(job, record))
+
+    def _persist(self, job: Job, work: Callable[[], None]) -> None:
+        """Tries again for as long as the job is listed. The loop ends the command if the cluster is gone."""
+        while True:
+            try:
+                work()
+                return
+            except ClusterError as error:
+                if self._stopped.wait(storage.RETRY_S):
+                    return
+                if all(each.id != job.id for each in self._placement.jobs):
+                    self._say(f"Run {job.run} of job {job.name!r} is not recorded to its end: {error}")
+                    return
+
+    def _note(self) -> None:
+        for campaign in self._campaigns()[:-1]:  # A recipe that was cancelled has left no heir its runs.
+            if not self._recorder.has_runs([attempt.run for attempt in campaign.attempts]):
+                self._recorder.note_runs(campaign.history.segments)
+        campaign = self._campaign
+        self._recorder.note_runs(campaign.history.segments)
+        if self._recorder.manifest.job_id != campaign.id:
+            self._recorder.note(job_id=campaign.id, recipe="")
+
+    def _is_noted(self) -> bool:
+        recorder, campaign = self._recorder, self._campaign
+        is_current = recorder.manifest.job_id == campaign.id and recorder.knows(campaign.history.segments)
+        return is_current and not (self._noting and self._noting.is_alive())
+
+    def _pass_checkpoints(self, latest: int | None) -> None:
+        """It awaits one checkpoint at a time, since the states may never catch up with the latest."""
+        run_state, jobs = self._run_state, self._jobs(self._placement.run)
+        cursors = [run_state.cursors.get(each.id) for job in jobs for each in job.pipelines if each.past]
+        open_steps = [step for each in cursors if each and not each.suspended for step in each.uncommitted()]
+        settled = min([run_state.schedule.reached, run_state.schedule.decided, *open_steps])
+        if self._awaited is None and latest != self._checkpoint:
+            self._awaited = latest
+        if self._awaited is not None and self._awaited < settled:
+            self._checkpoint = latest if latest is not None and latest < settled else self._awaited
+            self._awaited = None
+
+    def _occasion(self) -> _Occasion:
+        campaign, run_state = self._campaign, self._run_state
+        run, is_served = next(
+            ((s.run, not s.unserved) for s in reversed(campaign.history.segments)), ("", False)
+        )
+        finished = frozenset(
+            each.id
+            for job in self._placement.jobs
+            if job.campaign in self._recipes
+            for each in job.pipelines
+            if job.is_over
+            or (
+                each.past
+                and run_state.has_ended
+                and run_state.watermark_of(each).step >= run_state.end_of(each)
+            )
+        )
+        return _Occasion(
+            campaign.id, run, is_served, self._checkpoint if run == self._placement.run else None, finished
+        )
+
+    def _save(self) -> None:
+        campaign, room_bytes = self._campaign, self._states_bytes
+        loops.call(saving.save(self._directory, campaign.id, campaign.name, self._states, room_bytes, True))
+
+    def _announce(self) -> None:
+        """A checkpoint counts as saved once the rows up to it are on disk too."""
+        unannounced = self._saver.unannounced
+        while unannounced and self._has_rows(*unannounced[0]):
+            logger.info("Saved the states after step %d.", unannounced.pop(0)[1])
+
+    def _has_rows(self, run: str, checkpoint: int) -> bool:
+        for each in (each for each in self._followers if each.job.run == run):
+            first = self._run_state.first_of(each.pipeline) if run == self._placement.run else 0
+            owed = first is not None and each.pipeline.steps.between(
+                max(first, each.reading.next_step), checkpoint + 1
+            )
+            if owed and not (each.is_done or each.is_stalled):
+                return False
+        return True
+
+    def _outcome(self) -> tuple[bool, Job | ClusterError | None]:
+        """Whether the command has nothing more to record, and what ends it."""
+        campaign, until = self._campaign, self._until
+        attempts = {
+            a.run: a for each in self._campaigns() if each.id not in self._earlier for a in each.attempts
+        }
+        for run, attempt in attempts.items():
+            jobs = self._jobs(run)
+            if attempt.error:
+                refusal = self._recipes[campaign.id].refusal(attempt)
+                if not jobs and run not in self._over and until != "cancelled":
+                    return self._is_recorded(run), refusal
+                self._say(f"{refusal}. The recording goes on.")
+            followed = [each.job for each in self._followers if each.job.run == run]
+            if run in self._over or until == "cancelled" or not followed:
+                continue
+            if not all(job.is_over for job in jobs):
+                self._name_stalled(run)
+            elif until != "closed" or not any(job.aborted for job in jobs):
+                return self._is_recorded(run), None if until == "stopped" else followed[-1]
+            else:
+                self._say(f"Run {run} was aborted. Waiting for the simulation to restart.", logging.INFO)
+        if campaign.is_active:
+            return False, None
+        error = ClusterError(
+            f"job {campaign.name!r} was replaced by one that is not kept in {self._recorder.directory}"
+        )
+        return self._is_recorded(None), error if campaign.state == "replaced" else None
+
+    def _is_recorded(self, last_run: str | None) -> bool:
+        """Whether all results and captures are on disk, up to the end of that run."""
+        runs = [attempt.run for each in self._campaigns() for attempt in each.attempts]
+        later = set(runs[runs.index(last_run) :]) - {last_run} if last_run else set()
+        own = [each for each in self._followers if each.job.run not in later]
+        for run in {each.job.run for each in own}:
+            self._name_stalled(run)
+        captures = [self._capturing[each.job.id] for each in own]
+        return all(each.is_done for each in own) and not any(
+            each.is_alive() or each.error for each in captures
+        )
+
+    def _name_stalled(self, run: str) -> None:
+        if run != self._placement.run or self._run_state.has_ended:
+            for each in self._followers:
+                if each.job.run == run and each.is_stalled and not each.is_done:
+                    self._say(
+                        f"Run {run} has ended, but {each.pipeline.name!r} has not. The command waits for its "
+                        "results, until the job is cancelled."
+                    )
+
+    def _say(self, text: str, level: int = logging.WARNING) -> None:
+        if text not in self._said:
+            self._said.add(text)
+            logger.log(level, "%s", text)
+
+
+class _Saver:
+    """Makes one save at a time, and tries one that fails again."""
+
+    def __init__(self) -> None:
+        self.unannounced: list[tuple[str, int]] = []
+        """The runs and checkpoints whose states are saved."""
+        self._task: _Task | None = None
+        self._begun: _Occasion | None = None
+        self._saved: _Occasion | None = None
+        self._error: Exception | None = None
+        self._pause_s, self._retry_at = storage.RETRY_S, 0.0
+        self._give_up_at: float | None = None
+
+    def advance(self, occasion: _Occasion, save: Callable[[], None] | None) -> None:
+        """Without `save`, the job has let go of its states."""
+        if self._task and self._task.is_alive():
+            return
+        if self._task and self._begun:
+            self._finish(self._begun, self._task.error)
+            self._task = None
+        if save is None:
+            self._saved = occasion
+        elif occasion != self._saved and time.monotonic() >= self._retry_at:
+            self._begun, self._task = occasion, _Task(save)
+
+    def has_finished(self, occasion: _Occasion) -> bool:
+        """For the command's end. It raises once that has waited a minute for a save that keeps failing."""
+        if self._task is None and self._saved == occasion:
+            return True
+        self._give_up_at = self._give_up_at or time.monotonic() + LONGEST_RETRY_S
+        self._pause_s, self._retry_at = (
+            storage.RETRY_S,
+            min(self._retry_at, time.monotonic() + storage.RETRY_S),
+        )
+        if self._task is None and self._error and time.monotonic() >= self._give_up_at:
+            raise self._error
+        return False
+
+    def _finish(self, occasion: _Occasion, error: Exception | None) -> None:
+        self._error = error
+        if isinstance(error, ClusterError | OSError | ValueError):
+            logger.warning(
+                "The states are not saved, and it is tried again in %g s: %s", self._pause_s, error
+            )
+            self._retry_at = time.monotonic() + self._pause_s
+            self._pause_s = min(2 * self._pause_s, LONGEST_RETRY_S)
+        elif error:
+            raise error
+        else:
+            before = self._saved and (self._saved.run, self._saved.checkpoint)
+            if occasion.checkpoint is not None and (occasion.run, occasion.checkpoint) != before:
+                self.unannounced.append((occasion.run, occasion.checkpoint))
+            self._saved, self._pause_s = occasion, storage.RETRY_S

@@ -1,0 +1,84 @@
+"""How a value of any type becomes arrays that a Zarr store holds without loss."""
+
+import sys
+from collections.abc import Iterator, Mapping
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from tailrace.client.columns import ValueField, fields_of
+from tailrace.protocol.arrays.labels import Labels
+
+TEXT = np.dtypes.StringDType()
+EXACT_IN_FLOATS = 2**53
+"""A float64 holds every integer up to this size."""
+
+
+def storable_fields(value: Any, labels: Mapping[str, Labels]) -> list[tuple[ValueField, NDArray[Any]]]:
+    """Each field of the value with the array that stands for it. A record array has one for each member."""
+    return [(part, storable(part.value)) for field in fields_of(value, labels) for part in _members(field)]
+
+
+def _members(field: ValueField) -> Iterator[ValueField]:
+    if isinstance(field.value, np.ndarray | np.void) and (names := field.value.dtype.names):
+        for name in names:
+            yield from _members(ValueField(f"{field.name}.{name}", field.value[name], field.labels))
+    else:
+        yield field
+
+
+def storable(value: Any) -> NDArray[Any]:
+    """Numbers stay numbers, and anything else becomes text. A masked element is missing."""
+    if isinstance(value, bytes | bytearray):
+        return as_text(value)
+    try:
+        array = np.asarray(value)
+        if array.dtype != np.uint64 and array.dtype.kind in "iu":
+            array = array.astype(np.int64)  # This leaves room for `missing`.
+        if array.dtype.kind in "iu" and (array == missing(array.dtype)).any():
+            array = array.astype(TEXT)
+        elif array.dtype.kind in "SVO":
+            array = np.array([_text(each) for each in array.ravel().tolist()], TEXT).reshape(array.shape)
+        elif not np.can_cast(array.dtype, np.complex128):
+            array = array.astype(TEXT)
+    except (ValueError, TypeError):  # It is ragged, or has characters that cannot be encoded.
+        return as_text(value)
+    if np.ma.is_masked(value):
+        array = array.astype(float if array.dtype == bool else array.dtype)
+        array[np.ma.getmaskarray(value)] = missing(array.dtype)
+    return array
+
+
+def as_text(value: Any) -> NDArray[Any]:
+    """The whole value as one text, as Python would write it."""
+    return np.array(_text(value.tolist() if isinstance(value, np.ndarray) else value), TEXT)
+
+
+def _text(value: Any) -> str:
+    with np.printoptions(threshold=sys.maxsize, floatmode="unique"):
+        return str(value).encode(errors="backslashreplace").decode()
+
+
+def holds(dtype: np.dtype[Any], value: NDArray[Any]) -> bool:
+    """Whether a variable of this type can take the value without changing it."""
+    if dtype == value.dtype:
+        return True
+    if value.dtype.kind in "iu" and (has_large_integers(value) or (value == missing(value.dtype)).any()):
+        return False
+    return dtype.kind in "fc" and np.can_cast(value.dtype, dtype)
+
+
+def has_large_integers(array: NDArray[Any]) -> bool:
+    """Whether it has integers that a float64 would round."""
+    if array.dtype.kind not in "iu":
+        return False
+    known = array[array != missing(array.dtype)]
+    return known.size > 0 and max(int(known.max()), -int(known.min())) > EXACT_IN_FLOATS
+
+
+def missing(dtype: np.dtype[Any]) -> Any:
+    """What a row without a value holds."""
+    if dtype.kind in "iu":
+        return np.iinfo(dtype).min if dtype.kind == "i" else np.iinfo(dtype).max
+    return {"b": False, "T": ""}.get(dtype.kind, np.nan)
