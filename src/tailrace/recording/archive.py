@@ -22,7 +22,7 @@ from zarr.storage import LocalStore, WrapperStore
 
 from tailrace import storage
 from tailrace.client import Result
-from tailrace.client.columns import ROW_LABELS, Axes, ColumnAxis, ValueField, row_labels
+from tailrace.client.columns import ROW_LABELS, Axes, ColumnAxis, ValueField, fields_of, row_labels
 from tailrace.protocol.arrays.labels import Labels
 from tailrace.protocol.state.formats import DamagedError
 from tailrace.protocol.state.schemas import ResultSchema
@@ -233,9 +233,9 @@ class Archive:
         return cells
 
     def _cells_of_value(self, value: Any, labels: Mapping[str, Labels]) -> dict[str, NDArray[Any]]:
-        fields, cells = values.storable_fields(value, labels), dict[str, NDArray[Any]]()
-        siblings = [field for field, _ in fields]
-        for field, stored in fields:
+        siblings, cells = list(fields_of(value, labels)), dict[str, NDArray[Any]]()
+        for field in siblings:
+            stored = values.storable(field.value)
             name = self._variable(field._replace(value=stored), siblings, cells)
             array = self._arrays[name]
             cells[name] = values.as_text(field.value) if array.attrs["tailrace_form"] == _ANY_FORM else stored

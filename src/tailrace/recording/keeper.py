@@ -289,8 +289,13 @@ class Keeper:
             logger.info("Saved the states after step %d.", unannounced.pop(0)[1])
 
     def _has_rows(self, run: str, checkpoint: int) -> bool:
+        listed = self._placement.pipelines()
         for each in (each for each in self._followers if each.job.run == run):
-            first = self._run_state.first_of(each.pipeline) if run == self._placement.run else 0
+            first = (
+                self._run_state.first_of(listed.get(each.pipeline.id, each.pipeline))
+                if run == self._placement.run
+                else 0
+            )
             owed = first is not None and each.pipeline.steps.between(
                 max(first, each.reading.next_step), checkpoint + 1
             )

@@ -1,37 +1,23 @@
 """How a value of any type becomes arrays that a Zarr store holds without loss."""
 
 import sys
-from collections.abc import Iterator, Mapping
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
-
-from tailrace.client.columns import ValueField, fields_of
-from tailrace.protocol.arrays.labels import Labels
 
 TEXT = np.dtypes.StringDType()
 EXACT_IN_FLOATS = 2**53
 """A float64 holds every integer up to this size."""
 
 
-def storable_fields(value: Any, labels: Mapping[str, Labels]) -> list[tuple[ValueField, NDArray[Any]]]:
-    """Each field of the value with the array that stands for it. A record array has one for each member."""
-    return [(part, storable(part.value)) for field in fields_of(value, labels) for part in _members(field)]
-
-
-def _members(field: ValueField) -> Iterator[ValueField]:
-    if isinstance(field.value, np.ndarray | np.void) and (names := field.value.dtype.names):
-        for name in names:
-            yield from _members(ValueField(f"{field.name}.{name}", field.value[name], field.labels))
-    else:
-        yield field
-
-
 def storable(value: Any) -> NDArray[Any]:
     """Numbers stay numbers, and anything else becomes text. A masked element is missing."""
     if isinstance(value, bytes | bytearray):
         return as_text(value)
+    if isinstance(value, np.ndarray | np.generic) and value.dtype.kind in "SVO":
+        cells = [_text(each) for each in value.ravel().tolist()]  # A masked element becomes None.
+        return np.array(cells, TEXT).reshape(value.shape)
     try:
         array = np.asarray(value)
         if array.dtype != np.uint64 and array.dtype.kind in "iu":
@@ -39,7 +25,7 @@ def storable(value: Any) -> NDArray[Any]:
         if array.dtype.kind in "iu" and (array == missing(array.dtype)).any():
             array = array.astype(TEXT)
         elif array.dtype.kind in "SVO":
-            array = np.array([_text(each) for each in array.ravel().tolist()], TEXT).reshape(array.shape)
+            return storable(array)
         elif not np.can_cast(array.dtype, np.complex128):
             array = array.astype(TEXT)
     except (ValueError, TypeError):  # It is ragged, or has characters that cannot be encoded.

@@ -1,6 +1,8 @@
 """Recordings, written from made-up jobs. `tests/cluster/cli/test_submit.py` records real ones."""
 
 import errno
+import os
+import re
 import shutil
 from dataclasses import replace
 from itertools import count, product
@@ -379,3 +381,131 @@ def test_steps_that_a_killed_recorder_left_out_before_a_restart_are_marked(tmp_p
     assert found["x"] == {0: "ok", 1: "ok", 2: "missed", 3: "missed", 4: "missed", 5: "ok"}
     assert (found["rare"], found["added"]) == ({0: "ok", 3: "missed", 6: "ok"}, {5: "ok"})
     assert len(tailrace.open_results(tmp_path, superseded=True)["x"].row) == 6
+
+
+class Unprintable:
+    def __str__(self):
+        raise RuntimeError("no text")
+
+
+@pytest.mark.parametrize(
+    ("value", "expected"),
+    [
+        (b"\x89PNG\0", {"value": repr(b"\x89PNG\0")}),
+        ((2, [np.ones(1), np.ones(2)]), {"0": 2, "1.0": [1], "1.1": [1, 1]}),
+        (np.array([(12, 7)], [("cell", "i8"), ("size", "i4")]), {"value": ["(12, 7)"]}),
+        ("\udc80", {"value": "\\udc80"}),
+        (np.ma.masked_array([1.5, -999], [False, True]), {"value": [1.5, np.nan]}),
+        (np.ma.masked_array([1, -999], [False, True]), {"value": [1, np.nan]}),
+        (np.ma.masked, {"value": np.nan}),
+        (np.int64(2**53 + 1), {"value": 2**53 + 1}),
+        (np.array([1, 2**64 - 2], "u8"), {"value": [1, 2**64 - 2]}),
+        (-(2**63), {"value": str(-(2**63))}),
+        ({1: 11.0, "1": 22.0}, {"value[1]": 11, "value['1']": 22}),
+        ({"a.b": 11.0, "a": {"b": 22.0}}, {"value['a.b']": 11, "value['a']['b']": 22}),
+        ({"row": 11.0, "value": {"row": 22.0}}, {"value.row": 11, "value.row#2": 22}),
+        (Unprintable(), {}),
+    ],
+    ids=lambda each: type(each).__name__,
+)
+def test_an_odd_value_is_read_back_as_it_was_and_costs_no_other(tmp_path, value, expected):
+    record(tmp_path, Job("a", {"x": ok([value, {"plain": 1.0}])}))
+    data = tailrace.open_results(tmp_path)["x"]
+    found = {name: each.values[:1].tolist()[0] for name, each in data.items() if name != "plain"}
+    np.testing.assert_equal(found, expected)
+    assert (data.plain[1], "no text" in data.reason.values[0]) == (1, not expected)
+
+
+def test_a_large_integer_is_not_put_among_floats(tmp_path):
+    record(tmp_path, Job("a", {"x": ok([0.5, 2, 2**53 + 1])}))
+    data = tailrace.open_results(tmp_path)["x"]
+    assert (data.value.values[1], data["value#2"].values[2]) == (2, 2**53 + 1)
+
+
+def test_a_step_without_a_value_has_a_flag_that_is_neither_true_nor_false(tmp_path):
+    record(tmp_path, Job("a", {"x": [Result(0, 0.0, "warmup"), *ok([False, True], 1)]}))
+    flags = tailrace.open_results(tmp_path)["x"].value
+    assert flags.values.tolist() == [None, False, True]
+    assert (flags.sum(), flags.notnull().sum(), flags[:2].any().item()) == (1, 2, False)
+
+
+def test_a_table_keeps_keys_apart_that_are_the_same_as_text():
+    data = to_xarray(ok([{1: 11.0, "1": 22.0, "time": 3.0, "value": {"time": 4.0}}]))
+    assert sorted(each.item() for each in data.values()) == [3, 4, 11, 22]
+
+
+def test_units_with_since_open_in_plain_xarray_and_come_back(tmp_path):
+    units = "ms since ignition"
+    labels = {"": Labels(("t",), {"t": (0.5, 1.0)}, units, {"t": units})}
+    for steps in 1, 2:
+        record(tmp_path, Job("a", {"x": ok([np.ones(2)] * steps)}, labels))
+    assert_array_equal(xr.open_zarr(tmp_path / "x.zarr").value.sel(t=0.5), [1, 1])
+    data = tailrace.open_results(tmp_path)["x"]
+    assert (data.value.units, data.t.units) == (units, units)
+
+
+@pytest.mark.parametrize("size", [2, 2000])
+def test_the_results_of_a_hung_analysis_fill_their_rows_in_after_the_next_runs(tmp_path, size):
+    values = [np.full(size, float(step)) for step in range(6)]
+    record(tmp_path, Job("a", {"x": ok(values[:1])}))
+    record(tmp_path, Job("b", {"x": ok(values[3:5], 3)}), first_step=3)
+    assert list(tailrace.open_results(tmp_path)["x"].status.values) == ["ok", "missed", "missed", "ok", "ok"]
+    record(tmp_path, Job("a", {"x": ok([*values[:3], -values[3]])}))
+    record(tmp_path, Job("b", {"x": ok(values[3:], 3)}))
+    data = tailrace.open_results(tmp_path)["x"]
+    assert_array_equal(data.value, values)
+    assert (set(data.status.values), set(data.reason.values)) == ({"ok"}, {""})
+
+
+def test_the_steps_before_a_late_job_have_rows(tmp_path):
+    record(tmp_path, Job("a", {"x": ok([0])}))
+    record(tmp_path, Job("b", {"x": ok([3], 3)}), first_step=1)
+    assert list(tailrace.open_results(tmp_path)["x"].status.values) == ["ok", "missed", "missed", "ok"]
+
+
+def test_no_file_takes_its_place_or_is_committed_before_it_is_on_disk(tmp_path, monkeypatch):
+    synced, unsynced_folders, commits, fsync, rename = set(), set(), [], os.fsync, Path.replace
+
+    def noting_sync(descriptor):
+        fsync(descriptor)
+        synced.add(path := Path(os.readlink(f"/proc/self/fd/{descriptor}")))
+        unsynced_folders.discard(path)
+
+    def checking_rename(draft, path):
+        assert draft in synced
+        if path == tmp_path / "x.zarr/zarr.json":
+            commits.append(set(unsynced_folders))
+        unsynced_folders.add(path.parent)
+        return rename(draft, path)
+
+    monkeypatch.setattr(os, "fsync", noting_sync)
+    monkeypatch.setattr(Path, "replace", checking_rename)
+    record(tmp_path, Job("a", {"x": ok([np.ones(2000)] * 2)}, batch=1))
+    assert (commits, unsynced_folders) == ([set(), set()], set())
+    assert tmp_path / "x.zarr/value/c.0.0" in synced
+
+
+@pytest.mark.parametrize(
+    "file", ["x.zarr/zarr.json", "x.zarr/step/c.0", "x.zarr/value/c.0", "x.schemas.json", "recording.json"]
+)
+def test_a_damaged_file_is_named_and_stops_no_later_recorder(tmp_path, caplog, file):
+    record(tmp_path, Job("a", {"x": ok([0.0, 1.0]), "y": ok([0.0, 1.0])}))
+    (tmp_path / file).write_bytes((tmp_path / file).read_bytes()[:12])
+    with Recorder(tmp_path) as recorder:
+        recorder.note_runs([Segment("a", 0, 2)])
+    record(tmp_path, Job("b", {"x": ok([2.0], 2), "y": ok([2.0], 2)}), first_step=2)
+    found = tailrace.open_results(tmp_path)
+    assert (list(found["y"].value), found["x"].value.sel(step=2)) == ([0, 1, 2], 2)
+    assert re.search(f"{tmp_path / file.partition('/')[0]}.* is damaged", caplog.text)
+
+
+def test_a_directory_that_is_moved_away_is_begun_again_as_a_recording(tmp_path):
+    with Recorder(kept := tmp_path / "kept") as recorder:
+        recorder.note_runs([Segment("a", 0, 0)])
+        recorder.record(Job("a", {"x": ok([0])}), "x", Steps(), Reading())
+        kept.rename(tmp_path / "moved")
+        recorder.record(Job("a", {"x": ok([0, 1])}), "x", Steps(), Reading())
+    assert [list(tailrace.open_results(tmp_path / name)["x"].value) for name in ("moved", "kept")] == [
+        [0],
+        [0, 1],
+    ]

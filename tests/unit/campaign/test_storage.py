@@ -106,3 +106,32 @@ def test_a_writer_that_was_taken_for_dead_can_change_nothing(tmp_path):
             with pytest.raises(OSError):
                 change()
     assert (file.read_bytes(), set(tmp_path.iterdir())) == (b"committed", {file, folder})
+
+
+def test_a_lease_that_cannot_be_released_yet_holds_up_neither_the_exit_nor_the_next_writer(tmp_path):
+    program = """import errno, os, pathlib, sys
+from tailrace import storage
+storage.RETRY_S, path, is_read_only = 0.01, pathlib.Path(sys.argv[1]), False
+
+def refuse(event, arguments):
+    if is_read_only and event in ("os.remove", "os.rename", "os.link"):
+        raise OSError(errno.EROFS, "Read-only file system")
+
+sys.addaudithook(refuse)
+locks = []
+for _ in range(2):
+    is_read_only = False
+    locks.append(storage.WriterLock(path, wait=True))
+    is_read_only = True
+    locks[-1].release()
+"""
+    subprocess.run([sys.executable, "-c", program, tmp_path / "lease"], check=True, timeout=60)
+
+
+def test_a_state_is_copied_to_the_disk_and_not_only_to_its_cache(tmp_path, monkeypatch):
+    source, synced = next(STATES.glob("step-*")), set()
+    monkeypatch.setattr(
+        os, "fsync", lambda descriptor: synced.add(os.readlink(f"/proc/self/fd/{descriptor}"))
+    )
+    files.copy_state(source, copy := tmp_path / "copy")
+    assert synced == {str(copy), *(str(copy / each.name) for each in source.iterdir())}

@@ -1,0 +1,204 @@
+"""`tailrace submit --keep` from one batch job to the next, amid replacements, refusals and mistakes."""
+
+import shutil
+from contextlib import contextmanager
+
+import numpy as np
+import pytest
+
+import tailrace
+from tailrace.campaign import files
+from tests.cluster.batch_jobs import RECIPE, bridge_at, put, simulate
+from tests.cluster.commands import Command, run
+from tests.system import ROOT, eventually
+
+
+@pytest.fixture(autouse=True)
+def no_job_is_left(client):
+    yield
+    for job in client.jobs():
+        job.cancel()
+
+
+@pytest.fixture
+def keeping(cluster, tmp_path):
+    """Runs the command for a recipe, and gives it once it records."""
+
+    @contextmanager
+    def keeping(*options, recipe=RECIPE, keep=tmp_path / "kept"):
+        (path := tmp_path / "edge.py").write_text(recipe)
+        with Command("submit", cluster.address, path, f"--keep={keep}", *options) as command:
+            command.line("Recording job")
+            yield command
+
+    return keeping
+
+
+@pytest.fixture
+def batch_job(cluster, client, keeping):
+    """One run under the command. The cancel leaves the next one nothing but the directory."""
+
+    def batch_job(steps, base=0, time=float, **options):
+        with keeping(**options) as command:
+            simulate(cluster.address, steps, base=base, time=time)
+            assert command.wait() == 0
+        client.job("edge").cancel()
+
+    return batch_job
+
+
+def values(directory, analysis="sum"):
+    data = tailrace.open_results(directory).get(analysis)
+    return {} if data is None or "value" not in data else data.value.dropna("step").to_series().to_dict()
+
+
+def sums(stop):
+    return dict(enumerate(np.cumsum(range(stop))))
+
+
+@pytest.mark.parametrize(("release", "since"), [("0.4.0", 2), ("0.5.0", 0)])
+def test_a_directory_of_an_earlier_release_opens_whole_and_goes_on(batch_job, tmp_path, release, since):
+    """In 0.4.0 the rollback found no state, so that sample's sum began again at step 2."""
+    kept = shutil.copytree(ROOT / "tests/unit/samples" / f"kept-{release}", tmp_path / "kept")
+    expected = {step: sum(range(since if step >= since else 0, step + 1)) for step in range(7)}
+    assert values(kept) == {step: expected[step] for step in range(4)}
+    assert len(tailrace.open_results(kept, superseded=True)["sum"].row) == 8
+    batch_job(range(4, 5))
+    batch_job(range(6, 7))  # Only the run that blew up has a state for this step.
+    assert values(kept) == {step: expected[step] for step in range(5)} | {6: expected[4] + 6}
+    assert tailrace.open_results(kept)["sum"].since[-1] == since
+
+
+def test_the_recording_goes_on_through_replacements_even_a_refused_one(cluster, client, keeping, tmp_path):
+    with keeping() as command:
+        with bridge_at(cluster.address, 0) as bridge:
+            put(bridge, range(2))
+            for text, code in (RECIPE.replace('"u"', '"U"'), 1), (RECIPE.replace("100", "-1"), 0):
+                (tmp_path / "edge.py").write_text(text)
+                assert run("submit", cluster.address, tmp_path / "edge.py", "--replace")[0] == code
+            stop = eventually(lambda: client.status().jobs[-1].first_step) // 2 * 2 + 4
+            put(bridge, range(2, stop))
+        assert command.wait() == 0
+    assert values(tmp_path / "kept") == sums(stop)
+    assert values(tmp_path / "kept", "high")[stop - 1]
+    assert max(each.step for each in files.read_history(tmp_path / "kept/states").snapshots) == stop
+
+
+def test_a_hung_analysis_stops_no_recording_and_its_late_results_are_filled_in(cluster, keeping, tmp_path):
+    gate, kept = tmp_path / "gate", tmp_path / "kept"
+    slow = f"""import os, time
+def slow(x):
+    while x == 1 and not os.path.exists({str(gate)!r}):
+        time.sleep(0.1)
+    return x
+"""
+    recipe = slow + RECIPE.replace(
+        '"high": u[:, 0] > 100', '"slow": u[:, 1].apply(slow, shape=(), dtype=float)'
+    )
+    with keeping("--until", "cancelled", recipe=recipe):
+        with bridge_at(cluster.address, 0) as bridge:
+            put(bridge, range(2))
+        simulate(cluster.address, range(2, 4))
+        eventually(lambda: values(kept) == sums(4) and list(values(kept, "slow")) == [0, 2, 3])
+        gate.touch()
+        eventually(lambda: values(kept, "slow") == dict(enumerate(range(4))))
+
+
+def test_a_value_that_the_recorder_cannot_load_costs_only_itself(batch_job, tmp_path):
+    odd = """import dask
+class Odd:
+    def __reduce__(self):
+        return int, ("no number",)
+"""
+    recipe = odd + RECIPE.replace(
+        "u[:, 0] > 100", "u.map(dask.delayed(lambda x: Odd() if x[0] == 1 else 1.0))"
+    )
+    batch_job(range(3), recipe=recipe)
+    assert (values(tmp_path / "kept"), values(tmp_path / "kept", "high")) == (sums(3), {0: 1, 2: 1})
+    assert "no number" in tailrace.open_results(tmp_path / "kept")["high"].reason.values[1]
+
+
+def test_a_rollback_whose_recipe_is_refused_is_written_down(cluster, client, keeping, batch_job, tmp_path):
+    batch_job(range(4), base=1000)
+    with keeping(recipe=RECIPE.replace('"u"', '"U"')) as command, bridge_at(cluster.address, 2):
+        assert command.wait() == 1
+    client.job("edge").cancel()
+    assert values(tmp_path / "kept") == {0: 1000, 1: 2001}
+    batch_job(range(4, 5))
+    assert values(tmp_path / "kept") == {0: 1000, 1: 2001, 4: 2005}
+
+
+def test_a_refused_run_of_another_simulation_neither_ends_the_command_nor_rolls_back(
+    cluster, keeping, tmp_path
+):
+    with keeping("--until", "cancelled") as command:
+        simulate(cluster.address, range(4))
+        other = {"v": tailrace.Block((2,), (0,), (2,), "float64")}
+        with tailrace.Bridge(cluster.address, rank=0, size=1, arrays=other, first_step=1):
+            command.line("is refused")
+        simulate(cluster.address, range(4, 6))
+        eventually(lambda: values(tmp_path / "kept") == sums(6))
+
+
+def test_the_times_undo_a_forgotten_first_step_without_any_state(batch_job, tmp_path):
+    recipe = RECIPE.replace("tailrace.scan(add, 0.0, u[:, 0])", "u[:, 0]")
+    batch_job(range(2), recipe=recipe)
+    batch_job(range(3), base=2, time=lambda step: 2.0 + step, recipe=recipe)
+    batch_job(range(2, 3), recipe=recipe)
+    assert values(tmp_path / "kept") == {0: 0, 1: 1, 2: 2}
+
+
+def test_a_replacement_goes_on_from_its_own_directory_and_not_another_campaigns(
+    cluster, keeping, batch_job, tmp_path
+):
+    batch_job(range(2))
+    with keeping("--until", "cancelled", keep=tmp_path / "other") as other:
+        simulate(cluster.address, range(4), base=1000)
+        other.line("Saved the states after step 3")
+        with keeping("--replace") as command:
+            assert other.wait() == 1
+            simulate(cluster.address, range(2, 4))
+            assert command.wait() == 0
+    assert values(tmp_path / "kept") == sums(4)
+
+
+def test_a_backup_leaves_out_a_lost_folder_and_does_not_take_the_directorys_place(
+    cluster, client, keeping, tmp_path, monkeypatch
+):
+    monkeypatch.setenv("HOME", str(tmp_path))
+    with keeping("--until", "cancelled", keep="~/kept") as command:
+        with bridge_at(cluster.address, 0) as bridge:
+            for stop in range(2, 12, 2):
+                put(bridge, range(stop - 2, stop))
+                command.line(f"Saved the states after step {stop - 1}")
+                assert values(tmp_path / "kept") == sums(stop)  # The rows are there once it says so.
+    shutil.rmtree(next(tmp_path.glob("kept/states/step-3-*")))
+    client.job("edge").save(tmp_path / "backup")
+    assert {each.step for each in files.read_history(tmp_path / "backup").snapshots} == {2, 6, 8, 10}
+    shutil.rmtree(tmp_path / "backup")
+    simulate(cluster.address, range(2, 3))
+    assert next(client.job("edge").latest().results("sum")).value == 3
+    client.job("edge").cancel()
+    with keeping(keep="~/kept") as command:
+        simulate(cluster.address, range(2, 4))
+        assert command.wait() == 0
+    assert values(tmp_path / "kept") == sums(4)
+
+
+def test_a_recorder_that_is_killed_while_its_recipe_starts_can_be_run_again(
+    cluster, client, keeping, tmp_path
+):
+    gate, path = tmp_path / "gate", tmp_path / "edge.py"
+    wait = f"    import os, time\n    while not os.path.exists({str(gate)!r}):\n        time.sleep(0.1)\n"
+    path.write_text(recipe := RECIPE.replace("    u = ", wait + "    u = "))
+    with bridge_at(cluster.address, 0) as bridge:
+        client.arrays()
+        with Command("submit", cluster.address, path, "--keep", tmp_path / "kept") as first:
+            eventually(lambda: any(job.campaign().is_active for job in client.jobs()))
+            first.process.kill()
+        gate.touch()
+        with keeping(recipe=recipe) as command:
+            put(bridge, range(2))
+            bridge.close()
+            assert command.wait() == 0
+    assert values(tmp_path / "kept") == sums(2)
