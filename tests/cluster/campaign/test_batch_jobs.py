@@ -166,12 +166,11 @@ def test_a_backup_leaves_out_a_lost_folder_and_does_not_take_the_directorys_plac
     cluster, client, keeping, tmp_path, monkeypatch
 ):
     monkeypatch.setenv("HOME", str(tmp_path))
-    with keeping("--until", "cancelled", keep="~/kept") as command:
-        with bridge_at(cluster.address, 0) as bridge:
-            for stop in range(2, 12, 2):
-                put(bridge, range(stop - 2, stop))
-                command.line(f"Saved the states after step {stop - 1}")
-                assert values(tmp_path / "kept") == sums(stop)  # The rows are there once it says so.
+    with keeping("--until", "cancelled", keep="~/kept") as command, bridge_at(cluster.address, 0) as bridge:
+        for stop in range(2, 12, 2):
+            put(bridge, range(stop - 2, stop))
+            command.line(f"Saved the states after step {stop - 1}")
+            assert values(tmp_path / "kept") == sums(stop)  # The rows are there once it says so.
     shutil.rmtree(next(tmp_path.glob("kept/states/step-3-*")))
     client.job("edge").save(tmp_path / "backup")
     assert {each.step for each in files.read_history(tmp_path / "backup").snapshots} == {2, 6, 8, 10}
