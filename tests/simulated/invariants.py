@@ -39,7 +39,8 @@ class Invariants:
     def _check_rank(self, machine):
         rank = machine.join.rank
         if self._in_run.get(rank) not in (None, machine.session):
-            self.left_behind[rank].update(machine.outbox.abandoned, machine._owed)
+            self.left_behind[rank].update(machine.outbox.abandoned, machine._owed, machine.outbox.parked)
+            self.left_behind[rank].update(machine.parked.buffers.reserved if machine.parked else ())
         self._in_run[rank] = machine.session
         if session := machine.session:
             buffers = session.buffers

@@ -51,6 +51,8 @@ class OutboxEntry:
 class Outbox:
     def __init__(self, ship: Callable[[Message, Payload], None]) -> None:
         self.entries: dict[int, OutboxEntry] = {}
+        self.parked: dict[int, OutboxEntry] = {}
+        """The entries of a run that the rank has left, and may return to. Nobody waits for them."""
         self.totals: dict[PutStatus, int] = {"accepted": 0, "skipped": 0}
         self.sent_bytes = 0
         self.abandoned: list[int] = []
@@ -92,10 +94,25 @@ class Outbox:
         )
 
     def undelivered(self) -> list[int]:
-        return sorted(self.abandoned + self.pending())
+        parked = [step for step, entry in self.parked.items() if entry.is_pending]
+        return sorted(self.abandoned + self.pending() + parked)
+
+    def park(self, steps: list[int]) -> None:
+        """Sets these entries aside, so that they are neither sent nor judged."""
+        for step in steps:
+            entry = self.parked[step] = self.entries.pop(step)
+            if entry.receipt and entry.is_pending:
+                entry.receipt.settle("pending")
+
+    def unpark(self) -> None:
+        for entry in self.parked.values():
+            if entry.receipt and entry.is_pending:
+                entry.receipt.reopen()
+        self.entries |= self.parked
+        self.parked.clear()
 
     def fill(self, step: int, copies: Sequence[tuple[Copy, Payload]]) -> None:
-        if entry := self.entries.get(step):
+        if entry := self.entries.get(step) or self.parked.get(step):
             entry.copies = {copy.key: (copy, payload) for copy, payload in copies}
             entry.unconfirmed = {key for key in entry.copies if key.kind is not Kind.EMPTY}
             entry.kinds = frozenset(key.kind for key in entry.copies)
@@ -192,6 +209,11 @@ class Outbox:
         for step in list(self.entries) if steps is None else steps:
             if step in self.entries:
                 self._finish(step, None)
+
+    def abandon_parked(self, steps: list[int] | None = None) -> None:
+        for step in list(self.parked) if steps is None else steps:
+            if (entry := self.parked.pop(step, None)) and entry.is_pending:
+                self.abandoned.append(step)
 
     def _send(self, entry: OutboxEntry) -> None:
         if entry.copies and not entry.sent:

@@ -39,5 +39,9 @@ class Receipt:
         self.status, self.hurry = status, None
         self._settled.release()
 
+    def reopen(self) -> None:
+        """Makes `wait` wait again, after the receipt was settled as pending."""
+        self._settled.acquire()
+
     def __repr__(self) -> str:
         return f"Receipt(step={self.step}, status={self.status!r}, nbytes={self.nbytes})"

@@ -14,6 +14,7 @@ from tailrace.bridge.arrays.buffers import Promise, Reservation
 from tailrace.bridge.arrays.statics import Statics
 from tailrace.bridge.outbox import Outbox
 from tailrace.bridge.receipt import Receipt
+from tailrace.bridge.run.links import Links
 from tailrace.bridge.run.run_lookup import RunLookup
 from tailrace.bridge.run.run_session import RunSession, SolverState
 from tailrace.protocol.arrays.declaration import as_list
@@ -50,6 +51,12 @@ class Rank(Machine):
         self.outbox = Outbox(self._ship)
         self.statics = Statics(join.blocks)
         self.session: RunSession | None = None
+        self.parked: RunSession | None = None
+        """The run that it has left for one without a job, because all of its workers were silent.
+
+        Those bring the run back if they return first. So the rank keeps its steps, and copies those that it
+        has voted for. That takes no further memory, since a run without a job needs no buffers.
+        """
         self.closing: Closing | None = None
         self.stall_s = self.intake_s = 0.0
         self._commit_wait_ticks = 0
@@ -115,7 +122,7 @@ class Rank(Machine):
 
     def wants(self, name: str) -> bool:
         """Whether the next step may read the array. A no holds until `release_wants`, whatever job comes."""
-        step, session = self.position, self.session
+        step, session = self.position, self._next_steps_session
         if any(block.static for block in as_list(self.join.blocks[name])):
             return step == self.join.first_step
         if name in self.promise.unwanted or session is None:
@@ -138,10 +145,10 @@ class Rank(Machine):
 
     def lend(self, key: BlockKey) -> memoryview | None:
         """Returns the next step's piece from the block's offset on, if the block lies there as one part."""
-        if self.session is None:
+        if (session := self._next_steps_session) is None:
             return None
-        self.session.buffers.note_loan(array_name(key), self.position, self.promise)
-        reservation = self.session.buffers.reserved.get(self.position)
+        session.buffers.note_loan(array_name(key), self.position, self.promise)
+        reservation = session.buffers.reserved.get(self.position)
         if reservation is None or key not in reservation.cut.whole_blocks:
             return None
         self.promise.lent.add(array_name(key))
@@ -149,7 +156,7 @@ class Rank(Machine):
 
     def begin(self, checkpoint: bool = False) -> tuple[Receipt, Reservation | None]:
         """Starts a put. Given a reservation, the caller cuts the step into it and calls `finish`."""
-        step, session = self.position, self.session
+        step, session = self.position, self._next_steps_session
         self.position += 1
         if checkpoint:
             self.checkpoints = (*self.checkpoints[-1:], step)
@@ -162,6 +169,8 @@ class Rank(Machine):
             assert entry.receipt
             if self.checkpoints and self.join.rank == 0:
                 self._marked[step] = self.checkpoints
+            if session is self.parked:
+                self.outbox.park([step])
             return entry.receipt, reservation
         if reservation or step in self._owed:
             receipt = Receipt(step, "pending")
@@ -189,6 +198,7 @@ class Rank(Machine):
     def interrupt(self, step: int) -> None:
         """The copy did not finish. The primary hears that the piece will never come."""
         self.outbox.abandon([step])
+        self.outbox.abandon_parked([step])
         if self.session:
             self.session.report_again()
 
@@ -202,6 +212,7 @@ class Rank(Machine):
         """`close` has waited long enough. What is still pending stays so."""
         if self.session:
             self.session.leave_now(self._solver_state)
+        self._forget_parked()
         self.outbox.abandon()
 
     def receive(self, link: Link, message: Message, payload: Payload) -> None:
@@ -243,6 +254,11 @@ class Rank(Machine):
             unreachable = links.holders[0] if links and stalled else ""
             self._lookup.ask(replace(self.join, unreachable=unreachable, hears_holder=hears_holder))
         self._lookup.update(hears_holder)
+
+    @property
+    def _next_steps_session(self) -> RunSession | None:
+        is_promised = self.parked is not None and self.position in self.parked.buffers.reserved
+        return self.parked if is_promised else self.session
 
     @property
     def _solver_state(self) -> SolverState:
@@ -302,6 +318,8 @@ class Rank(Machine):
             case m.CheckEpoch():
                 links.check_epoch(link, message, session.assignment.epoch)
             case m.Assignment() if links.assigned(link, message.epoch):
+                if message.revision:  # A cluster that has had a job keeps its own run.
+                    self._forget_parked()
                 session.assign(message)
                 self._lookup.succeeded()
                 self._note_intake(message.intake_s)
@@ -310,9 +328,14 @@ class Rank(Machine):
     def _join_run(self, directions: m.Directions) -> None:
         self._lookup.pause()
         if self.session is None or self.session.run != directions.run:
-            self._leave_run()
+            self._leave_run(may_return=True)
             self.join = replace(self.join, cohort=directions.run)
-            self.session = RunSession(self, self.join, directions.run, self.outbox, self.statics)
+            if self.parked and self.parked.run == directions.run:
+                self.session, self.parked = self.parked, None
+                self.session.links = Links(self, directions.run, self.join.rank)
+                self.outbox.unpark()
+            else:
+                self.session = RunSession(self, self.join, directions.run, self.outbox, self.statics)
         self.session.links.follow(directions.epoch, directions.holders)
         if not self.connected:
             self.waiting = m.Wait(f"the worker at {directions.holders[0]}")
@@ -326,14 +349,24 @@ class Rank(Machine):
         cause = self.session.schedule.aborted or "it was replaced"
         self.waiting = m.Wait(f"a new run, since the last one ended: {cause}")
         self._lookup.succeeded()
-        self._leave_run()
+        self._leave_run(may_return=False)
 
-    def _leave_run(self) -> None:
-        if self.session:
-            self.session.links.hang_up()
-            self._owed.update(self.session.buffers.reserved)
+    def _leave_run(self, *, may_return: bool) -> None:
+        if session := self.session:
+            session.links.hang_up()
+            if may_return and self.parked is None and not session.sent_end_marker:
+                self.parked = session
+                self.outbox.park(list(self.outbox.entries))
+            else:
+                self._owed.update(session.buffers.reserved)
         self.outbox.abandon()
         self.session = None
+
+    def _forget_parked(self) -> None:
+        if self.parked:
+            self._owed.update(self.parked.buffers.reserved)
+        self.outbox.abandon_parked()
+        self.parked = None
 
     def _ship(self, message: Message, payload: Payload) -> None:
         if self.session:

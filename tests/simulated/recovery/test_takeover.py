@@ -6,8 +6,9 @@ from unittest import mock
 import pytest
 
 from tailrace.protocol.wire import messages as m
+from tailrace.scheduler.flow.admission import Admission
 from tests.checker.judge import judge
-from tests.checker.records import Excuses, Record
+from tests.checker.records import Record
 from tests.simulated import users
 from tests.simulated.outages import kill_behind_a_cut
 from tests.simulated.scenario import LONG_S, Cluster
@@ -205,11 +206,11 @@ def test_ranks_that_close_while_the_schedulers_machine_is_away_get_every_verdict
     assert story.reader.reading.missed == []
 
 
-@pytest.mark.parametrize("is_leaving", [False, True])
+@pytest.mark.parametrize("then", ["nothing", "the survivor leaves", "the next scheduler dies"])
 @pytest.mark.parametrize("is_analysed", [False, True])
 @pytest.mark.parametrize(("size", "dying"), [(1, [0]), (4, [0]), (4, [3]), (4, [0, 1, 2, 3])])
 def test_a_verdict_that_no_surviving_worker_has_heard_outlives_a_rank_that_voted(
-    size, dying, is_analysed, is_leaving
+    size, dying, is_analysed, then
 ):
     world = World(random.Random(0))
     cluster, simulation = Cluster(world, 2), Simulation(world, size, 0.1, waits=True)
@@ -239,10 +240,15 @@ def test_a_verdict_that_no_surviving_worker_has_heard_outlives_a_rank_that_voted
             world.kill(node)
         world.run(0.1)
     world.hung = set()
-    if is_leaving:  # The only worker that holds the step is benched, and hands it over to a new one.
+    if then == "the survivor leaves":  # It is benched, and hands the step's only copy over to a new worker.
         survivor.leave()
         cluster.add_worker()
     cluster.restart_scheduler()
+    if then == "the next scheduler dies":  # It has installed a placement, and settled no offer.
+        with mock.patch.object(Admission, "absorb"):
+            assert world.run(LONG_S, lambda: survivor.view.epoch > placement.epoch)
+            world.kill(cluster.scheduler)
+        cluster.restart_scheduler()
     assert world.run(LONG_S, lambda: all(reader.done for reader in readers))
     record = Record(simulation.logs(), [reader.reading for reader in readers])
     assert [reading.missed for reading in record.readings] == [[], []]
@@ -319,7 +325,7 @@ def test_old_workers_bring_their_results_back_after_new_ones_have_formed_a_run(a
 
 @pytest.mark.parametrize("waits", [False, True])
 def test_ranks_return_to_their_run_and_its_state_when_its_workers_come_back(waits):
-    """Meanwhile they have formed a run on a new cluster, and so have given up their pending steps."""
+    """Meanwhile they have formed a run on a new cluster. Their pending steps are delivered all the same."""
     story = Story(workers=3, waits=waits)
     world, cluster, simulation = story.world, story.cluster, story.simulation
     old, first_run = list(cluster.workers), story.scheduler.placement.run
@@ -336,7 +342,8 @@ def test_ranks_return_to_their_run_and_its_state_when_its_workers_come_back(wait
     assert world.run(LONG_S, lambda: story.reader.done and all(simulation.closed))
     used = [got.step for got in story.results if got.status == "ok"]
     assert story.results[-1].value == sum(users.total(SIZE, step) for step in used)
-    assert judge(Record(simulation.logs(), [story.reader.reading]), {}, Excuses(undelivered=True)) == []
+    assert {got.status for got in story.results} <= {"ok", "skipped"}
+    assert judge(Record(simulation.logs(), [story.reader.reading]), {}) == []
 
 
 def test_a_new_cluster_starts_in_the_end_if_the_earlier_one_stays_silent():

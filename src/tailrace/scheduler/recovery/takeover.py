@@ -121,7 +121,7 @@ class Takeover:
         have_moved_on = not ranks.stayed and len(ranks.closed | ranks.silent) < len(placement.primaries)
         if self.may_be_outdated(placement) and have_moved_on and not admission.run_state.vacated:
             admission.forget_verdicts()
-        elif self.inherited and placement.run and placement.members[placement.root].id not in reports:
+        elif self.inherited and placement.run:  # Even if the root is here, an earlier root may not be.
             theirs = [report for report in reports.values() if report.placement.run == placement.run]
             admission.inherit_offers({step for report in theirs for step in report.delivered})
             admission.inherit_copies({step for report in theirs for step in report.copied})
