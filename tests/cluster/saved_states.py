@@ -58,6 +58,8 @@ def lags_recipe(arrays):
         "drift": tailrace.time_average(tailrace.derivative(mean, order=2)),
         "rise": mean - mean.lag(3),
         "bursts": tailrace.time_average(rates.window(2, hop=2).max(axis=1)) + phi.mean(axis=2).lag(2),
+        "quotient": tailrace.time_average(tailrace.derivative((phi.astype("f4") / 3).max(axis=1))),
+        "energy": tailrace.time_average((phi.astype("f4") ** 2).window(2).mean(axis=(1, 2))),
         "smooth": tailrace.time_average(tailrace.derivative(phi.map_blocks(np.sin).max(axis=1))),
     }
 

@@ -3,13 +3,16 @@
 import math
 from functools import partial
 from numbers import Real
+from typing import Any
 
 import dask.array as da
+import numpy as np
 from dask.delayed import Delayed, delayed
 
 from tailrace.analyses.arguments import require_numbers
 from tailrace.analyses.peaks import Finding, Levels
 from tailrace.analyses.values import Alert
+from tailrace.executor.kernels.ranges import unless_out_of_range
 from tailrace.executor.kernels.summaries import TakesSummary
 from tailrace.graph import VirtualArray, chunk_starts, reduce_chunks, without_copies
 from tailrace.protocol.state.public_calls import public_call
@@ -37,7 +40,15 @@ def alert(x: VirtualArray, above: float | None = None, below: float | None = Non
             f"every number is above {above} or below {below}: swap the levels, or for the values between "
             f"them write alert((x > {above}) & (x < {below}), above=0)"
         )
-    return x.map(partial(_watch_step, Levels.over(x.dtype, above, below), _Locator(x)))
+    watched = x.with_wide_range()
+    if watched.dtype != x.dtype:  # The levels are still rounded as in `x > above`, where they can be.
+        above, below = (level and _in_range(level, x.dtype) for level in (above, below))
+    return watched.map(partial(_watch_step, Levels.over(watched.dtype, above, below), _Locator(x)))
+
+
+def _in_range(level: float, dtype: np.dtype[Any]) -> float:
+    with np.errstate(all="ignore"):
+        return float(unless_out_of_range(dtype.type(level), np.float64(level)))
 
 
 class _Locator:

@@ -6,7 +6,7 @@ took in. The others only spare the results a warm-up, and each goes on if it is 
 """
 
 from collections import defaultdict
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from operator import attrgetter
 from typing import Any, NamedTuple
 
@@ -15,7 +15,7 @@ from msgspec.structs import replace
 from tailrace.campaign import overlaps, stored_values
 from tailrace.executor.kernels.histories import LagState
 from tailrace.executor.program import ABSENT
-from tailrace.protocol.control.jobs import NO_ROLE, StateMap, StateSlot
+from tailrace.protocol.control.jobs import NO_ROLE, StateMap, StateSlot, in_double
 
 
 class Match(NamedTuple):
@@ -31,11 +31,12 @@ def matches(old: StateMap, new: StateMap, is_unchanged: bool) -> list[Match] | N
     `is_unchanged` says that both states are those of the very same analysis.
     """
     has_roles = any(slot.role for slot in old.history)
-    has_same_names = {slot.array for slot in new.history} <= {slot.array for slot in old.history}
+    has_same_names = {*map(_name, new.history)} <= {*map(_name, old.history)}
+    name: Callable[[StateSlot], str]
     if has_same_names and is_unchanged:
-        targets, name = new.history, attrgetter("array")
+        targets, name = new.history, _name
     elif has_same_names and not has_roles:
-        targets, name = [slot for slot in new.history if slot.feeds], attrgetter("array")
+        targets, name = [slot for slot in new.history if slot.feeds], _name
     else:
         targets, name = [slot for slot in new.history if slot.role != NO_ROLE], attrgetter("role")
     # Such an analysis reads nothing that a partial state lacks, so its lags are padded as its scans are.
@@ -48,6 +49,11 @@ def matches(old: StateMap, new: StateMap, is_unchanged: bool) -> list[Match] | N
         elif target.feeds:
             return None
     return found if new.history or not new.lags_feed_scans else None
+
+
+def _name(slot: StateSlot) -> str:
+    """Earlier versions kept some values in float32 that are now widened."""
+    return in_double(slot.array)
 
 
 def _match(target: StateSlot, near: list[StateSlot], may_pad: bool) -> Match | None:

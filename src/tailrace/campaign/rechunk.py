@@ -1,5 +1,6 @@
 """Cutting the state of one decomposition into the chunks of another."""
 
+import re
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Mapping
 from typing import Any
@@ -29,7 +30,7 @@ class Rechunk:
         """`is_unchanged` says that the old state is that of the very same analysis."""
         self._states: dict[int, dict[int, Any]] = {partition: {} for partition in partitions}
         """The new state so far, by new partition and slot number, as stored values."""
-        self._new, self._single_steps = new, SingleSteps(old)
+        self._old, self._new, self._single_steps = old, new, SingleSteps(old)
         lags = earlier_lags.matches(self._single_steps.map, new, is_unchanged) if with_history else []
         if lags is None and COORDINATOR in self._states:
             self._states[COORDINATOR][REMARK] = WITHOUT_LAGS
@@ -57,6 +58,8 @@ class Rechunk:
                 self._lacking += [target] * (target.kind != "value")
                 continue
             value, state = slots[source.number], self._states[target.partition]
+            if (dtype := _type_of(target, self._new)) != _type_of(source, self._old):
+                value = stored_values.widened(value, source, dtype)
             if source.has_elements_of(target) and source.length == target.length:
                 state[target.number] = value
                 continue
@@ -73,3 +76,9 @@ class Rechunk:
         while self._states:
             partition, stored = self._states.popitem()
             yield partition, stored_values.to_carried(stored, self._new)
+
+
+def _type_of(slot: StateSlot, states: StateMap) -> str:
+    """The type of its elements, if that is a float. A lag's or an optional array's is in its name."""
+    found = re.search(r"(float|complex)\d+", states.arrays.get(slot.array, slot.array))
+    return found[0] if found else ""

@@ -45,6 +45,15 @@ def blank_like(value: Any, slot: StateSlot) -> Any:
     return _record(slot, value["values"].dtype, value["last"], value["length"], value["present"])
 
 
+def widened(value: Any, slot: StateSlot, dtype: str) -> Any:
+    """The same stored value, with elements of a wider type."""
+    if slot.kind == "value":
+        return value.astype(dtype)
+    record = _record(slot, dtype, value["last"], value["length"], value["present"])
+    record["values"] = value["values"]
+    return record
+
+
 def copy_elements(
     source: Any, target: Any, slot: StateSlot, length: int, taken: tuple[Any, ...], into: tuple[Any, ...]
 ) -> None:

@@ -5,8 +5,8 @@ from numpy.typing import NDArray
 def chain(code: bytes, operands: tuple[Any, ...], out: NDArray[Any] | None, /) -> tuple[float, float] | None:
     """Put the result of a `chains.Chain` in `out`, or without one return its lowest and highest value.
 
-    Operands are Python numbers and arrays. Returns None after an overflow, and unless all arrays are aligned,
-    contiguous, of one shape and order, and all float32 or all float64.
+    Operands are Python numbers and arrays. Returns None after an overflow or underflow, and unless all arrays
+    are aligned, contiguous, of one shape and order, and all float32 or all float64.
     """
 
 _Reduction: TypeAlias = tuple[Any, ...]

@@ -104,9 +104,11 @@ static PyObject *run_chain(Chain *chain, const Py_buffer *views, int count) {
         Py_RETURN_NONE;
     double extremes[2] = {0, 0};
     chain->size = views->len / views->itemsize;
-    feclearexcept(FE_OVERFLOW);
+    feclearexcept(FE_OVERFLOW | FE_UNDERFLOW);
     (views->itemsize == sizeof(float) ? loops->chain32 : loops->chain64)(chain, extremes);
-    return fetestexcept(FE_OVERFLOW) ? Py_NewRef(Py_None) : Py_BuildValue("dd", extremes[0], extremes[1]);
+    if (fetestexcept(FE_OVERFLOW | FE_UNDERFLOW))
+        Py_RETURN_NONE;
+    return Py_BuildValue("dd", extremes[0], extremes[1]);
 }
 
 static PyObject *chain(PyObject *module, PyObject *args) {

@@ -72,7 +72,7 @@ def test_the_sample_of_a_sketch_resumes_with_its_points(cluster, client, tmp_pat
 
 
 def test_the_lags_and_windows_that_version_0_5_saved_go_on(cluster, client):
-    """That version kept the lag of a scan's output in another form."""
+    """That version kept the lag of a scan's output in another form, and some values in float32."""
     unbroken = tailrace.evaluate(lags_recipe, {"phi": np.array([*map(field, range(STEPS.stop))])})
     job = client.submit(lags_recipe, name="sample", resume=ROOT / "tests/unit/samples/lags-states-2")
     results = simulate(cluster.address, job, STEPS, [0, 5, 17, 24])
@@ -81,7 +81,7 @@ def test_the_lags_and_windows_that_version_0_5_saved_go_on(cluster, client):
         for result, expected in zip(own, unbroken[name][RESTART:], strict=True):
             assert (result.status, result.reason) == (expected.status, ""), name
             if result.status == "ok":
-                assert_close(result.value, expected.value)
+                np.testing.assert_allclose(result.value, expected.value, atol=1e-6)
 
 
 def test_a_peek_borrows_a_recipes_lags_and_never_the_zeros_of_a_partial_state(cluster, client):

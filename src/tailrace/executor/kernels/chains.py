@@ -24,7 +24,7 @@ class Chain:
     """Steps name their arguments by slot: the operands, and then the steps' results, each used once.
 
     Operands that are not `numbers` have the result's shape and type. NumPy takes over if they lie differently
-    in memory, and after an overflow, which it may have been told to report.
+    in memory, and after an overflow or underflow, which it may have been told to report.
     """
 
     steps: tuple[Step, ...]

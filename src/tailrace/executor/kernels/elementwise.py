@@ -128,6 +128,13 @@ class Kernel:
         return values if values.shape == shape else np.broadcast_to(values, shape)
 
 
+def broadcasting(function: Callable[..., Any], *operands: Any) -> Array:
+    """Gives the result its operands' shape, as a ufunc does. Later operations rely on that."""
+    values = np.asarray(function(*operands))
+    shape = np.broadcast_shapes(*map(np.shape, operands))
+    return values if values.shape == shape else np.broadcast_to(values, shape)
+
+
 def _perform(operations: Sequence[Operation], registers: list[Any]) -> None:
     for function, operands, result in operations:
         values = [registers[operand] for operand in operands]
@@ -141,9 +148,9 @@ def _within(tile: Index, shape: Sequence[int]) -> Index:
 
 
 def reduce_or_widen(narrow: Kernel, wide: Kernel, reducer: Reducer, *chunks: Any) -> Array:
-    """A partial result in the type of `wide`, which runs only if `narrow` overflows."""
+    """A partial result in the type of `wide`, which runs only if `narrow` overflows or underflows."""
     try:
-        with np.errstate(over="raise"):
+        with np.errstate(over="raise", under="raise"):
             return narrow.reduce(reducer, *chunks).astype(wide.dtype)
     except FloatingPointError:
         return wide.reduce(replace(reducer, dtype=wide.dtype), *chunks)

@@ -13,6 +13,11 @@ from numpy.typing import NDArray
 Array: TypeAlias = NDArray[Any]
 
 
+def contiguous(values: Array) -> Array:
+    """Sums round differently in different layouts, and a piece's layout depends on what other jobs read."""
+    return values if values.flags.forc else values.copy("K")
+
+
 @dataclass(frozen=True)
 class Fold:
     """A ufunc's reduction. With a `count` to divide by, a mean."""
@@ -23,6 +28,8 @@ class Fold:
     count: int | None = None
 
     def start(self, tile: Array) -> Array:
+        if self.ufunc in (np.add, np.multiply) and self.dtype.kind in "fc":
+            tile = contiguous(tile)
         return np.asarray(self.ufunc.reduce(tile, self.axes, self.dtype, keepdims=True))
 
     def merge(self, *partials: Array) -> Array:

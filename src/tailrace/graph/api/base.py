@@ -113,6 +113,10 @@ class ArrayBase:
         vars(duplicate).update(attributes)
         return duplicate
 
+    def with_wide_range(self) -> Self:
+        """The same elements, except that the products behind them neither overflow nor underflow float32."""
+        return self.altered(step=precision.widen_range(self.expression))
+
     def __copy__(self) -> Self:
         duplicate = object.__new__(type(self))
         vars(duplicate).update(vars(self))

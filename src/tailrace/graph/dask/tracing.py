@@ -20,9 +20,9 @@ from dask.task_spec import Alias, DataNode, GraphNode, TaskRef
 from dask.task_spec import Task as DaskTask
 
 from tailrace.executor import nested
-from tailrace.executor.kernels import guards
+from tailrace.executor.kernels import guards, reducers
 from tailrace.executor.kernels.summaries import TakesSummary
-from tailrace.executor.program import APPLY, CALL, INPUT, LITERAL, Formula, evaluate
+from tailrace.executor.program import APPLY, CALL, INPUT, LITERAL, PIECE, Formula, evaluate
 from tailrace.graph.dask import adapter
 from tailrace.graph.dask.chunks import Hinted
 from tailrace.graph.ir.expressions import Expression, Field, Region, cells, widest
@@ -168,7 +168,9 @@ class Trace:
                 continue
             call = call or self._call(key)
             if isinstance(call, _StandIn):
-                known[key] = compute(graph, call.expression, call.region, lag)
+                known[key] = chunk = compute(graph, call.expression, call.region, lag)
+                if chunk.kind == PIECE:
+                    known[key] = graph.add(CALL, (reducers.contiguous,), [chunk], chunk.nbytes)
             elif summary := self._summary(graph, call, lag):
                 known[key] = self._add(graph, key, call, [summary])
             elif missing := [(source, None) for source in call.sources if source not in known]:

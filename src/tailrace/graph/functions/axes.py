@@ -11,6 +11,7 @@ from numpy.lib.array_utils import normalize_axis_index, normalize_axis_tuple
 
 from tailrace.graph.api.array import VirtualArray
 from tailrace.graph.api.dispatch import apply_elementwise
+from tailrace.graph.ir import precision
 from tailrace.graph.ir.chunkwise import Picked, reshaped
 from tailrace.graph.ir.expressions import with_axis
 from tailrace.graph.rules.calls import constant, implements, lengths_of, refuse_argument
@@ -127,11 +128,7 @@ def _broadcast_to(_: Any, x: VirtualArray, shape: Any) -> VirtualArray:
         raise ValueError(f"a virtual array cannot have the empty shape {lengths}")
     # One short constant for each axis gives the result its shape, and none is as large as the result.
     spans = [np.zeros((length, *[1] * n), bool) for n, length in enumerate(lengths[::-1])]
-    spread = apply_elementwise(_first, x.astype(x.dtype), *spans)
+    spread = apply_elementwise(precision.spread, x.astype(x.dtype), *spans)
     if x.static and timed:
         return spread.altered(timeline=replace(x.timeline, window=range(FOREVER)))
     return spread
-
-
-def _first(values: Any, *_: Any) -> Any:
-    return values

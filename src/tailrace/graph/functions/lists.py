@@ -70,7 +70,9 @@ def _picked(x: VirtualArray, spatial: int, chosen: NDArray[Any]) -> VirtualArray
     else:
         distinct, order = np.unique(chosen, return_inverse=True)
         picked = Picked(x.expression, spatial, distinct).view()
-        step = Along(picked, partial(chunkwise.take, order, spatial), [spatial]).view()
+        reordered = Along(picked, partial(chunkwise.take, order, spatial), [spatial])
+        reordered.passes_on([picked])
+        step = reordered.view()
     return x.derive(step, with_axis(x.axes, spatial, x.axes[spatial].take(chosen)))
 
 

@@ -186,7 +186,8 @@ def _accumulate(function: Any, x: VirtualArray, axis: Any = None, dtype: Any = N
 def _place_of_extreme(function: Any, x: VirtualArray, axis: Any = None, keepdims: bool = False) -> Any:
     name = function.__name__
     line, spatial = one_spatial_axis(x, axis, name)
-    field = PlaceOfExtreme(line.expression, spatial, getattr(np, name.removeprefix("nan")), "nan" in name)
+    values = precision.widen_range(line.expression)
+    field = PlaceOfExtreme(values, spatial, getattr(np, name.removeprefix("nan")), "nan" in name)
     result = line.without(field.view(), [spatial], keepdims)
     return result.reshape([1] * x.ndim) if keepdims and axis is None else result
 

@@ -20,14 +20,14 @@ from tailrace.graph.ir.expressions import (
     widest,
     with_axis,
 )
-from tailrace.graph.ir.fields import JOIN_BYTES, Derived, Shifting
+from tailrace.graph.ir.fields import JOIN_BYTES, Passing, Shifting
 from tailrace.graph.ir.gather import whole
 from tailrace.graph.ir.indices import IndexList, Indices, ascending
 from tailrace.graph.ir.lowering import compute, gather
 from tailrace.graph.ir.tasks import Graph, Task
 
 
-class AlongCells(Derived):
+class AlongCells(Passing):
     """A field that is computed a whole cell at a time along one axis, and on any part of the others."""
 
     def __init__(self, argument: Expression, axis: int, edges: Sequence[int], dtype: np.dtype[Any]) -> None:
@@ -56,6 +56,7 @@ class Picked(AlongCells):
         self._chosen = chosen
         self.read_bytes *= min(1, len(chosen) / argument.shape[axis])
         self._wanted = cache(self._distinct)
+        self.passes_on([argument])
 
     def enclosing(self, region: Region, lag: int) -> Region:
         return region
@@ -115,7 +116,7 @@ class PlaceOfExtreme(AlongCells):
         return graph.add(CALL, (self._search.finish,), merged, self.nbytes(region))
 
 
-class Reshaped(Derived):
+class Reshaped(Passing):
     """The axes from `first` up to `last` get the new `lengths`, in C order.
 
     Only the slowest of the new axes is divided. Each of its cells is cut from whole rows of the old ones.
@@ -130,6 +131,7 @@ class Reshaped(Derived):
         self.edges = (*argument.edges[:first], tuple(slowest), *others, *argument.edges[last:])
         self.places = (*argument.places[:first], *[None] * len(lengths), *argument.places[last:])
         self.dtype = argument.dtype
+        self.passes_on([argument])
 
     def _row_edges(self) -> list[int]:
         """Cuts across the rows, so that the ranks along them share the work of joining them."""
@@ -188,6 +190,7 @@ class Gradient(Shifting):
         trial = np.arange(spacing.shape[0]) if spacing.shape else 1.0
         self.edges, self.dtype = argument.edges, np.gradient(line, trial, edge_order=edge_order).dtype
         self.origin, self.places = argument.origin, argument.places
+        self.passes_on([argument])
 
     @property
     def form(self) -> tuple[Any, ...]:

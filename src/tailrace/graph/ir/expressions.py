@@ -130,6 +130,8 @@ class Field(ABC):
     """Whether `build` takes only whole cells of its grid, from which smaller regions are then picked."""
     shifted = False
     """Whether the regions that it asks of other fields can be shifted against its own."""
+    hides_products = False
+    """Whether it only passes on the elements of narrow floats that were multiplied or divided."""
     origin: Origin | None = None
     places: Places | None = None
     """The indices of its elements in the simulation's array, or None if no axis has any."""
@@ -213,6 +215,10 @@ class Field(ABC):
         source = graph.known.get((self, whole, lag)) or self.chunk(graph, whole, lag)
         index = index_of(region, whole)
         return graph.add(CALL, (elementwise.pick, index), [source], self.nbytes(region))
+
+    def widened(self) -> "Field":
+        """For a field that hides products: one that computes them in float64."""
+        return self
 
     def published(self) -> "Field":
         """The same field, for chunks that go to the analyst as they are."""

@@ -2,6 +2,7 @@
 
 from bisect import bisect_right
 from collections.abc import Callable, Sequence
+from copy import copy
 from dataclasses import replace
 from functools import cache, partial
 from itertools import accumulate, product
@@ -32,7 +33,7 @@ from tailrace.graph.ir.fusing import kernel
 from tailrace.graph.ir.indices import IndexList, Indices
 from tailrace.graph.ir.lowering import KernelCall, compute, gather
 from tailrace.graph.ir.origins import Origin
-from tailrace.graph.ir.precision import is_cast, widen_products
+from tailrace.graph.ir.precision import cast, double, is_cast, multiplies, widen_products, widen_range
 from tailrace.graph.ir.tasks import ANYWHERE, Graph, Task
 from tailrace.graph.ir.warmup import together
 from tailrace.protocol.arrays import boxes
@@ -186,7 +187,45 @@ class Derived(Field):
             )
 
 
-class Shifting(Derived):
+class Passing(Derived):
+    """A field that can pass its arguments' elements on, at other places or in a linear combination.
+
+    A sum of it can then have the arithmetic behind it done in float64, as if it were not there.
+    """
+
+    _twin: "Passing | None" = None
+    _passed: Sequence[Expression] = ()
+
+    def passes_on(self, arguments: Sequence[Expression]) -> None:
+        """Names the first of its arguments as those whose elements it passes on."""
+        self._passed = arguments
+        is_narrow = self.dtype.kind in "fc" and self.dtype != double(self.dtype)
+        self.hides_products = is_narrow and any(map(multiplies, arguments))
+
+    def take_arguments(self, arguments: Sequence[Expression]) -> None:
+        """Makes a copy of the field pass these on instead."""
+        self._argument = arguments[0]
+
+    def widened(self) -> Field:
+        # The earliest come first, since a chain of them can be longer than Python can recurse.
+        waiting: dict[Passing, None] = {}
+        stack: list[Field] = [self]
+        while stack:
+            field = stack.pop()
+            if isinstance(field, Passing) and field.hides_products and not (field._twin or field in waiting):
+                waiting[field] = None
+                stack += [view.field for x in field._passed for view in x.views]
+        for field in sorted(waiting, key=lambda each: each.stage):
+            twin = copy(field)
+            twin.dtype, twin.hides_products = double(field.dtype), False
+            wide = [cast(widen_products(x), twin.dtype) for x in field._passed]
+            twin.arguments = [*wide, *field.arguments[len(wide) :]]
+            twin.take_arguments(wide)
+            field._twin = twin
+        return self._twin or self
+
+
+class Shifting(Passing):
     """A field that reads its arguments at other places than its own.
 
     If its arguments are shifted too, it computes whole cells. Otherwise a loop of shifts would ask for more
@@ -198,7 +237,7 @@ class Shifting(Derived):
         self.in_whole_cells, self.shifted = self.shifted, True
 
 
-class Stored(Derived):
+class Stored(Passing):
     """An expression that is computed once for each cell, however many parts of it are asked for."""
 
     in_whole_cells = True
@@ -208,6 +247,7 @@ class Stored(Derived):
         self._argument, self.shifted = argument, False
         self.edges, self.dtype, self.origin = argument.edges, argument.dtype, argument.origin
         self.places = argument.places
+        self.passes_on([argument])
 
     @property
     def form(self) -> tuple[Any, ...]:
@@ -230,7 +270,7 @@ class Drawn(Stored):
 class Reduction(Derived):
     """A reduction, whose reduced axes stay with length 1.
 
-    `wide` is the argument in float64, which is used for chunks that overflow.
+    `wide` is the argument with the range of float64, which is used for chunks that overflow or underflow.
     """
 
     def __init__(
@@ -278,7 +318,7 @@ class Reduction(Derived):
 
     def over(self, argument: Expression) -> "Reduction":
         """The same reduction of another expression."""
-        wide = widen_products(argument) if self._widens else None
+        wide = widen_range(argument) if self._widens else None
         return Reduction(argument, self._reducer, self.dtype, wide)
 
     def view(self) -> Selection:
@@ -335,6 +375,10 @@ class Joined(Shifting):
             tuple(sorted({edge + start * (n == axis) for part, start in placed for edge in part.edges[n]}))
             for n in range(len(parts[0].shape))
         )
+        self.passes_on(parts)
+
+    def take_arguments(self, arguments: Sequence[Expression]) -> None:
+        self._parts = arguments
 
     @property
     def form(self) -> tuple[Any, ...]:
@@ -352,7 +396,7 @@ def _common_places(parts: Sequence[Expression], axis: int) -> Places:
     return tuple(places[0] if len(set(places)) == 1 else None for places in by_axis)
 
 
-class Along(Derived):
+class Along(Passing):
     """A NumPy function that needs some axes whole, and treats each index of the others apart.
 
     The `later` axes are about to be joined in their turn, so they are cut only if no others are left.

@@ -2,6 +2,7 @@
 
 from collections import Counter
 from collections.abc import Callable, Iterable, Sequence
+from functools import partial
 from math import prod
 from typing import Any
 
@@ -9,7 +10,7 @@ import numpy as np
 
 from tailrace.executor.kernels import chains
 from tailrace.executor.kernels.chains import Chain
-from tailrace.executor.kernels.elementwise import Arrangement, Kernel, Operation
+from tailrace.executor.kernels.elementwise import Arrangement, Kernel, Operation, broadcasting
 from tailrace.graph.ir.expressions import Elementwise, Expression, Selection, in_order
 
 
@@ -30,9 +31,10 @@ def kernel(root: Expression) -> Kernel:
         operands = tuple(numbers[x] if isinstance(x, Expression) else register(x) for x in operation.operands)
         spent = [x for x in operation.operands if _can_overwrite(operation, x) and users[x] == 1]
         numbers[operation] = numbers[spent[0]] if spent else register(None)
-        (tiled if prod(operation.shape) > 1 else once).append(
-            Operation(operation.function, operands, numbers[operation])
-        )
+        function, is_tiled = operation.function, prod(operation.shape) > 1
+        if is_tiled and not isinstance(function, np.ufunc | Chain):
+            function = partial(broadcasting, function)
+        (tiled if is_tiled else once).append(Operation(function, operands, numbers[operation]))
     arrangements = tuple(None if view.plain else _arrangement(view) for view in root.views)
     return Kernel(arrangements, tuple(registers), tuple(once), tuple(tiled), numbers[output], root.dtype)
 

@@ -18,7 +18,7 @@ import numpy as np
 from tailrace.executor.kernels import histories
 from tailrace.executor.program import ALWAYS, CALL, LITERAL
 from tailrace.graph.ir.expressions import Expression, Field, Region, Selection, count
-from tailrace.graph.ir.fields import TIME, Derived, Source
+from tailrace.graph.ir.fields import TIME, Derived, Passing, Source
 from tailrace.graph.ir.lowering import compute
 from tailrace.graph.ir.tasks import SMALL_BYTES, Graph, Past, Task
 from tailrace.graph.ir.warmup import Gate, Warmup
@@ -60,7 +60,7 @@ class Ticks(Derived):
         return graph.add(CALL, (histories.tick,), gates(graph, self.warmup), self.dtype.itemsize, COORDINATOR)
 
 
-class Window(Derived):
+class Window(Passing):
     """The last `n` values of an expression, on a new first axis. Its gate is the same window of ticks."""
 
     replayable = False
@@ -70,6 +70,7 @@ class Window(Derived):
         self._argument, self._n, self._hop, self._gate = argument, n, hop, gate or self
         self.edges, self.dtype = ((0, n), *argument.edges), argument.dtype
         self.static, self.places = False, (None, *argument.places)
+        self.passes_on([argument])
         inner = self._inner = self.warmup
         span = (n - 1) * inner.period
         self.warmup = replace(

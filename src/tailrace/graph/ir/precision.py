@@ -1,24 +1,32 @@
-"""The types that arithmetic runs in: times as Python floats, and float64 where float32 would overflow."""
+"""The types that arithmetic runs in: times as Python floats, and float64 where float32 has no range."""
 
+from dataclasses import replace
+from functools import partial
 from operator import methodcaller
 from typing import Any, TypeGuard
 
 import numpy as np
 
-from tailrace.graph.ir.expressions import Elementwise, Expression, in_order
+from tailrace.executor.kernels import ranges
+from tailrace.graph.ir.expressions import Elementwise, Expression, Selection, in_order
 
-_PRODUCTS = (np.multiply, np.square, np.power)
+
+def spread(values: Any, *_: Any) -> Any:
+    """The function behind `broadcast_to`. Its other operands only give the result its shape."""
+    return values
+
+
+_PRODUCTS = (np.multiply, np.square, np.power, np.divide, np.reciprocal)
 _PARTS = (np.absolute, np.conjugate, np.real, np.imag)
 _ARITHMETIC = (
     *_PRODUCTS,
     *_PARTS,
     np.add,
     np.subtract,
-    np.divide,
-    np.reciprocal,
     np.negative,
     np.sqrt,
     np.where,
+    spread,
 )
 _ITEM = methodcaller("item")
 
@@ -64,21 +72,38 @@ def double(dtype: np.dtype[Any]) -> np.dtype[Any]:
 
 
 def widen_products(x: Expression) -> Expression:
-    """`x` itself, or the same arithmetic in float64 if it has a narrower product or a small power."""
-    wide: Expression = _in_double(x, {}) if _multiplies(x, set()) else x
+    """`x` itself, or the same arithmetic in float64 if it has a narrower product, quotient or small power."""
+    wide: Expression = _in_double(x, {}) if multiplies(x) else x
+    return wide
+
+
+def widen_range(x: Expression) -> Expression:
+    """The same, but each element is the very one that NumPy computes unless that overflows or underflows.
+
+    This suits a maximum or a comparison with a level, which must agree with the published elements.
+    """
+    wide: Expression = _in_range(x, {}) if multiplies(x) else x
     return wide
 
 
 def _is_arithmetic(x: Elementwise) -> bool:
+    """A plus sign ends the arithmetic, except on a derivative of a product."""
+    if x.function is np.positive:
+        rate = x.operands[0]
+        is_rate = isinstance(rate, Elementwise) and rate.function is np.divide and is_item(rate.operands[1])
+        return is_rate and multiplies(rate.operands[0])
     return x.function in _ARITHMETIC and x.dtype.kind in "fc"
 
 
-def _multiplies(x: Any, seen: set[int]) -> bool:
+def multiplies(x: Any, seen: set[int] | None = None) -> bool:
+    seen = set() if seen is None else seen
+    if isinstance(x, Selection):
+        return x.field.hides_products
     if not isinstance(x, Elementwise) or id(x) in seen or not _is_arithmetic(x):
         return False
     seen.add(id(x))
     narrow = x.function in _PRODUCTS and x.dtype != double(x.dtype)
-    return narrow or _is_small_power(x) or any(_multiplies(operand, seen) for operand in x.operands)
+    return narrow or _is_small_power(x) or any(multiplies(operand, seen) for operand in x.operands)
 
 
 def _is_root_of_difference(x: Elementwise) -> bool:
@@ -114,5 +139,31 @@ def _in_double(x: Any, done: dict[Expression, Expression]) -> Any:
             elif _is_root_of_difference(x):
                 done[x] = Elementwise(_unless_nan, [done[x], x], double(x.dtype))
         else:
-            done[x] = cast(x, double(x.dtype))
+            done[x] = cast(_wide_view(x), double(x.dtype))
     return done[x]
+
+
+def _in_range(x: Any, done: dict[Expression, Expression]) -> Any:
+    if not isinstance(x, Expression) or is_item(x):
+        return x
+    if x not in done:
+        wide = double(x.dtype)
+        if isinstance(x, Elementwise) and _is_arithmetic(x):
+            types = tuple(
+                each.dtype if isinstance(each, Expression) and not is_item(each) else None
+                for each in x.operands
+            )
+            function = x.function if x.dtype == wide else partial(ranges.in_range, x.function, types)
+            done[x] = Elementwise(function, [_in_range(operand, done) for operand in x.operands], wide)
+        elif (view := _wide_view(x)) is not x:
+            done[x] = Elementwise(ranges.unless_out_of_range, [x, view], wide)
+        else:
+            done[x] = cast(x, wide)
+    return done[x]
+
+
+def _wide_view(x: Expression) -> Expression:
+    """The same view of the field's float64 twin, if it is of a field that hides products."""
+    if isinstance(x, Selection) and x.field.hides_products:
+        return replace(x, field=x.field.widened())
+    return x

@@ -9,7 +9,7 @@ import numpy as np
 from tailrace.executor.kernels.reducers import Fold, Variance
 from tailrace.graph.ir.expressions import Elementwise, Expression
 from tailrace.graph.ir.fields import Constant, Reduction
-from tailrace.graph.ir.precision import as_item, cast, double, is_item, widen_products
+from tailrace.graph.ir.precision import as_item, cast, double, is_item, widen_products, widen_range
 from tailrace.graph.rules.calls import USE_APPLY
 
 FOLDS: dict[str, np.ufunc] = {
@@ -79,13 +79,14 @@ def reduce(x: Expression, name: str, axes: tuple[int, ...], dtype: Any = None, d
         require_inexact(name, x.dtype, dtype)
     elif dtype is not None and np.dtype(dtype).kind != x.dtype.kind:
         x = cast(x, dtype)
-    wide = widen_products(x)
     if name in ("sum", "mean", "prod", "var"):
+        x = widen_products(x)
+    wide = widen_range(x) if name in _EXTREMES else x
+    if wide.views != x.views:  # Only a kernel over the same chunks can wait until it is needed.
         x = wide
     if name == "var":
         result = Reduction(x, Variance(axes, double(x.dtype), ddof), np.finfo(double(x.dtype)).dtype)
-    elif name in _EXTREMES and wide is not x:
-        # While nothing overflows, the extreme must equal one of the elements that NumPy would compute.
+    elif wide is not x:
         result = Reduction(x, Fold(axes, FOLDS[name], x.dtype), wide.dtype, wide)
     else:
         if name == "mean" or (name in ("sum", "prod") and x.dtype.kind in "fc"):

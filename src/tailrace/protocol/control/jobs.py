@@ -1,6 +1,7 @@
 """A compiled job as the cluster sees it. Only executors look inside its programs."""
 
 import hashlib
+import re
 import sys
 from collections.abc import Iterable
 from itertools import zip_longest
@@ -137,6 +138,11 @@ class StateSlot(Struct, frozen=True, array_like=True, gc=False):
     def has_elements_of(self, other: "StateSlot") -> bool:
         """Whether the two have the very same elements."""
         return (self.box, self.lists) == (other.box, other.lists)
+
+
+def in_double(described: str) -> str:
+    """A description of a state's arrays, with every float in double precision."""
+    return re.sub(r"complex\d+", "complex128", re.sub(r"float\d+", "float64", described))
 
 
 class StateMap(Struct, frozen=True):

@@ -4,7 +4,7 @@ from collections.abc import Iterator
 
 from msgspec.structs import replace
 
-from tailrace.protocol.control.jobs import AnalysisSpec
+from tailrace.protocol.control.jobs import AnalysisSpec, in_double
 from tailrace.protocol.control.placement import RESUMED, Checkpoint, JobEntry, Pipeline, Watermark
 from tailrace.protocol.state import lineage, snapshots
 from tailrace.protocol.state.snapshots import (
@@ -176,7 +176,9 @@ def _change(old: Signature, new: Signature) -> str:
         if doubt := new.doubt or old.doubt:
             return f"{doubt}, so it may have changed: version= lets such an analysis go on"
         return "its definition has changed"
-    if old.shapes != new.shapes:
+    # Earlier versions left some arithmetic in float32 that is now widened, and with it the states after it.
+    is_widened = old.whole in ("", new.whole) and in_double(old.shapes) == in_double(new.shapes)
+    if old.shapes != new.shapes and not is_widened:
         return f"its state had the shape {old.shapes}, and now has {new.shapes}"
     # The very same analysis reads nothing that a partial state lacks, however that is cut.
     if old.coverage not in ("", new.coverage) and old.whole != new.whole:

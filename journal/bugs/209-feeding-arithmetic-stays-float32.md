@@ -1,0 +1,38 @@
+# 209: The arithmetic that feeds a mean stays float32
+
+State: fixed. Harm: wrong. Found by the answers tester.
+
+## How it showed
+
+`(phi / n).mean()` was 0, and the mean of `n * n` was infinite if a list, a roll or a reshape lay between them.
+
+## Cause
+
+Only products and powers started the widening, and it stopped at the first field that was not elementwise.
+
+## Fix
+
+Quotients count as products. A field that passes elements on (a join, roll, list, reshape, window or gradient) knows whether
+products lie behind it, and has a float64 twin that sums read (`Passing` in `graph/ir/fields.py`). The derivative of a product is
+widened too.
+
+The maximum of such values is now float64, and so is a state that follows from it. A float32 state that an earlier version saved
+for the very same analysis is cast when it resumes.
+
+## Test
+
+`tests/unit/graph/test_precision.py`. The sample `lags-states-2`, which 0.5.0 wrote, has two such states.
+
+## Cost
+
+Sums of quotients take float64 arithmetic. A maximum or an alert behind such a field computes it in both precisions: for the
+Laplacian of a Laplacian, the memory that is reserved for waiting values rose from under 1.4 pieces to 3.75. The test of that
+bound now shields its stencil from the widening.
+
+Behind such a field, a maximum uses float64 only where the field's own value is out of range, and not where an underflow on the
+way left a wrong value in range.
+
+## What did not work
+
+Treating every plus sign as arithmetic broke a test that relies on `+x` to keep float32. Only a derivative's is now looked
+through.

@@ -1,0 +1,27 @@
+"""Arithmetic that rounds as float32 does, but has the range of float64."""
+
+from collections.abc import Callable, Sequence
+from typing import Any
+
+import numpy as np
+
+
+def in_range(function: Callable[..., Any], types: Sequence[np.dtype[Any] | None], *operands: Any) -> Any:
+    """One operation on float64 arrays that stand for narrower `types`. A plain number has None."""
+    given = [x if dtype is None else x.astype(dtype) for x, dtype in zip(operands, types, strict=True)]
+    narrow, wide = np.asarray(function(*given)), function(*operands)
+    are_in_range = np.True_
+    for x, rounded, dtype in zip(operands, given, types, strict=True):
+        are_in_range = are_in_range & (~_is_tiny(x, narrow.dtype) if dtype is None else rounded == x)
+    # An operand that has underflowed may make no difference, as in a sum.
+    is_same = narrow == np.asarray(wide).astype(narrow.dtype)
+    return np.where(are_in_range | is_same, unless_out_of_range(narrow, wide), wide)
+
+
+def unless_out_of_range(narrow: Any, wide: Any) -> Any:
+    """The narrow values, but the wide ones where those have overflowed or underflowed."""
+    return np.where(np.isfinite(narrow) & ~_is_tiny(wide, narrow.dtype), narrow, wide)
+
+
+def _is_tiny(values: Any, dtype: np.dtype[Any]) -> Any:
+    return np.not_equal(values, 0) & (np.abs(values) < float(np.finfo(dtype).tiny))

@@ -1,0 +1,95 @@
+"""The arithmetic that feeds a sum, an extreme or an alert has the range of float64, however it is spelt."""
+
+import numpy as np
+import pytest
+
+from tailrace import alert, derivative
+from tests.unit.harness import Simulation
+
+RANDOM = np.random.default_rng(0)
+SHAPE, SPACE = (4, 2400, 3), (1, 2)
+DENSITY = (1e19 * RANDOM.uniform(3, 4, SHAPE)).astype("f4")
+POTENTIAL = (1e-30 * RANDOM.uniform(1, 2, SHAPE)).astype("f4")
+PLAIN = RANDOM.uniform(1, 2, SHAPE).astype("f4")
+SIM = Simulation({"n": DENSITY, "phi": POTENTIAL, "x": PLAIN}, (3,))
+N, PHI, X = SIM["n"], SIM["phi"], SIM["x"]
+LONG_LIST = RANDOM.permutation(SHAPE[1])[:1500]
+
+PRODUCTS = {
+    "overflow": lambda n, phi: n * n,
+    "underflow": lambda n, phi: phi**2,
+    "quotient": lambda n, phi: phi / n,
+    "reciprocal": lambda n, phi: phi * (1 / n),
+    "overflow on the way": lambda n, phi: n * n / n + n,
+    "underflow on the way": lambda n, phi: phi * phi * n * n + 1e-21,
+}
+BETWEEN = {
+    "nothing": lambda y: y,
+    "list": lambda y: y[:, [1, 2, 7]],
+    "long list": lambda y: y[:, LONG_LIST],
+    "roll": lambda y: np.roll(np.roll(y, 1, 1) + y, 2, 2),
+    "reshape": lambda y: y.reshape(y.shape[0], 3, -1),
+    "join": lambda y: np.concatenate([y, y], 2),
+    "pad": lambda y: np.pad(y, [(0, 0), (1, 1), (0, 0)], "edge"),
+    "repeat": lambda y: np.repeat(y, 2, 2),
+    "broadcast": lambda y: np.broadcast_to(y[:, :1], y.shape),
+    "gradient": lambda y: abs(np.gradient(y, axis=1)),
+}
+
+
+@pytest.mark.parametrize("between", BETWEEN)
+@pytest.mark.parametrize("product", PRODUCTS)
+def test_a_mean_a_maximum_and_an_alert_see_the_true_values(product, between):
+    y = BETWEEN[between](PRODUCTS[product](N, PHI))
+    true = BETWEEN[between](PRODUCTS[product](DENSITY.astype(float), POTENTIAL.astype(float)))
+    np.testing.assert_allclose(SIM.values(y.mean(SPACE)), true.mean(SPACE), rtol=1e-6)
+    if product == "underflow on the way" and between != "nothing":
+        return  # Behind another operation, only a result that is out of range shows the need for float64.
+    np.testing.assert_allclose(SIM.values(y.max(SPACE)), true.max(SPACE), rtol=1e-6)
+    found = SIM.values(alert(y, above=2 * true.max()))
+    np.testing.assert_allclose([each.peak for each in found], true.max(SPACE), rtol=1e-6)
+    assert not any(each.fired for each in found)
+
+
+def test_a_window_a_derivative_and_argmax_see_them_too():
+    true = DENSITY.astype(float) ** 2
+    np.testing.assert_allclose(SIM.values((N * N).window(4).mean((1, 2, 3))), [true.mean()])
+    np.testing.assert_allclose(SIM.values(derivative(N * N).mean(SPACE)), np.diff(true.mean(SPACE)))
+    np.testing.assert_array_equal(SIM.values(np.argmax(N * N, 1)), true.argmax(1))
+
+
+@pytest.mark.parametrize("between", BETWEEN)
+def test_values_in_range_are_numpys_own_beside_others_that_underflow(between):
+    data = PLAIN.copy()
+    data[:, ::7] = 1e-30
+    sim = Simulation({"x": data}, (3,))
+    y, true = (BETWEEN[between](x * x / 3 - 0.1) for x in (sim["x"], data))
+    np.testing.assert_array_equal(sim.values(y.max(SPACE)), true.max(SPACE))
+    level = float(np.median(true)) - 1e-12
+    assert [each.count for each in sim.values(alert(y, above=level))] == (true > level).sum(SPACE).tolist()
+
+
+@pytest.mark.parametrize(
+    "spread",
+    [
+        lambda mean, x: np.broadcast_to(mean, x.shape),
+        lambda mean, x: x.map(lambda _, own: own, mean, elementwise=True) if x is X else mean,
+    ],
+)
+def test_arithmetic_may_follow_a_function_that_leaves_its_result_unbroadcast(spread):
+    def fluctuation(x):
+        return (x - 0.5 * spread(x.astype(float).mean(2, keepdims=True), x)).std(SPACE)
+
+    np.testing.assert_allclose(SIM.values(fluctuation(X)), fluctuation(PLAIN))
+
+
+@pytest.mark.parametrize(
+    "total",
+    [lambda x: x.sum((1, 2, 3)), lambda x: x.map(lambda step: step.sum()), lambda x: x.std((1, 2, 3))],
+)
+def test_the_bits_of_a_sum_do_not_depend_on_what_other_jobs_read(monkeypatch, total):
+    sim = Simulation({"x": RANDOM.normal(size=(6, 16, 64, 128))}, (2,))
+    analysis = total(sim["x"][:, :, 20:, :100])
+    alone, piece, whole = sim.values(analysis), sim.piece, sim.compile(sim["x"]).reads
+    monkeypatch.setattr(sim, "piece", lambda reads, *rest: piece(whole[int(reads[0].box[0][0] > 0)], *rest))
+    assert sim.values(analysis) == alone
