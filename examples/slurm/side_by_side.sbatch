@@ -49,17 +49,31 @@ simulation_nodes=("${nodes[@]:0:first_analysis_node ? first_analysis_node : 1}")
 if [[ $KEEP ]] || ((LINKS > 1)); then
     : "${TAILRACE_CHAIN:=tailrace-$(realpath -m -- "${KEEP:-.}" | sha256sum | cut -c -16)}"
 fi
-if [[ ${TAILRACE_CHAIN:-} ]]; then
+set_comment() {
     for _ in {1..10}; do # Slurm refuses an update while it enters a job in its accounts.
-        scontrol update JobId="$SLURM_JOB_ID" Comment="$TAILRACE_CHAIN" && break
+        scontrol update JobId="$SLURM_JOB_ID" Comment="$1" && break
         sleep 2
     done
-    other=$(squeue --noheader --me --states=PENDING,CONFIGURING,RUNNING,SUSPENDED --format='%A %k' |
-        awk -v me="$SLURM_JOB_ID" -v chain="$TAILRACE_CHAIN" '$1 != me && $2 == chain { print $1 }')
-    if [[ $other ]]; then
-        say "job $other carries this campaign on, so this one gives way"
-        exit 1
-    fi
+}
+if [[ ${TAILRACE_CHAIN:-} ]]; then
+    # Two jobs may start together. So each first says that it is starting, and then the lower number goes on.
+    set_comment "$TAILRACE_CHAIN-starting"
+    while :; do
+        queue=$(squeue --noheader --me --states=PENDING,CONFIGURING,RUNNING,SUSPENDED --format='%A %T %k')
+        undecided=
+        while read -r other state comment; do
+            [[ $other == "$SLURM_JOB_ID" ]] && continue
+            [[ $state == RUNNING && $comment == "$TAILRACE_CHAIN-starting" ]] && starts=1 || starts=0
+            if [[ $comment == "$TAILRACE_CHAIN" ]] || ((starts && other < SLURM_JOB_ID)); then
+                say "job $other carries this campaign on, so this one gives way"
+                exit 1
+            fi
+            if ((starts)); then undecided=1; fi
+        done <<<"$queue"
+        [[ $undecided ]] || break
+        sleep 1 # The other job may have looked before this one had spoken, and then it goes on.
+    done
+    set_comment "$TAILRACE_CHAIN"
 fi
 
 # A link queues the next one only as it ends. So a link that is cancelled or requeued leaves none behind.

@@ -64,6 +64,13 @@ class Axes:
         return names
 
 
+def unmasked(value: Any) -> Any:
+    """A masked array of numbers as a plain one, with NaN for each masked element. Anything else stays."""
+    if not (np.ma.is_masked(value) and value.dtype.kind in "biufc"):
+        return value
+    return np.where(np.ma.getmaskarray(value), np.nan, value.data)[()]
+
+
 def row_labels(rows: Sequence["Result"]) -> dict[str, NDArray[Any]]:
     return {name: np.array([getattr(row, name) for row in rows], kind) for name, kind in ROW_LABELS.items()}
 

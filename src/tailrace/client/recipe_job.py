@@ -14,11 +14,11 @@ from tailrace.client.captures.handle import Capture
 from tailrace.client.directory import Directory
 from tailrace.client.job import Job, Result, Results
 from tailrace.client.run_job import RunJob
-from tailrace.errors import ClusterError, JobRefused
+from tailrace.errors import ClusterError, JobRefused, ResultsMissed
 from tailrace.net import loops
 from tailrace.net.waiting import Waiting, logger
 from tailrace.protocol.arrays.labels import Labels
-from tailrace.protocol.control.jobs import JobSpec
+from tailrace.protocol.control.jobs import JobSpec, Steps
 from tailrace.protocol.control.placement import Attempt, Campaign, JobEntry, Placement
 from tailrace.protocol.state import snapshots
 from tailrace.protocol.state_machine import TICK_S
@@ -219,6 +219,8 @@ class RecipeResults(Results):
         self._start, self._timeout_s = start, timeout_s
         self._attempt: Attempt | None = None
         self._current: Results | None = None
+        self._next_step = 0
+        """In the run that it is reading."""
         if start < 0:
             self._attempt = next(iter(job.campaign().attempts[-2:-1]), None)
 
@@ -271,25 +273,62 @@ class RecipeResults(Results):
     def _read(self) -> Result | None:
         assert self._current
         try:
-            return next(self._current, None)
+            result = next(self._current, None)
+        except ResultsMissed as missed:
+            self._next_step = missed.steps[-1] + 1
+            raise
         except ClusterError:
-            if refusal := self._attempt and self._job.late_refusal(self._attempt):
+            assert self._attempt
+            if refusal := self._job.late_refusal(self._attempt):
                 self._current = None
                 raise refusal from None
-            raise
+            if self._job.job_of(self._attempt):
+                raise
+            self._current = None
+            self._raise_missed([self._attempt.run], self._next_step)
+            return None
+        self._next_step = result.step + 1 if result else self._next_step
+        return result
 
     def _open_next(self, wait: bool) -> bool:
-        """Goes on to the next run that the cluster retains. Returns whether there is one."""
+        """Goes on to the next run. Returns whether there is one."""
         while attempt := self._job.next_attempt(self._attempt, self._timeout_s, wait):
+            if forgotten := self._runs_before(attempt):
+                self._attempt = Attempt(forgotten[-1], 0)
+                self._raise_missed(forgotten, self._start)
             self._attempt, start = attempt, self._start
-            self._start = max(0, start)
+            self._start = self._next_step = max(0, start)
             if attempt.error:
                 raise self._job.refusal(attempt)
             if job := self._job.job_of(attempt):
                 self._current = job.results(self._analysis, start, self._timeout_s)
                 return True
-            logger.warning("%s", self._job.refusal(attempt))
+            self._raise_missed([attempt.run], self._start)
         return False
+
+    def _runs_before(self, attempt: Attempt) -> list[str]:
+        """The unread runs before the attempt's that the recipe has served, and that it no longer lists."""
+        campaign = self._job.campaign()
+        runs = [
+            each.run for each in campaign.history.segments if not each.unserved or each.run == attempt.run
+        ]
+        listed = [each.run for each in campaign.attempts]
+        if attempt.run not in runs or (self._attempt.run if self._attempt else campaign.first_run) in listed:
+            return []
+        if self._attempt:
+            first = runs.index(self._attempt.run) + 1 if self._attempt.run in runs else 0
+        else:
+            first = runs.index(campaign.first_run) if campaign.first_run in runs else 0
+        return runs[first : runs.index(attempt.run)]
+
+    def _raise_missed(self, runs: list[str], start: int) -> None:
+        """Raises ResultsMissed if these runs, whose jobs are gone, had steps from `start` on."""
+        if segments := [each for each in self._job.campaign().history.segments if each.run in runs]:
+            specs = [job.spec.by_name() for job in self._job.runs()[-1:] if self._analysis in job.analyses]
+            asked = specs[0][self._analysis].steps if specs else Steps()
+            first, end = min(each.first_step for each in segments), max(each.end for each in segments)
+            if steps := asked.between(max(first, start), end):
+                raise ResultsMissed(self._analysis, steps)
 
 
 def _warn_of_gaps(job: JobEntry) -> None:

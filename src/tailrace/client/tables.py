@@ -6,7 +6,7 @@ from typing import TYPE_CHECKING, Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from tailrace.client.columns import ROW_LABELS, Axes, fields_of, row_labels
+from tailrace.client.columns import ROW_LABELS, Axes, fields_of, row_labels, unmasked
 from tailrace.protocol.arrays.labels import Labels
 
 if TYPE_CHECKING:
@@ -61,7 +61,7 @@ def _columns(rows: list["Result"], labels: Mapping[str, Labels]) -> dict[str, _C
     columns: dict[str, _Column] = {}
     for position, row in enumerate(rows):
         for field in fields_of(row.value, labels):
-            columns.setdefault(field.name, _Column(field.labels, {})).cells[position] = field.value
+            columns.setdefault(field.name, _Column(field.labels, {})).cells[position] = unmasked(field.value)
     return columns
 
 

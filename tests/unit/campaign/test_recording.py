@@ -17,6 +17,7 @@ import tailrace
 from tailrace import Result, ResultsMissed, storage
 from tailrace.analyses.values import Alert
 from tailrace.client.tables import to_xarray
+from tailrace.dashboard.views.values import summary
 from tailrace.protocol.arrays.labels import Labels
 from tailrace.protocol.control.jobs import Steps
 from tailrace.protocol.state.schemas import ResultSchema
@@ -509,3 +510,9 @@ def test_a_directory_that_is_moved_away_is_begun_again_as_a_recording(tmp_path):
         [0],
         [0, 1],
     ]
+
+
+def test_a_masked_element_is_no_number_in_a_table_or_a_summary():
+    value = np.ma.masked_array([1.0, -999], [False, True])
+    assert_array_equal(to_xarray(ok([value])).value, [[1, np.nan]])
+    assert summary(value) == "2 float64, 1 not finite, from 1 to 1"

@@ -8,6 +8,7 @@ from itertools import islice
 import numpy as np
 
 from tailrace.analyses.values import PCA, Alert
+from tailrace.client.columns import unmasked
 
 SUMMARY_MEMBERS = 8
 """How many members of a container a one-line summary names."""
@@ -70,7 +71,7 @@ def members(value: object, name: str = "", depth: int = 3) -> Iterator[tuple[str
         items = ((field.name, getattr(value, field.name)) for field in dataclasses.fields(value))
     else:
         if isinstance(value, int | float | complex) or hasattr(value, "__array__"):
-            array = np.asarray(value)
+            array = np.asarray(unmasked(value))
             value = array if array.dtype.kind in "biufc" else reprlib.repr(value)
         yield name, value
         return

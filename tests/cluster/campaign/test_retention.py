@@ -1,0 +1,46 @@
+"""What a recipe's readers get once the cluster has had more jobs and runs than it retains."""
+
+import pytest
+
+import tailrace
+from tailrace.scheduler.jobs.recipes import RETAINED_ATTEMPTS
+from tailrace.scheduler.jobs.registry import RETAINED_JOBS
+from tests.cluster.batch_jobs import bridge_at, put, simulate
+
+
+@pytest.fixture
+def job(client):
+    job = client.submit(lambda arrays: {"x": arrays["u"][:, 0]})
+    yield job
+    job.cancel()
+
+
+def test_other_jobs_do_not_push_out_the_earlier_runs_of_a_living_recipe(cluster, client, job):
+    simulate(cluster.address, range(2))
+    with bridge_at(cluster.address, 2) as bridge:
+        put(bridge, [2])
+        for _ in range(RETAINED_JOBS + 1):
+            client.submit({"look": client.array("u")[:, 1]}).cancel()
+    assert list(job.results("x", timeout=60).to_pandas().value) == [0, 1, 2]
+
+
+def test_a_reader_is_told_of_the_runs_that_are_gone_and_reads_on(cluster, job):
+    def read(results):
+        steps = []
+        while stop - 1 not in steps:
+            try:
+                steps.append(next(results).step)
+            except tailrace.ResultsMissed as missed:
+                steps += missed.steps
+        return steps
+
+    with bridge_at(cluster.address, 0) as bridge:
+        put(bridge, [0])
+        assert next(behind := job.results("x", timeout=60)).step == 0
+        put(bridge, [1])
+    for step in range(2, stop := max(RETAINED_ATTEMPTS, RETAINED_JOBS) + 5):
+        simulate(cluster.address, [step])
+    assert read(behind) == list(range(1, stop))
+    assert read(job.results("x", timeout=60)) == list(range(stop))
+    with pytest.raises(tailrace.ResultsMissed, match="steps 0 to"):
+        job.results("x", timeout=60).to_pandas()
