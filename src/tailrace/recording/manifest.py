@@ -63,7 +63,7 @@ def surviving(runs: Sequence[RecordedRun]) -> dict[str, int]:
 
 def with_segments(runs: Sequence[RecordedRun], segments: Sequence[Segment]) -> list[RecordedRun]:
     """The runs, with what a campaign's history says of them and of others."""
-    by_id = {run.id: run for run in runs}
+    by_id, segments = {run.id: run for run in runs}, lineage.without_strangers(segments)
     order = lineage.interleaved(list(by_id), [segment.run for segment in segments])
     for segment in segments:
         follows = segment.follows or (by_id[segment.run].follows if segment.run in by_id else "")

@@ -43,10 +43,9 @@ def open_results(directory: str | os.PathLike[str], superseded: bool = False) ->
 
 
 def _exact_values(data: "xr.Dataset", path: Path) -> dict[str, "xr.Variable"]:
-    """The variables that need Python's objects, because their own type has no place for a missing value.
+    """The variables that xarray would read wrongly: integers that it rounds to floats, and flags.
 
-    Those are integers that xarray would round to floats, and flags. A missing flag is None, since NaN would
-    count as true.
+    They hold Python's objects if a value is missing. A missing flag is None, since NaN would count as true.
     """
     import zarr
 
@@ -60,7 +59,8 @@ def _exact_values(data: "xr.Dataset", path: Path) -> dict[str, "xr.Variable"]:
                 zarr.storage.LocalStore(path, read_only=True), path=keys[str(name)], mode="r"
             )
             if has_large_integers(stored := np.asarray(array[: len(has_value)])):
-                cells = np.where(stored == missing(stored.dtype), np.nan, stored.astype(object))
+                is_missing = stored == missing(stored.dtype)
+                cells = np.where(is_missing, np.nan, stored.astype(object)) if is_missing.any() else stored
                 exact[str(name)] = each.variable.copy(data=cells)
     return exact
 

@@ -136,6 +136,8 @@ def test_a_refused_run_of_another_simulation_neither_ends_the_command_nor_rolls_
         other = {"v": tailrace.Block((2,), (0,), (2,), "float64")}
         with tailrace.Bridge(cluster.address, rank=0, size=1, arrays=other, first_step=1):
             command.line("is refused")
+            eventually(lambda: len(files.read_history(tmp_path / "kept/states").segments) == 2)
+            eventually(lambda: values(tmp_path / "kept") == sums(4))
         simulate(cluster.address, range(4, 6))
         eventually(lambda: values(tmp_path / "kept") == sums(6))
 
@@ -201,3 +203,16 @@ def test_a_recorder_that_is_killed_while_its_recipe_starts_can_be_run_again(
             bridge.close()
             assert command.wait() == 0
     assert values(tmp_path / "kept") == sums(2)
+
+
+@pytest.mark.xfail(strict=True, reason="bug 326")
+def test_no_capture_is_dropped_while_the_recorder_is_away(cluster, keeping, tmp_path):
+    recipe = RECIPE.replace("u[:, 0] > 100", "tailrace.capture(u, when=u[:, 0] % 2 > 0)")
+    with keeping(recipe=recipe) as first:
+        first.process.kill()
+    with bridge_at(cluster.address, 0) as bridge:
+        put(bridge, range(36))
+        with keeping(recipe=recipe) as command:
+            bridge.close()
+            assert command.wait() == 0
+    assert len(list(tmp_path.glob("kept/captures/high/*.zarr"))) == 18

@@ -130,3 +130,10 @@ def test_a_run_that_has_no_job_yet_drops_no_state_from_memory():
     assert (
         lineage.worth_keeping(restarted(History([Segment("a", 0, 25)], states), 10), "x", 1)[-1] == states[-1]
     )
+
+
+@pytest.mark.xfail(strict=True, reason="bug 313")
+def test_a_restart_passes_over_a_mistaken_run_that_gave_no_times():
+    """Without `time=`, a step's time is its number, so a mistake looks just like a new start."""
+    runs = [timed(run, 0, range(12), checkpoints=(10,)) for run in "ab"]
+    assert restarted(History(runs), 10).segments[-1].follows == "a"

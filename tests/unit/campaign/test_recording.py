@@ -420,7 +420,7 @@ def test_an_odd_value_is_read_back_as_it_was_and_costs_no_other(tmp_path, value,
 def test_a_large_integer_is_not_put_among_floats(tmp_path):
     record(tmp_path, Job("a", {"x": ok([0.5, 2, 2**53 + 1])}))
     data = tailrace.open_results(tmp_path)["x"]
-    assert (data.value.values[1], data["value#2"].values[2]) == (2, 2**53 + 1)
+    assert (data.value.values[1], data["value#2"].values.tolist()[2]) == (2, 2**53 + 1)
 
 
 def test_a_step_without_a_value_has_a_flag_that_is_neither_true_nor_false(tmp_path):

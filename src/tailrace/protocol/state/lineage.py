@@ -71,6 +71,16 @@ def recent(segments: Sequence[Segment]) -> list[Segment]:
     return [*older, *segments[-RECENT_SEGMENTS:]]
 
 
+def without_strangers(segments: Sequence[Segment], arrays: str = "") -> list[Segment]:
+    """Leaves out the last runs that the recipe did not serve, if they are of another simulation.
+
+    That shows in their arrays, which are not the given ones, or by default those of the last served run.
+    """
+    count = next((n + 1 for n in reversed(range(len(segments))) if not segments[n].unserved), 0)
+    arrays = arrays or (segments[count - 1].arrays if count else "")
+    return [*segments[:count], *(each for each in segments[count:] if arrays in ("", each.arrays))]
+
+
 def before_latest_start(segments: Sequence[Segment]) -> Sequence[Segment]:
     """The runs before the first in the latest run's ancestry, if that one counted from 0."""
     stops = surviving(segments)
@@ -142,8 +152,7 @@ def _predecessor(history: History, new: Segment) -> str:
     and it has none, or if it never came so far.
     """
     step = new.first_step
-    # A run with other arrays that the recipe could not serve is of another simulation.
-    segments = [each for each in history.segments if not each.unserved or each.arrays == new.arrays]
+    segments = without_strangers(history.segments, new.arrays)
     followed = {each.follows for each in segments}
     segments = [s for s in segments if s.run in followed or not _should_have_begun_at(history, s, step)]
     candidates: list[Segment] = []
