@@ -30,7 +30,7 @@ SchedulerParameters=sched_interval=1,batch_sched_delay=0
 SlurmdParameters=config_overrides
 ReturnToService=2
 KillWait=20
-NodeName=n[1-{nodes}] NodeHostname=localhost NodeAddr=127.0.0.1 Port=[7001-{last_port}] CPUs=2
+NodeName=n[1-{nodes}] NodeAddr=127.0.0.1 Port=[7001-{last_port}] CPUs=4
 PartitionName=all Nodes=ALL Default=YES MaxTime=INFINITE State=UP
 """
 DAEMONS = """hostname localhost
@@ -39,10 +39,13 @@ ip address add 127.0.0.2/8 dev lo  # With 127.0.0.1 alone, getaddrinfo takes the
 (umask 077 && head -c 128 /dev/urandom >munge.key)
 munged --force --socket="$PWD/munge.socket" --key-file="$PWD/munge.key" --pid-file="$PWD/munge.pid" \\
     --log-file="$PWD/munge.log" --seed-file="$PWD/munge.seed"
+echo 127.0.0.1 localhost $(seq --format=n%g "$1") >hosts
+mount --bind hosts /etc/hosts
 slurmctld
-for n in $(seq "$1"); do  # Each node has its own /dev/shm, where MPICH leaves files with the step's number.
+# Each node has its own name, and its own /dev/shm, where MPICH leaves files with the step's number.
+for n in $(seq "$1"); do
     mkdir "spool-n$n"
-    unshare --mount sh -ec "mount -t tmpfs none /dev/shm; exec slurmd -N n$n"
+    unshare --mount --uts sh -ec "hostname n$n; mount -t tmpfs none /dev/shm; exec slurmd -N n$n"
 done
 echo started
 read -r

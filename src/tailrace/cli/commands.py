@@ -45,9 +45,6 @@ def report_errors(command: Callable[[], int | None]) -> int:
 
 def _interrupt_once() -> None:
     """Makes any request to stop unwind the command like Ctrl-C, and lets no second one cut that short."""
-    from tailrace.net.loops import ignore_warnings
-
-    ignore_warnings()
     requests = [
         request
         for request in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP)
@@ -89,6 +86,10 @@ def app(context: click.Context) -> None:
     """Live analysis of a running parallel simulation. Start with `tailrace demo`."""
     if context.invoked_subcommand is None:
         print(context.get_help())
+        return
+    from tailrace.net.loops import ignore_warnings
+
+    ignore_warnings()
 
 
 @app.command()

@@ -11,7 +11,8 @@ import tailrace
 from tests.cluster.slurm import Slurm
 from tests.system import ROOT, eventually
 
-SMALL = {"INTERFACE": "lo", "WORKERS_PER_NODE": "1", "WORKER_MEMORY": "1GB", "RANKS_PER_NODE": "1"}
+LOCAL = {"INTERFACE": "lo"}
+"""The one setting that the script needs here. All others stay at their defaults."""
 BLOWS_UP = """#!/usr/bin/env python
 import os, sys, numpy as np, tailrace
 bridge = tailrace.Bridge(sys.argv[1], rank=0, size=1, arrays={"x": tailrace.Block((2,), (0,), (2,), "f8")})
@@ -41,7 +42,7 @@ def folder(tmp_path):
 
 def start_chain(slurm, folder, *options, steps=100_000, **variables):
     command = ("side_by_side.sbatch", "modes.py", "./restarting.py", steps)
-    variables = SMALL | {"KEEP": "kept", "LINKS": "5"} | variables
+    variables = LOCAL | {"KEEP": "kept", "LINKS": "5"} | variables
     return slurm.run("sbatch", "--parsable", *options, *command, cwd=folder, **variables)
 
 
@@ -84,6 +85,7 @@ def test_a_chain_outlives_an_analysis_node_and_goes_on_from_the_step_of_a_warnin
     assert (list(modes.step), len(set(used.run.values))) == (list(range(len(modes.step))), 2)
     np.testing.assert_array_equal(used.n_samples, 1 + np.arange(len(used.step)))
     last = int((modes.run == modes.run[0]).sum()) - 1
+    assert set(modes.status.values[: last + 1]) <= {"ok", "skipped"}
     assert f"Stopped with a checkpoint after step {last}\n" in (folder / f"slurm-{first}.out").read_text()
 
 
@@ -111,7 +113,9 @@ def test_the_results_of_a_simulation_that_fails_are_kept_and_one_that_finishes_e
     (folder / "blows_up.py").chmod(0o755)
     (folder / "save.py").write_text(SAVES_AT_THE_END)
     command = ("side_by_side.sbatch", "save.py", "./blows_up.py")
-    failing = slurm.run("sbatch", "--parsable", "--nodes=1", *command, cwd=folder, **SMALL)
+    failing = slurm.run(
+        "sbatch", "--parsable", "--nodes=1", *command, cwd=folder, RANKS_PER_NODE="1", **LOCAL
+    )
     start_chain(slurm, folder, steps=5)
     slurm.wait_for("FAILED", "COMPLETED")
     assert "ExitCode=7:0" in slurm.run("scontrol", "show", "job", failing)

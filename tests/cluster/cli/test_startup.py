@@ -217,3 +217,40 @@ def test_a_temporary_folder_too_long_for_a_socket_is_named(tmp_path):
     (folder := tmp_path / ("long" * 30)).mkdir()
     code, _, said = commands.run("worker", tmp_path / "absent", env={"TMPDIR": str(folder)})
     assert code == 1 and "TMPDIR" in said
+
+
+def serving(client):
+    return sum(each.state == "serving" for each in client.status().workers)
+
+
+def test_a_group_of_workers_ignores_the_batch_systems_warnings(path):
+    with (
+        Command("scheduler", "--contact-file", path),
+        Command("worker", path, "--count", 2, "--memory-limit", "500MB") as group,
+        tailrace.Client(path) as client,
+    ):
+        eventually(lambda: serving(client) == 2)
+        for number in *WARNING_SIGNALS, signal.SIGTERM:
+            group.process.send_signal(number)
+        assert group.wait() == 0
+
+
+def test_a_worker_imports_nothing_from_its_current_folder(path, tmp_path):
+    for name in "signal", "statistics", "selectors", "click", "dask":
+        (tmp_path / f"{name}.py").write_text(f"open('{name}.ran', 'w')")
+    with (
+        Command("scheduler", "--contact-file", path, cwd=tmp_path),
+        Command("worker", path, "--memory-limit", "500MB", cwd=tmp_path) as worker,
+    ):
+        eventually(lambda: path.exists() or list(tmp_path.glob("*.ran")))
+        assert not list(tmp_path.glob("*.ran"))
+        with tailrace.Client(path) as client:
+            eventually(lambda: serving(client) or worker.process.poll() is not None)
+            assert not list(tmp_path.glob("*.ran"))
+            with commands.one_rank(path) as put:
+                is_ordinary = client.array("phi").apply(
+                    lambda _: "PYTHONSAFEPATH" not in os.environ, shape=(), dtype=bool
+                )
+                results = client.submit({"is_ordinary": is_ordinary}).results("is_ordinary", start=put(0) + 1)
+                put(0)
+                assert next(results).value

@@ -48,6 +48,8 @@ _starter = ThreadPoolExecutor(1, "tailrace-starter")
 def prepare() -> None:
     """Returns once executors can be forked without delay."""
     os.environ.update(KEEP_FREED_MEMORY)
+    # The fork server is started as `python -c`, which would else import from the current folder.
+    os.environ["PYTHONSAFEPATH"] = "1"
     _context.set_forkserver_preload(
         ["tailrace.worker.execution.forkserver", MODULE, HELPER_MODULE, *PRELOADED, __name__]
     )
