@@ -152,7 +152,7 @@ def decode_history(text: bytes, path: Path, read_parts: Callable[[Path], Parts])
     states = [
         Snapshot(
             analysis=each.analysis,
-            signature=Signature(*astuple(each.signature)),
+            signature=_signature(each.signature),
             line=each.line,
             run=each.run,
             job=each.job,
@@ -171,6 +171,12 @@ def decode_history(text: bytes, path: Path, read_parts: Callable[[Path], Parts])
     ]
     history = History(segments, states)
     return _from_format_1(history, read_parts) if manifest.format == 1 else history
+
+
+def _signature(stored: _Identity) -> Signature:
+    from tailrace.analyses.pca.upgrade import present_shapes
+
+    return replace(Signature(*astuple(stored)), shapes=present_shapes(stored.shapes))
 
 
 def _from_format_1(history: History, read_parts: Callable[[Path], Parts]) -> History:

@@ -26,7 +26,7 @@ def moments(samples: NDArray[Any], sample_axes: int, rank: int, out: NDArray[Any
     """Put the mean of float32 or float64 samples in `out[0]` and their scatter matrix in `out[1:]`.
 
     The first `sample_axes` axes count samples, and the others features. Any strides will do.
-    Products are taken in float32 only if that resolves the first `rank` directions.
+    Products are taken in float32 only if that resolves the first `rank` directions, and never if it is -1.
     Returns False if a sample is not finite, or lies so far from the rest that digits were lost.
     """
 

@@ -207,9 +207,9 @@ static PyObject *fill_moments(const Py_buffer *view, int sample_axes, Py_ssize_t
 #endif
     double *table = out->buf;
     const Loops *fitting = samples.features <= FEW_FEATURES ? narrow_loops : loops;
-    int trusted = single ? fitting->moments32(&samples, table) : 0;
+    int trusted = single && rank >= 0 ? fitting->moments32(&samples, table) : 0;
     if (trusted > 0)
-        trusted = resolves(table + samples.features, samples.features, Py_MAX(0, Py_MIN(rank, samples.features)));
+        trusted = resolves(table + samples.features, samples.features, Py_MIN(rank, samples.features));
     if (!trusted)
         trusted = loops->moments64(&samples, table);
 #ifdef __x86_64__

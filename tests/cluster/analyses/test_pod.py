@@ -5,6 +5,7 @@ import shutil
 import signal
 from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import ExitStack
+from itertools import islice
 
 import numpy as np
 import pytest
@@ -16,6 +17,7 @@ from tailrace.analyses.pca import api
 from tests.cluster.playing import published, run, values
 from tests.cluster.saved_states import RESTART, simulate
 from tests.system import ROOT, eventually
+from tests.unit.analyses.test_analyses_pca import as_rows, weighted_batch
 from tests.unit.harness import grid
 
 STEPS, SHAPE = 24, (80, 1000)
@@ -201,3 +203,35 @@ def test_a_full_pod_of_format_1_resumes_where_the_default_would_sketch(cluster, 
     job = client.submit(recipe, name="sample", resume=path)
     value = simulate(cluster.address, job, range(RESTART, RESTART + 2), [0, 5, 24])["pod"][-1].value
     assert (value.method, value.n_samples) == ("full", RESTART + 2)
+
+
+def test_modes_at_new_points_are_zero_until_they_are_right_and_then_follow_a_decay(cluster, client):
+    rng, steps, forget = np.random.default_rng(0), 90, 0.5
+    phi = np.tensordot(rng.normal(size=(steps, 4)) * 0.4 ** np.arange(4), rng.normal(size=(4, 20, 30)), 1)
+    phi = (phi * np.logspace(0, -10, steps)[:, None, None]).astype("f4")
+
+    def results(row, part):
+        options = {"method": "sketch", "forget": forget, "components": row, "spare": 2}
+        job = client.submit(
+            lambda arrays: {"pod": tailrace.incremental_pca(arrays["phi"], 2, **options)},
+            name="moved",
+            replace=True,
+        )
+        arrays = {"phi": tailrace.Block((20, 30), (0, 0), (20, 30), "f4")}
+        with tailrace.Bridge(cluster.address, rank=0, size=1, arrays=arrays, first_step=part[0]) as bridge:
+            for step in part:
+                assert bridge.wait_for_analysis(60)
+                bridge.put({"phi": phi[step]})
+        return values(list(islice(job.results("pod", start=part[0], timeout=60), len(part))))
+
+    results(0, range(10))
+    moved = results(7, range(10, steps))
+    client.job("moved").cancel()
+    assert not moved[0].components.any()
+    for found in moved:
+        _, mean, modes = weighted_batch(as_rows(phi[: found.n_samples], None), np.ones(600), forget, 1, 2)
+        right = modes[:, 210:240] * np.sign(np.vecdot(modes[:, 210:240], found.components))[:, None]
+        distances = np.linalg.norm(found.components - right, axis=1)
+        assert (distances <= 0.2 * np.linalg.norm(right, axis=1)).all()
+    assert (distances < 0.01 * np.linalg.norm(right, axis=1)).all()
+    assert_allclose(found.mean, mean[210:240], atol=1e-3 * abs(mean).max())

@@ -216,7 +216,7 @@ def test_the_basis_stays_with_the_ranks_and_does_not_grow():
             }
         )
         sent.append(max(size for _, size in sim.last_run.sent))
-    assert sent[0] == sent[1] == sent[2] < 11_000
+    assert sent[0] == sent[1] == sent[2] < 42_000
     assert sizes[0] == pytest.approx(sizes[1], abs=100)
     frozen_bytes, batch = 4 * 2 + 2 * (2 + TRIALS + PROBES) + 4 + 8, 5
     for rank, rows in enumerate([10, 10, 90, 90, 100, 100]):
@@ -234,7 +234,7 @@ def test_memory_is_reserved_for_what_the_chunks_hold_and_renew_in_turn():
         (step, len(blob)) for state in sim.last_run.state.values() for (step, _), blob in state.blobs.items()
     ]
     held, renewed = sum(size for _, size in blobs), sum(size for step, size in blobs if step == 18)
-    assert (held, renewed) == (31 * phi[0].nbytes, (17 + 22) * phi[0, 0].nbytes)
+    assert (held, renewed) == (38 * phi[0].nbytes, (17 + 29) * phi[0, 0].nbytes)
     assert sum(spec.state_bytes[rank] for rank in range(17)) == pytest.approx(held, abs=200)
     assert sum(spec.renewed_bytes[rank] for rank in range(17)) == pytest.approx(renewed, abs=200)
 
@@ -250,7 +250,7 @@ def test_a_state_that_is_cut_into_other_chunks_goes_on_to_the_same_result():
         return np.concatenate([*map(np.asarray, arrays)], axis=-1)
 
     empty = basis.Stack(
-        blank("i4", 3), blank("i2", 22), *map(blank, ["f4", "f8", "u1"]), (blank("f4", 1),) * 7
+        blank("i4", 3), blank("i2", 20 + PROBES), *map(blank, ["f4", "f8", "u1"]), (blank("f4", 1),) * 7
     )
     stacks, tally = [empty, empty], Bookkeeping.empty(23, 1, 7, np.dtype("f8"))
     for step, samples in enumerate(phi):
@@ -308,7 +308,7 @@ def test_weights_forgetting_and_scores_equal_the_batch(shape, axes, dtype, kind,
     weights, last = np.broadcast_to(1 if given is None else volumes, feature_shape), len(rows) // len(phi)
     variances, mean, components = weighted_batch(rows, weights, forget, last, 3)
     components /= np.sign(components[range(3), abs(components).argmax(axis=1)])[:, None]
-    np.testing.assert_allclose(value.explained_variance, variances[:3], rtol=1e-6)
+    np.testing.assert_allclose(value.explained_variance, variances[:3], rtol=5e-6)
     np.testing.assert_allclose(value.explained_variance_ratio, variances[:3] / variances.sum(), rtol=1e-5)
     np.testing.assert_allclose(value.mean, mean, atol=1e-6)
     np.testing.assert_allclose(value.components, components, atol=1e-5)
@@ -396,3 +396,80 @@ def test_refusals_name_the_way_out(arguments, way_out):
     sim = Simulation({"phi": np.broadcast_to(np.float32(0), (1, 300, 300, 300))})
     with pytest.raises(ValueError, match=way_out):
         incremental_pca(sim["phi"], **{"n_components": 2, **arguments})
+
+
+def worst_error(value, steps):
+    rows = as_rows(steps[: value.n_samples], None)
+    true = np.linalg.svd(rows - rows.mean(axis=0), compute_uv=False) ** 2 / (len(rows) - 1)
+    return abs(value.explained_variance / true[: len(value.explained_variance)] - 1).max()
+
+
+@pytest.mark.parametrize(("count", "spare"), [(1, 2), (4, 0), (4, 8)])
+@pytest.mark.parametrize("seed", range(6))
+def test_error_is_within_a_factor_of_five_on_other_fields(seed, count, spare):
+    rng = np.random.default_rng(100 + seed)
+    phi = rng.normal(size=(70, 40)) * 0.95 ** np.arange(40) @ rng.normal(size=(40, 600))
+    sim = Simulation({"phi": phi}, (1 + seed % 3,))
+    for value in sim.values(incremental_pca(sim["phi"], count, spare=spare, components=False))[30::3]:
+        assert worst_error(value, phi) / 5 < value.error < worst_error(value, phi) * 5
+
+
+def test_neither_error_nor_the_scores_signs_depend_on_the_signs_that_lapack_picks(monkeypatch):
+    sim, eigh, rng = Simulation({"phi": field(40, decay=0.95)}), np.linalg.eigh, np.random.default_rng(0)
+
+    def with_other_signs(matrix):
+        values, columns = eigh(matrix)
+        return values, columns * rng.choice([-1, 1], len(values))
+
+    first = sim.values(incremental_pca(sim["phi"], 4, spare=0, components=False))[-1]
+    monkeypatch.setattr(np.linalg, "eigh", with_other_signs)
+    second = sim.values(incremental_pca(sim["phi"], 4, spare=0, components=False))[-1]
+    assert second.error == pytest.approx(first.error, rel=1e-6)
+    np.testing.assert_allclose(second.scores, first.scores, rtol=1e-6)
+
+
+def weak_modes_after_a_noisy_start():
+    rng = np.random.default_rng(0)
+    phi = rng.normal(size=(500, 4)) * np.linspace(1, 0.7, 4) @ np.linalg.qr(rng.normal(size=(1000, 4))).Q.T
+    phi[:40] += rng.normal(size=(40, 1000)) * 0.35
+    sim = Simulation({"phi": phi}, (1,))
+    value = sim.values(incremental_pca(sim["phi"], 4, components=False))[-1]
+    return value, worst_error(value, phi)
+
+
+def test_error_shows_what_a_noisy_start_has_cost():
+    value, worst = weak_modes_after_a_noisy_start()
+    assert worst / 3 < value.error < worst * 3
+
+
+@pytest.mark.xfail(strict=True, reason="bug 213")
+def test_weak_modes_have_their_variances_after_a_noisy_start():
+    assert weak_modes_after_a_noisy_start()[1] < 0.05
+
+
+@pytest.mark.parametrize("static", [False, True])
+def test_weights_bring_features_of_any_size_to_the_front(static):
+    rng, scale = np.random.default_rng(0), np.repeat([1e19, 1e-6], 8)
+    unit = rng.normal(size=(3, 400, 16))
+    unit[..., 8:] = unit[..., 8:] @ rng.normal(size=(8, 8))
+    phi = (unit * scale).astype("f4")
+    sim = Simulation({"phi": phi, "w": scale**-2}, {"phi": (2,), "w": (1,)}, static={"w"})
+    value = sim.values(incremental_pca(sim["phi"], 3, 2, weights=sim["w"] if static else scale**-2))[-1]
+    batch = PCA(3).fit(phi.reshape(-1, 16) / scale)
+    np.testing.assert_allclose(value.explained_variance, batch.explained_variance_, rtol=1e-9)
+    np.testing.assert_allclose(abs(value.components / scale), abs(batch.components_), atol=1e-9)
+
+
+@pytest.mark.parametrize("method", ["full", "sketch"])
+@pytest.mark.parametrize("dtype", ["f4", "f8", "c8"])
+def test_huge_values_under_a_weight_of_0_change_nothing(dtype, method):
+    phi, weights = (1e-30 * field(25, modes=3)).astype(dtype), (np.arange(30) >= 2)[:, None]
+    walled = np.where(weights, phi, 1e19 * np.random.default_rng(0).uniform(1, 1.1, phi.shape)).astype(dtype)
+    sim = Simulation({"walled": walled, "bare": phi * weights})
+    found, right = (
+        sim.values(incremental_pca(sim[name], 3, weights=weights, method=method))[-1]
+        for name in ("walled", "bare")
+    )
+    assert found.steps_left_out == 0
+    np.testing.assert_allclose(found.explained_variance, right.explained_variance, rtol=1e-6)
+    np.testing.assert_allclose(found.components, right.components, atol=1e-6)

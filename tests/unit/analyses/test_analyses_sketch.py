@@ -2,7 +2,7 @@
 
 import hashlib
 import math
-from itertools import product
+from itertools import permutations, product
 
 import numpy as np
 import pytest
@@ -201,8 +201,10 @@ def error_by_definition(phi, count):
         tiles = zip((0, len(mode) // 2), np.split(mode, 2), strict=True)
         sums = np.array([fold_by_definition(mode.shape, (row, 0), tile) for row, tile in tiles])
         products = 2 * sums.reshape(-1, 2, 192).prod(axis=1) / np.sum(sums**2)
-        variances.append(np.sum(products**2))
-    return math.sqrt(2 * math.log(2 * count) * max(variances))
+        usual = 2 / folding.SUMS * (np.sum(sums**2, axis=1) / np.sum(sums**2)) ** 2
+        variances.append(np.maximum(np.sum(products.reshape(2, -1) ** 2, axis=1), usual).sum())
+    excess = math.sqrt(2 * math.log(2 * count) * max(variances))
+    return excess / (1 + excess)
 
 
 def test_error_follows_the_fold_of_modes_that_are_spread_or_lie_in_one_place():
@@ -222,7 +224,7 @@ def test_error_follows_the_fold_of_modes_that_are_spread_or_lie_in_one_place():
     assert errors[0] / errors[1] == pytest.approx(2**0.5, rel=0.1)
 
 
-def test_error_shows_whether_the_cells_of_a_small_mode_share_buckets():
+def test_error_covers_a_small_mode_whether_or_not_its_cells_share_buckets():
     rng, shape = np.random.default_rng(0), (80, 80, 80)
     steps = (rng.normal(size=(8, 4)) * 0.5 ** np.arange(4)) @ rng.normal(size=(4, 12**3))
     block = np.ravel_multi_index(np.indices((12, 12, 12)).reshape(3, -1) + 20, shape)
@@ -233,7 +235,7 @@ def test_error_shows_whether_the_cells_of_a_small_mode_share_buckets():
         sim = Simulation({"phi": phi}, (2, 2))
         value = sim.values(incremental_pca(sim["phi"], 4, method="sketch", components=False))[-1]
         worst = abs(value.explained_variance / np.linalg.eigvalsh(gram(phi))[:-5:-1] - 1).max()
-        assert worst < value.error < 2e-6 if cells is block else worst / 5 < value.error < worst * 5
+        assert worst < 2e-6 < value.error < 0.011 if cells is block else worst / 5 < value.error < worst * 5
 
 
 def gram(steps):
@@ -283,7 +285,7 @@ def test_the_arrays_of_a_saved_sketch_depend_on_neither_ranks_nor_points():
         .states
         for splits, points in [((3,), {"thin": 9}), ((2, 5), {"components": False})]
     ]
-    rows = ["int32[8, 4, 73728]", "int16[22, 4, 73728]", "float32[4, 73728]", "float64[4, 73728]"]
+    rows = ["int32[8, 4, 73728]", "int16[36, 4, 73728]", "float32[4, 73728]", "float64[4, 73728]"]
     assert maps[0].arrays == maps[1].arrays
     assert [*maps[0].arrays.values()][:-1] == [*rows, "uint8[4, 73728]", *["float64[1, 4, 73728]"] * 7]
     assert "0.12 of components and mean at [0:397:9, 0:397:9, 0:397:9]: float32[45, 45, 45]" in {
@@ -295,7 +297,7 @@ def test_auto_sketches_a_large_pod_unless_the_job_reads_whole_modes():
     x, field_bytes = unread((400, 400, 400), (2, 2)), 256e6
     whole = incremental_pca(x, 8)
     scores, plane = whole["scores"], whole["components"][:, 0, :160_000]
-    assert max(state_bytes({"a": scores, "b": incremental_pca(x, 8, thin=8)})) < 0.2 * field_bytes
+    assert max(state_bytes({"a": scores, "b": incremental_pca(x, 8, thin=8)})) < 0.25 * field_bytes
     assert min(state_bytes({"a": scores, "b": plane})) > 30 * field_bytes
     assert state_bytes({"a": scores})[0] < 0.2 * field_bytes
     assert state_bytes({"a": incremental_pca(x[:, 1:], 8)["scores"]})[0] > 30 * field_bytes
@@ -349,3 +351,45 @@ def test_small_pieces_share_their_sums():
 def test_refusals_name_the_way_out(arguments, way_out):
     with pytest.raises(ValueError, match=way_out):
         incremental_pca(unread((30, 24), (2,)), 2, **arguments)
+
+
+@pytest.mark.parametrize("order", list(permutations(range(3))), ids=str)
+@pytest.mark.parametrize("kind", ["whole", "two axes", "static"])
+def test_weights_reach_their_cells_under_every_order_of_axes(kind, order):
+    phi = field(6, (2, 30, 20), modes=3, decay=0.4).transpose(0, *np.add(order, 1))
+    shape = (2, 30, 1) if kind == "two axes" else (2, 30, 20)
+    weights = (np.random.default_rng(0).random(shape) ** 4).transpose(order)
+    sim = Simulation({"phi": phi, "w": weights}, {"phi": (2, 2), "w": (1,)}, static={"w"})
+    given = sim["w"] if kind == "static" else weights
+    value = sim.values(incremental_pca(sim["phi"], 2, method="sketch", weights=given))[-1]
+    assert_near_batch(value, phi, weights=weights)
+
+
+def test_modes_and_mean_follow_a_field_that_has_decayed():
+    phi = (field(120, modes=3, decay=0.4) * np.logspace(0, -12, 120)[:, None, None]).astype("f4")
+    sim = Simulation({"phi": phi}, (2,))
+    value = sim.values(incremental_pca(sim["phi"], 2, method="sketch", forget=0.5))[-1]
+    _, mean, components = weighted_batch(as_rows(phi, None), np.ones(phi.shape[1:]), 0.5, 1, 2)
+    np.testing.assert_allclose(abs(value.components), abs(components), atol=1e-4)
+    np.testing.assert_allclose(value.mean, mean, rtol=1e-4, atol=1e-4 * abs(mean).max())
+
+
+def test_error_allows_for_an_overlap_that_lies_in_one_sum():
+    phi = np.zeros((3, 400, 32, 240), "f4")
+    phi[:, 319:399, 1, 160:240] = np.array([1, -2, 4])[:, None, None]
+    sim = Simulation({"phi": phi}, (2,))
+    value = sim.values(incremental_pca(sim["phi"], 1, method="sketch", components=False, spare=0))[-1]
+    worst = abs(value.explained_variance[0] / (6400 * 9) - 1)
+    assert 0.01 < worst < 5 * value.error
+
+
+@pytest.mark.parametrize(
+    ("shape", "is_spoiled"), [((2, 30, 1), True), ((1, 30, 20), False), ((2, 1, 1), False)]
+)
+def test_only_a_state_whose_weights_were_scrambled_cannot_be_taken_up(shape, is_spoiled):
+    x, weights = unread((2, 30, 20), (2,)), np.random.default_rng(0).random(shape)
+    plain, weighted = (
+        compile_job("job", {"pod": incremental_pca(x, 2, method="sketch", weights=given)}, None).analyses[0]
+        for given in (None, weights)
+    )
+    assert (weighted.states.arrays != plain.states.arrays) == is_spoiled

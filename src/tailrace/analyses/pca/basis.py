@@ -25,6 +25,9 @@ THREADS = 3
 THREADED_FEATURES = 1 << 20
 """A smaller chunk is worked on by one thread."""
 
+LARGEST_ENTRY = 1e37
+"""A feature's unit is a float32, so the entries of a row at unit length must stay below this."""
+
 _Points = slice | NDArray[np.intp]
 """Some of a chunk's features, counted in C order."""
 
@@ -64,7 +67,7 @@ class Stack(NamedTuple):
 def take_step(
     stack: Stack, snapshot: NDArray[Any], weights: NDArray[Any] | None, tally: Bookkeeping, number: int
 ) -> tuple[Stack, NDArray[Any]]:
-    """The chunk's next state, and its term of the `overlaps` that `sketch.advance` takes.
+    """The chunk's next state, and its term of the `overlaps` that `svd.advance` takes.
 
     Chunks renew their frozen bases in turn, by their `number`. So every step costs a worker about the
     same, and only a few of its chunks are ever held in two versions.
@@ -151,6 +154,14 @@ class _Rows:
         return values
 
 
+def within_range(entries: NDArray[Any]) -> NDArray[Any]:
+    """Sets to 0 those entries of rows at unit length that float32 cannot hold.
+
+    They lie under a weight of 0, at features that are vastly larger than those that count.
+    """
+    return np.where(abs(entries) < LARGEST_ENTRY, entries, 0)
+
+
 def read_only(array: NDArray[Any]) -> NDArray[Any]:
     """Such an array of a scan's state is copied to a second worker once, and not on each step."""
     view = array.view()
@@ -200,6 +211,10 @@ def _freeze(
         for tile in _tiles(features):
             present = rows.present(tile)
             exact, mean[tile] = _real_rows(present[:-1]), present[-1]
+            if max(exact.max(), -exact.min()) >= LARGEST_ENTRY:
+                if weights.size and weights[tile][abs(exact).max(axis=0) >= LARGEST_ENTRY].any():
+                    raise ValueError("the weights are below 1e-74 where the modes lie: scale them up")
+                exact = within_range(exact)
             factors = np.empty((2, *exact.shape), np.float32)
             _native.encode((unit, leading, spare), tile.start, exact.shape[1], exact, fill, weights, factors)
             rounding += factors[0] @ factors[1].T

@@ -42,8 +42,10 @@ def covariance_pca(inputs: Inputs, request: Request) -> VirtualArray:
 
 
 def _advance(request: Request, state: State, step: da.Array, weights: Any) -> tuple[State, PCA]:
+    # Weights can bring any feature to the front, however small it is beside the others.
+    rank = request.n_components if weights is None else None
     moments = reduce_groups(
-        without_copies(partial(group_moments, request.feature_axes, request.n_components)),
+        without_copies(partial(group_moments, request.feature_axes, rank)),
         without_copies(merge_moments),
         regroup(step, request.feature_axes),
         nbytes=state[1].size * state[1].dtype.itemsize,

@@ -45,6 +45,12 @@ def axis_order(shape: tuple[int, ...]) -> list[int | None]:
     return [None] * (2 - len(axes)) + [axis for axis in axes if axis not in long] + long
 
 
+def hidden_error(shape: tuple[int, ...]) -> float:
+    """The usual relative error of a tile's squared length. It is 0 if no two elements can share a bucket."""
+    lengths = [length for length in shape if length > 1]
+    return 0.0 if len(lengths) <= 2 and max(shape) <= SIDE else math.sqrt(2 / SUMS)
+
+
 def tile_edges(shape: tuple[int, ...], dtype: np.dtype[Any]) -> tuple[tuple[int, ...], ...]:
     """The tiles' grid. Their number grows as the root of the field's size, since a thin piece meets many."""
     count = LEAST_TILES

@@ -31,7 +31,7 @@ def no_moments(features: int, dtype: np.dtype[Any]) -> Moments:
     return Moments(0, np.zeros((features + 1, features), precise(dtype)))
 
 
-def group_moments(feature_axes: tuple[int, ...], rank: int, *pieces: NDArray[Any]) -> Moments:
+def group_moments(feature_axes: tuple[int, ...], rank: int | None, *pieces: NDArray[Any]) -> Moments:
     """The moments of several small pieces, which are joined because a table costs more than copying them."""
     if len(pieces) == 1:
         return piece_moments(pieces[0], feature_axes, rank)
@@ -41,8 +41,8 @@ def group_moments(feature_axes: tuple[int, ...], rank: int, *pieces: NDArray[Any
     return piece_moments(rows, (1,), rank)
 
 
-def piece_moments(piece: NDArray[Any], feature_axes: tuple[int, ...], rank: int) -> Moments:
-    """The moments of one piece, precise enough for its first `rank` directions.
+def piece_moments(piece: NDArray[Any], feature_axes: tuple[int, ...], rank: int | None) -> Moments:
+    """The moments of one piece, precise enough for its first `rank` directions, or with None for all.
 
     NaN or infinity in it leaves the scatter's diagonal not finite.
     """
@@ -58,7 +58,7 @@ def piece_moments(piece: NDArray[Any], feature_axes: tuple[int, ...], rank: int)
         return no_moments(features, piece.dtype)
     if piece.dtype in (np.float32, np.float64) and piece.flags.aligned:
         table = np.empty((features + 1, features))
-        if _native.moments(samples, leading, rank, table):
+        if _native.moments(samples, leading, -1 if rank is None else rank, table):
             return Moments(piece.size // features, table)
     return _centred_moments(samples, leading, features)
 

@@ -1,4 +1,4 @@
-"""The PCA of many features: the graph that runs `sketch` on a basis chunked as the field is."""
+"""The PCA of many features: the graph that runs `svd` on a basis chunked as the field is."""
 
 import math
 from bisect import bisect_left
@@ -53,13 +53,15 @@ class Form(NamedTuple):
     batch: int
     is_single: bool
     """Whether the frozen basis is only as precise as float32 data needs."""
+    probes: int = svd.PROBES
 
     @classmethod
     def of(cls, request: Request, given: np.dtype[Any], spare: int) -> "Form":
         dtype, count = np.promote_types(given, np.float32), request.n_components
         directions = min(request.features, count + spare) + svd.TRIALS
         form = cls(dtype, directions, BATCHES[-1], is_single=np.finfo(dtype).bits == 32)
-        frozen = form.frozen_rows(count)
+        # Saved states depend on the batch, so it does not follow the number of probes.
+        frozen = form._replace(probes=svd.FEW_PROBES).frozen_rows(count)
         feature_bytes = sum(np.dtype(kind).itemsize * math.prod(rows) for kind, rows in frozen)
         steps = feature_bytes / (request.samples_a_step * dtype.itemsize)
         return form._replace(batch=next((n for n in BATCHES if steps / n <= BASIS_TRAFFIC), form.batch))
@@ -68,7 +70,7 @@ class Form(NamedTuple):
         """For the first four arrays of a `Stack`: the type, and the shape that one feature has."""
         parts, mean = 2 if self.dtype.kind == "c" else 1, precise(self.dtype)
         fine, coarse = ("i4", "i2") if self.is_single else ("f8", "i4")
-        others = self.directions + svd.PROBES - count
+        others = self.directions + self.probes - count
         return [(fine, (parts * count,)), (coarse, (parts * others,)), (np.float32, ()), (mean, ())]
 
 
@@ -109,7 +111,8 @@ def _advance(request: Request, state: State, step: da.Array, weights: Any) -> tu
 def take(forget: float, state: State, snapshot: da.Array, weights: Any) -> tuple[State, da.Array, Delayed]:
     """Returns the next state, each chunk's `Taken`, and the next record in one piece."""
     stack, record = state
-    taken = take_in_chunks(stack, whole(record), snapshot, weights)
+    before = delayed(without_copies(partial(with_probes, svd.PROBES)))(whole(record))
+    taken = take_in_chunks(stack, before, snapshot, weights)
     height = record.dtype["gram"].shape[0] + len(snapshot)
     overlaps = reduce_chunks(
         attrgetter("overlaps"),
@@ -117,9 +120,16 @@ def take(forget: float, state: State, snapshot: da.Array, weights: Any) -> tuple
         taken,
         nbytes=height**2 * stack.mean.dtype.itemsize,
     )
-    updated = delayed(without_copies(partial(_next_record, forget)))(whole(record), overlaps)
+    updated = delayed(without_copies(partial(_next_record, forget)))(before, overlaps)
     next_record = map_chunks(np.asarray, updated, chunks=record.chunks, dtype=record.dtype)
     return (next_stack(stack, taken), next_record), taken, updated
+
+
+def with_probes(count: int, record: NDArray[np.void]) -> NDArray[np.void]:
+    """The record with that many probes. One that was resumed from an earlier release has fewer."""
+    tally = Bookkeeping.from_record(record)
+    changed = tally.with_probes(count)
+    return record if changed is tally else changed.to_record()
 
 
 def take_in_chunks(stack: Stack, record: Delayed, snapshot: da.Array, weights: Any) -> da.Array:
@@ -248,7 +258,7 @@ def _components(
     """The leading rows at unit length, which are not oriented yet."""
     tally = Bookkeeping.from_record(record)
     rows, scatters = _at(place, taken.stack, tally, slice(count)), tally.kept[:count]
-    return np.asarray(rows.T / np.sqrt(np.where(scatters, scatters, 1)), dtype).T
+    return np.asarray(basis.within_range(rows.T / np.sqrt(np.where(scatters, scatters, 1))), dtype).T
 
 
 def _mean(taken: Taken, record: NDArray[np.void], place: _Place) -> NDArray[Any]:

@@ -83,7 +83,8 @@ class Request:
     ) -> PCA:
         """A result without components or mean. `scatters` are the sums of squares along each direction."""
         scatters, total = scatters[: self.n_components], total or 1.0
-        errors = [0.0] if missing is None else missing[: len(scatters)] / np.where(scatters, scatters, 1)
+        missing = np.zeros_like(scatters) if missing is None else missing[: len(scatters)]
+        errors = missing / np.where(scatters, scatters + missing, 1)
         return PCA(
             components=None,
             explained_variance=scatters / counts.degrees_of_freedom,

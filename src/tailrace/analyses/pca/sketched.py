@@ -5,7 +5,8 @@ buckets that `folding` makes of each step. The published points are a second sca
 the buckets and count in no inner product, so the first scan knows nothing of them.
 
 After a change of the published points, the second scan starts afresh while the first goes on. The points'
-components are then a least-squares fit of the steps since, against those steps' scores.
+components are then a least-squares fit of the steps since, against those steps' scores. A component is
+zero until that fit is good.
 """
 
 import math
@@ -23,7 +24,7 @@ from tailrace.analyses.pca import basis, folding, pod
 from tailrace.analyses.pca.basis import Stack
 from tailrace.analyses.pca.moments import precise
 from tailrace.analyses.pca.request import Counts, Request
-from tailrace.analyses.pca.svd import PROBES, Bookkeeping
+from tailrace.analyses.pca.svd import FEW_PROBES, Bookkeeping
 from tailrace.analyses.pca.weighting import Inputs
 from tailrace.analyses.values import PCA
 from tailrace.graph import VirtualArray, map_chunks, scan, without_copies
@@ -42,6 +43,10 @@ LEAST_ERROR = 1e-6
 """Rounding can change a variance by this share, even if the fold is exact."""
 LEAST_NOISE = 1e-7
 """Rounding leaves this share of the variance unexplained in a fit, even if no direction was dropped."""
+WORST_FIT = 0.1
+"""A fitted component is published once its distance from the true one is expected to be less than this."""
+FORGOTTEN = 1e-8
+"""The steps that the points have missed no longer count once `forget` has left them this weight."""
 
 
 def sketched_pod(inputs: Inputs, request: Request, spare: int) -> VirtualArray:
@@ -50,12 +55,15 @@ def sketched_pod(inputs: Inputs, request: Request, spare: int) -> VirtualArray:
     of_buckets = Request(buckets.shape[1:], (0, 1), request.n_components, None, request.forget)
     # The fold's errors are far larger than those of a basis with few bits.
     form = pod.Form.of(of_buckets, buckets.dtype, spare)._replace(batch=BATCH, is_single=True)
-    sketch = scan(partial(_advance, request), partial(pod.initial, of_buckets, form), buckets)
+    advance = partial(_advance, request, folding.hidden_error(x.shape[1:]))
+    sketch = scan(advance, partial(pod.initial, of_buckets, form), buckets)
+    if _was_scrambled(x, inputs.weights):
+        scans.mark_revised(sketch.step, "earlier releases gave this sketch's weights to the wrong cells")
     pca = sketch["pca"]
     if request.points is None:
         return pca
     points = _in_few_chunks(x.derive(x.expression.select(request.points)))
-    form = form._replace(dtype=np.promote_types(x.dtype, np.float32))
+    form = form._replace(dtype=np.promote_types(x.dtype, np.float32), probes=FEW_PROBES)
     kept = scan(
         partial(_advance_points, request.n_components, request.forget),
         partial(_initial_points, request.n_components, form),
@@ -76,11 +84,12 @@ def _on_feature_axes(x: VirtualArray, request: Request) -> VirtualArray:
 
 def _folded(x: VirtualArray, weights: Any) -> VirtualArray:
     axes = folding.axis_order(x.shape[1:])
-    x, others = x.derive(x.expression.arrange(axes)), []
+    x = x.derive(x.expression.arrange(axes))
+    others: list[Any] = []
     if isinstance(weights, VirtualArray):
         others = [weights.derive(weights.expression.arrange(axes))]
     elif weights is not None:
-        others = [weights.reshape([1 if axis is None else weights.shape[axis] for axis in axes])]
+        others = [_arranged(weights, axes)]
     shape, is_complex = x.shape[1:], x.dtype.kind == "c"
     sums = tiling.sums_by_tile(
         partial(folding.fold, shape),
@@ -93,12 +102,28 @@ def _folded(x: VirtualArray, weights: Any) -> VirtualArray:
     return sums[..., : folding.SUMS] + 1j * sums[..., folding.SUMS :] if is_complex else sums
 
 
-def _advance(request: Request, state: pod.State, buckets: da.Array) -> tuple[pod.State, dict[str, Any]]:
+def _arranged(weights: NDArray[Any], axes: list[int | None]) -> NDArray[Any]:
+    """The weights with their axes in the fold's order. Those that the fold leaves out have length 1."""
+    taken = [axis for axis in axes if axis is not None]
+    moved = np.moveaxis(weights, taken, range(len(taken)))
+    return moved.reshape([1 if axis is None else weights.shape[axis] for axis in axes])
+
+
+def _was_scrambled(x: VirtualArray, weights: Any) -> bool:
+    """Whether a state that Tailrace 0.5.0 saved is wrong, since that release only reshaped the weights."""
+    if not isinstance(weights, np.ndarray):
+        return False
+    return not np.array_equal(_arranged(weights, folding.axis_order(x.shape[1:])).ravel(), weights.ravel())
+
+
+def _advance(
+    request: Request, hidden_error: float, state: pod.State, buckets: da.Array
+) -> tuple[pod.State, dict[str, Any]]:
     snapshot = map_chunks(itemgetter(None), buckets, chunks=((1,), *buckets.chunks), dtype=buckets.dtype)
     following, taken, record = pod.take(request.forget, state, snapshot, None)
     count = request.n_components
     by_tile = map_chunks(
-        without_copies(partial(_fold_variances, count)),
+        without_copies(partial(_fold_variances, count, hidden_error)),
         taken,
         record,
         chunks=(buckets.chunks[0], (count,)),
@@ -106,14 +131,18 @@ def _advance(request: Request, state: pod.State, buckets: da.Array) -> tuple[pod
     )
     answer = delayed(without_copies(partial(_describe, request)))(record, pod.whole(by_tile))
     pca = request.by_field(answer, buckets.dtype, buckets.dtype)
-    return following, {"pca": pca, "before": pod.whole(state[1]), "after": record}
+    for_points = delayed(without_copies(partial(pod.with_probes, FEW_PROBES)))
+    return following, {"pca": pca, "before": for_points(pod.whole(state[1])), "after": for_points(record)}
 
 
-def _fold_variances(count: int, taken: pod.Taken, record: NDArray[np.void]) -> NDArray[np.float64]:
+def _fold_variances(
+    count: int, hidden_error: float, taken: pod.Taken, record: NDArray[np.void]
+) -> NDArray[np.float64]:
     """One tile's share of the variance of each component's relative error.
 
     Elements that meet in one sum add twice their product to its square, which is the error. Twice the
-    product of a bucket's two sums has the same distribution.
+    product of a bucket's two sums has the same distribution. But neighbouring elements choose the same sum,
+    so a small overlap may not show at all, and the variance is never taken for less than is usual.
     """
     tally = Bookkeeping.from_record(record)
     rows = basis.present_rows(taken.stack, tally, slice(count), np.arange(folding.SUMS))
@@ -121,8 +150,10 @@ def _fold_variances(count: int, taken: pod.Taken, record: NDArray[np.void]) -> N
         np.moveaxis(rows.reshape(count, *folding.TILE_SHAPE), 2, 0),
         tally.kept[:count, None],
     )
-    products = 2 * (first * second.conj()).real.reshape(count, -1) / np.where(scatters, scatters, 1)
-    return np.asarray(np.vecdot(products, products)[None])
+    scatters = np.where(scatters, scatters, 1)
+    products = 2 * (first * second.conj()).real.reshape(count, -1) / scatters
+    usual = hidden_error * np.vecdot(rows, rows).real / scatters[:, 0]
+    return np.asarray(np.maximum(np.vecdot(products, products), usual**2)[None])
 
 
 def _describe(request: Request, record: NDArray[np.void], by_tile: NDArray[np.float64]) -> PCA:
@@ -146,7 +177,9 @@ class _Points(NamedTuple):
     stack: Stack
     """The basis at the points, as if every step had been less `origin`, and zero before the first."""
     origin: Any
-    """The first used step. Without it a large background would leak into a fit's components."""
+    """The first used step. Without it a large background would leak into a fit's components.
+
+    It is zero when no fit is needed, since it would take the digits of a field that has decayed."""
     samples: Any
     """How many steps the points have had."""
     coverage: Any
@@ -157,7 +190,7 @@ class _Points(NamedTuple):
 
 
 def _initial_points(count: int, form: pod.Form, first: tuple[da.Array, Any, Any]) -> _Points:
-    chunks, rows = first[0].chunks, form.directions + PROBES + 1
+    chunks, rows = first[0].chunks, form.directions + FEW_PROBES + 1
     stack, origin = pod.empty_stack(count, 1, form, chunks), pod.zeros(form.dtype, chunks)
     coverage, scales = np.zeros((rows, rows), precise(form.dtype)), np.ones((1 + form.batch, rows - 1))
     return _Points(stack, origin, np.zeros(()), coverage, scales)
@@ -168,13 +201,23 @@ def _advance_points(
 ) -> tuple[_Points, dict[str, Any]]:
     (points, before, after), chunks, dtype = step, state.origin.chunks, state.origin.dtype
     samples, coverage = pod.whole(state.samples), pod.whole(state.coverage)
-    origin = map_chunks(without_copies(_origin), state.origin, points, samples, chunks=chunks, dtype=dtype)
+    covered = delayed(without_copies(partial(_covered, count, forget)))(samples, coverage, before, after)
+    is_partial = delayed(without_copies(_is_partial))(covered, after)
+    origin = map_chunks(
+        without_copies(_origin), state.origin, points, samples, is_partial, chunks=chunks, dtype=dtype
+    )
     snapshot = map_chunks(without_copies(_offset), points, origin, chunks=((1,), *chunks), dtype=dtype)
-    covered = delayed(without_copies(partial(_covered, forget)))(samples, coverage, before, after)
+
+    def restored(old: da.Array) -> da.Array:
+        function = without_copies(_restored)
+        return map_chunks(function, old, state.origin, is_partial, chunks=old.chunks, dtype=old.dtype)
+
+    mean, *snapshots = map(restored, (state.stack.mean, *state.stack.snapshots))
+    stack = state.stack._replace(mean=mean, snapshots=tuple(snapshots))
     fit = delayed(without_copies(partial(_fit, count)))(covered, after)
     old_scales, rescaled = pod.whole(state.scales), delayed(without_copies(_rescaled))
     scales = delayed(without_copies(_next_scales))(old_scales, covered, after)
-    taken = pod.take_in_chunks(state.stack, rescaled(before, old_scales), snapshot, None)
+    taken = pod.take_in_chunks(stack, rescaled(before, old_scales), snapshot, None)
     record = rescaled(after, scales)
 
     def gathered(function: Any, rows: int, dtype: np.dtype[Any]) -> da.Array:
@@ -202,8 +245,22 @@ def _finite(points: NDArray[Any], dtype: np.dtype[Any]) -> NDArray[Any]:
     return np.ascontiguousarray(np.where(np.isfinite(points), points, 0), dtype)
 
 
-def _origin(origin: NDArray[Any], points: NDArray[Any], samples: NDArray[np.float64]) -> NDArray[Any]:
+def _is_partial(covered: tuple[Any, Any], record: NDArray[np.void]) -> bool:
+    """Whether the points have missed steps that still count."""
+    return bool(covered[0] < Counts(*Bookkeeping.from_record(record).counts).samples)
+
+
+def _origin(
+    origin: NDArray[Any], points: NDArray[Any], samples: NDArray[np.float64], is_partial: bool
+) -> NDArray[Any]:
+    if not is_partial:
+        return basis.uniform(origin.dtype.type(0), origin.shape)
     return basis.read_only(origin if samples else _finite(points, origin.dtype))
+
+
+def _restored(offsets: NDArray[Any], origin: NDArray[Any], is_partial: bool) -> NDArray[Any]:
+    """A kept mean or snapshot. It gets the origin back on the step that sets the origin to zero."""
+    return offsets if is_partial or not origin.any() else np.asarray(offsets + origin)
 
 
 def _offset(points: NDArray[Any], origin: NDArray[Any]) -> NDArray[Any]:
@@ -212,7 +269,7 @@ def _offset(points: NDArray[Any], origin: NDArray[Any]) -> NDArray[Any]:
 
 
 def _covered(
-    forget: float, samples: NDArray[np.float64], coverage: NDArray[Any], before: Any, after: Any
+    count: int, forget: float, samples: NDArray[np.float64], coverage: NDArray[Any], before: Any, after: Any
 ) -> tuple[NDArray[np.float64], NDArray[Any]]:
     """`samples` and `coverage` after the step, whose mix is the recipe of age 1."""
     old, new = Bookkeeping.from_record(before), Bookkeeping.from_record(after)
@@ -220,7 +277,11 @@ def _covered(
         return samples, coverage
     rows, lengths = len(coverage), old.recipes[0].diagonal()
     mix, own = new.recipes[1, :, :rows] / np.where(lengths, lengths, np.inf), new.recipes[1, :, rows]
-    return np.asarray(samples + 1), mix @ coverage @ mix.conj().T / forget + np.outer(own, own.conj())
+    coverage = mix @ coverage @ mix.conj().T / forget + np.outer(own, own.conj())
+    # A field that decays faster than it is forgotten keeps the modes of its early steps.
+    rest_on_own_steps = (coverage.diagonal().real[:count][new.kept[:count] > 0] > 0.99).all()
+    has_caught_up = forget**samples < FORGOTTEN and rest_on_own_steps
+    return np.asarray(Counts(*new.counts).samples if has_caught_up else samples + 1), coverage
 
 
 def _next_scales(scales: NDArray[Any], covered: tuple[Any, Any], record: NDArray[np.void]) -> NDArray[Any]:
@@ -229,9 +290,8 @@ def _next_scales(scales: NDArray[Any], covered: tuple[Any, Any], record: NDArray
     A weak row is a sum of steps that nearly cancel, so a part of that sum can be as long as any row. At its
     usual scale it would take all the digits, which the rows of a frozen basis share.
     """
-    tally = Bookkeeping.from_record(record)
-    lengths = tally.recipes[0].diagonal()[:-1].real
-    is_partial = covered[0] < Counts(*tally.counts).samples
+    lengths = Bookkeeping.from_record(record).recipes[0].diagonal()[:-1].real
+    is_partial = _is_partial(covered, record)
     latest = np.divide(lengths.max(), lengths, out=np.ones(len(lengths)), where=is_partial & (lengths > 0))
     return np.vstack([latest, scales[:-1]])
 
@@ -249,13 +309,17 @@ def _fit(count: int, covered: tuple[Any, NDArray[Any]], record: NDArray[np.void]
     Over all steps the coverage would be the identity, with 1 / weight for the mean, so no fit is needed.
     Over fewer, it is inverted as far as the rows' scatters stand out from the variance that was dropped.
     """
-    (samples, coverage), tally = covered, Bookkeeping.from_record(record)
+    coverage, tally = covered[1], Bookkeeping.from_record(record)
     counts, identity = Counts(*tally.counts), np.eye(len(coverage))
     mixes, total = identity, tally.kept.sum() + tally.dropped
-    if samples < counts.samples and total:
-        sizes = np.sqrt(np.array([*tally.kept / total, *[0] * PROBES, counts.weight]))
+    if _is_partial(covered, record) and total:
+        sizes = np.sqrt(np.array([*tally.kept / total, *[0] * FEW_PROBES, counts.weight]))
         noise = (tally.dropped / total + LEAST_NOISE) / counts.weight
-        mixes = sizes[:, None] * np.linalg.inv(sizes[:, None] * coverage * sizes + noise * identity) * sizes
+        inverse = np.linalg.inv(sizes[:, None] * coverage * sizes + noise * identity)
+        mixes = sizes[:, None] * inverse * sizes
+        # The fit leaves a component this squared error. It arises only in the steps that were missed.
+        errors = (noise * inverse.diagonal() * (1 - coverage.diagonal())).real
+        mixes[np.flatnonzero(errors[:count] > WORST_FIT**2)] = 0
         mixes[-1] /= counts.weight
     scatters = tally.kept[:count, None]
     return np.vstack([mixes[:count] / np.sqrt(np.where(scatters, scatters, np.inf)), mixes[-1]])
@@ -271,7 +335,7 @@ def _mixed(mixes: NDArray[Any], taken: pod.Taken, record: NDArray[np.void]) -> N
 
 
 def _components(taken: pod.Taken, record: Any, fit: NDArray[Any], origin: NDArray[Any]) -> NDArray[Any]:
-    return _mixed(fit[:-1], taken, record).astype(origin.dtype)
+    return basis.within_range(_mixed(fit[:-1], taken, record)).astype(origin.dtype)
 
 
 def _mean(taken: pod.Taken, record: Any, fit: NDArray[Any], origin: NDArray[Any]) -> NDArray[Any]:

@@ -22,7 +22,10 @@ from tailrace.analyses.pca.request import Counts, Request
 from tailrace.analyses.pca.spectrum import decompose, orientation
 from tailrace.analyses.values import PCA
 
-PROBES = 2
+PROBES = 16
+"""With these, an estimate of a variance's error is seldom off by a factor of three."""
+FEW_PROBES = 2
+"""States that Tailrace 0.5.0 and earlier saved have this many, and so do the published points of a sketch."""
 TRIALS = 4
 WEAR = 0.2
 """On each step a trial loses this share of the largest scatter that the step drops."""
@@ -47,7 +50,7 @@ class Bookkeeping(NamedTuple):
     dropped: float
     """The scatter along all the directions that did not fit."""
     missing: NDArray[np.float64]
-    """An estimate of how much of that lies along each direction of the basis."""
+    """An estimate of how much each of the kept scatters lacks for that."""
     scores: NDArray[Any]
     """The latest step's coefficient on each direction."""
 
@@ -62,6 +65,22 @@ class Bookkeeping(NamedTuple):
     @classmethod
     def from_record(cls, record: NDArray[np.void]) -> "Bookkeeping":
         return cls(*record[0])
+
+    def with_probes(self, count: int) -> "Bookkeeping":
+        """The same basis with another number of probes. No direction depends on them.
+
+        Further probes start as copies of those that there are, and their frozen rows are not read.
+        """
+        directions, height = len(self.kept), len(self.gram)
+        if directions + count == height:
+            return self
+        rows = [*range(directions), *(directions + n % (height - directions) for n in range(count))]
+        recipes = self.recipes[:, [*rows, height]]
+        lengths, shared = self.recipes[0].diagonal()[[*rows, height]], min(height, len(rows))
+        unread = np.zeros((*recipes.shape[:2], len(rows) - shared), recipes.dtype)
+        recipes = np.concatenate([recipes[..., :shared], unread, recipes[..., height:]], axis=2)
+        recipes[0] = np.eye(*recipes.shape[1:]) * lengths[:, None]
+        return self._replace(gram=self.gram[np.ix_(rows, rows)], recipes=recipes)
 
     def to_record(self) -> NDArray[np.void]:
         """All of it as one plain array, which can be saved without a pickle."""
@@ -96,7 +115,7 @@ def advance(tally: Bookkeeping, overlaps: NDArray[Any], forget: float) -> Bookke
     share = new / counts.weight
     centring, probes = _centring(directions, new, math.sqrt(forget), pull=math.sqrt(max(0, 1 - share)))
     scatters, rows = decompose(centring @ gram @ centring.T, int(counts.samples))
-    rows = rows * orientation(rows.diagonal()) @ centring  # Each direction keeps its sign from step to step.
+    rows = rows * _steady_signs(rows) @ centring
 
     lost, trials = np.zeros_like(scatters), slice(directions - TRIALS, directions)
     lost[trials] = np.minimum(scatters[trials], WEAR * scatters[directions])
@@ -118,9 +137,30 @@ def advance(tally: Bookkeeping, overlaps: NDArray[Any], forget: float) -> Bookke
         recipes=_next_recipes(tally.recipes, mix, share * shift, next_gram),
         kept=kept,
         dropped=forget * tally.dropped + float(lost.sum()),
-        missing=(abs(probes @ along_basis) ** 2).mean(axis=0),
+        missing=_shortfalls(kept, probes @ along_basis),
         scores=(1 - share) * shift @ along_basis,
     )
+
+
+def _steady_signs(rows: NDArray[Any]) -> NDArray[Any]:
+    """Each direction keeps its sign from step to step.
+
+    A new direction has no overlap with the one in its place. A fixed, arbitrary mix of its entries then
+    decides, so that the processor's rounding does not.
+    """
+    return orientation(rows.diagonal() + 1e-6 * (rows @ np.sqrt(np.arange(2, len(rows) + 2))))
+
+
+def _shortfalls(kept: NDArray[np.float64], overlaps: NDArray[Any]) -> NDArray[np.float64]:
+    """How much each kept scatter lacks. `overlaps` are those of the probes with the directions.
+
+    What was dropped along a direction is too little where a mode has been split between several. What the
+    eigenvalues gain from all that was dropped within the basis is too much, for the probes' noise. So this
+    is the geometric mean of the two.
+    """
+    dropped = overlaps.conj().T @ overlaps / len(overlaps)
+    gains = np.linalg.eigvalsh(np.diag(kept) + dropped)[::-1] - kept
+    return np.asarray(np.sqrt(dropped.diagonal().real) * np.sqrt(np.maximum(gains, 0)))
 
 
 def _left_out(tally: Bookkeeping, gram: NDArray[Any], new: int) -> Bookkeeping:

@@ -21,6 +21,7 @@ from tailrace.graph.ir.warmup import Gate, Warmup
 from tailrace.protocol.arrays import boxes
 from tailrace.protocol.control import clocks
 from tailrace.protocol.control.jobs import StateMap, StateSlot
+from tailrace.protocol.state.snapshots import REVISED
 
 MOST_TRACES = 4
 
@@ -70,6 +71,8 @@ class Scan:
     """The states that `mark_optional` has named."""
     follows_clock: bool = False
     """As in `StateMap`."""
+    revised: str = ""
+    """The reason that `mark_revised` has given."""
 
 
 class Scanned(Traced):
@@ -139,9 +142,19 @@ def mark_optional(outputs: Any, name: str, first: int = 0) -> None:
     They go on only from an earlier state that has them under this name, in the same shapes and types.
     Otherwise they start from their initial values, while the rest goes on.
     """
+    scan = _scan_of(outputs)
+    scan.optional = dict.fromkeys(scan.states[first:], name)
+
+
+def mark_revised(outputs: Any, reason: str) -> None:
+    """Keeps a scan from going on from a state that lacks this mark, because a bug has spoiled that state."""
+    _scan_of(outputs).revised = reason
+
+
+def _scan_of(outputs: Any) -> Scan:
     scanned = nested.split(outputs, Expression)[1][0].views[0].field
     assert isinstance(scanned, Scanned)
-    scanned.scan.optional = dict.fromkeys(scanned.scan.states[first:], name)
+    return scanned.scan
 
 
 def map_state(graph: Graph, expressions: Sequence[Expression]) -> StateMap:
@@ -167,6 +180,8 @@ def map_state(graph: Graph, expressions: Sequence[Expression]) -> StateMap:
             arrays[name], own = kind, _slots(graph, state, name)
             slots += filter(None, own)
             is_complete &= None not in own
+        if scan.revised:
+            arrays[f"{scan_number}.revised"] = f"{REVISED}{scan.revised};"
         if None not in optional:  # A part of them would not fit the initial values of the others.
             slots += filter(None, optional)
     follows_clock = any(scan.follows_clock for scan in scans)

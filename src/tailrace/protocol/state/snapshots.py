@@ -32,6 +32,8 @@ class Signature(Struct, frozen=True):
     """As `StateMap.optional`."""
 
 
+REVISED = "revised because "
+"""In `Signature.shapes`, this comes before the reason why the states of earlier releases are of no use."""
 PADDED = "padded"
 """The coverage of a partial state that was cut into other chunks. Those have zeros where it had nothing."""
 

@@ -10,6 +10,7 @@ from tailrace.protocol.state import lineage, snapshots
 from tailrace.protocol.state.snapshots import (
     KEPT_CHECKPOINTS,
     PADDED,
+    REVISED,
     History,
     RestoreSource,
     Signature,
@@ -177,6 +178,8 @@ def _change(old: Signature, new: Signature) -> str:
             return f"{doubt}, so it may have changed: version= lets such an analysis go on"
         return "its definition has changed"
     # Earlier versions left some arithmetic in float32 that is now widened, and with it the states after it.
+    if REVISED in new.shapes and REVISED not in old.shapes:
+        return new.shapes.partition(REVISED)[2].partition(";")[0]
     is_widened = old.whole in ("", new.whole) and in_double(old.shapes) == in_double(new.shapes)
     if old.shapes != new.shapes and not is_widened:
         return f"its state had the shape {old.shapes}, and now has {new.shapes}"
