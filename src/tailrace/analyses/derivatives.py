@@ -18,15 +18,17 @@ def derivative(x: VirtualArray, *, order: int = 1) -> VirtualArray:
 
     Integers and booleans give float64, and float16 gives float32. The first step is `warmup`, and a
     step whose time is not later than the previous one is `failed`. A higher `order` is that derivative of
-    the polynomial through the last `order + 1` used steps, however they are spaced.
+    the polynomial through the last `order + 1` used steps, however they are spaced. So is a derivative
+    of a derivative.
     """
     require_numbers("derivative", x)
-    time = x.time
+    latest, earliest = x.lags_of_rate or (0, 0)
+    time, own_order = x.time.lag(latest) if latest else x.time, earliest - latest
     # Each order at one lag, from the earliest on. Lagging the order below instead would double the work.
     rates: list[VirtualArray] = []
     for lag in range(whole_number("order", order, 1), -1, -1):
         earlier, rates = rates, [x.lag(lag) if lag else x]
-        for span, before in enumerate(earlier, 1):
+        for span, before in enumerate(earlier, own_order + 1):
             rates.append(_rate(rates[-1], before, (time.lag(lag) - time.lag(lag + span)) / span))
     return rates[-1]
 

@@ -29,7 +29,7 @@ import numpy as np
 from dask.delayed import Delayed
 
 from tailrace.campaign.sources import SourceFile, is_library, nested_code
-from tailrace.graph.rules import foreign
+from tailrace.graph.rules import freezing
 from tailrace.protocol.arrays.labels import Labels
 
 COMPUTED_BYTES = 256 << 20
@@ -150,7 +150,7 @@ class Digests:
         if is_library(code.co_filename):
             # A library's decorator takes the name of what it wraps, which may be an analyst's function.
             return "wrapper", _public_name(function), variables, getattr(function, "__wrapped__", None)
-        if foreign.is_unfinished(function):
+        if freezing.is_unfinished(function):
             self.shared.append(function)
         codes = list(nested_code(code))
         instructions = [each for inner in codes for each in dis.get_instructions(inner)]

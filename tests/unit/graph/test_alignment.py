@@ -9,7 +9,7 @@ import xarray as xr
 import tailrace
 from tailrace.executor import nested
 from tailrace.graph import VirtualArray
-from tailrace.graph.rules import foreign
+from tailrace.graph.rules import freezing
 from tailrace.graph.rules.calls import FUNCTIONS
 from tailrace.protocol.arrays.labels import Labels
 from tests.unit.harness import Simulation
@@ -225,10 +225,10 @@ def test_coordinates_keep_their_axis_only_while_they_lie_along_it():
     for kept in (2 * r, r[::-1], np.gradient(r), r.cumsum(), r.astype("f4"), np.interp(r, [0, 1], [1, 2])):
         assert kept.dims == ("r",)
     square = np.ones((3, 3))
-    for lost in (r + theta, r[:, None], (r[:, None] * theta).sum(0), square @ r, np.dot(square, r), r.max()):
+    for lost in (r[:, None], (r[:, None] * theta).sum(0), square @ r, np.dot(square, r), r.max()):
         assert getattr(lost, "dims", None) is None
     assert pickle.loads(pickle.dumps(r)).dims == ("r",)
-    assert type(foreign.frozen(lambda: r)()) is np.ndarray
+    assert type(freezing.frozen(lambda: r)()) is np.ndarray
 
 
 def probes(values, **coords):

@@ -4,6 +4,7 @@ import os
 import subprocess
 import sys
 
+import dask
 import dask.array as da
 import numpy as np
 import pytest
@@ -87,16 +88,25 @@ def test_an_analyst_can_reduce_chunks_in_a_tree_and_reserve_memory_for_it():
 
 @pytest.mark.parametrize("mark", [tailrace.without_copies, lambda function: function])
 def test_state_is_updated_in_place_only_by_a_function_that_asks_for_it(mark):
-    def address(chunk):
-        return np.full_like(chunk, chunk.ctypes.data)
+    class Copies(int):
+        def __deepcopy__(self, memo):
+            return Copies(self + 1)
 
+    def update(state, step):
+        fresh = dask.delayed(tailrace.without_copies(lambda: Copies(0)))()
+        return fresh, dask.delayed(mark(lambda own, _: own > 0))(state, step[0, 0])
+
+    was_copied = SIM.values(tailrace.scan(update, dask.delayed(Copies(0)), X))[1:]
+    assert was_copied == [mark is not tailrace.without_copies] * 3
+
+
+def test_a_function_without_copies_cannot_overwrite_a_state_that_is_also_published():
     def update(total, step):
-        like = {"chunks": total.chunks, "dtype": total.dtype}
-        own = tailrace.map_chunks(tailrace.without_copies(address), total, **like)
-        return total + step, (own == tailrace.map_chunks(mark(address), total, **like)).all()
+        add = tailrace.without_copies(lambda total, step: np.add(total, step, out=total))
+        return tailrace.map_chunks(add, total, step, chunks=total.chunks, dtype=total.dtype), total
 
-    same = SIM.values(tailrace.scan(update, da.zeros_like, X))[1:]
-    assert same == [mark is tailrace.without_copies] * 3
+    totals = SIM.values(tailrace.scan(update, lambda first: 0 * first, X))
+    np.testing.assert_allclose(totals[1:], SIM.arrays["x"].cumsum(0)[:-1])
 
 
 def test_the_code_of_the_built_in_analyses_is_trusted_no_more_than_an_analyst_s():

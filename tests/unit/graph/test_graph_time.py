@@ -9,7 +9,7 @@ import dask.array as da
 import numpy as np
 import pytest
 
-from tailrace import alert, scan, steer
+from tailrace import alert, capture, scan, steer
 from tailrace.executor import packing
 from tailrace.protocol.control.jobs import COORDINATOR
 from tests.unit.harness import Simulation
@@ -65,7 +65,7 @@ def test_time_alone_reads_no_data(sim):
 
 def test_a_lagged_map_is_traced_once(sim):
     calls = []
-    y = sim["x"].map(lambda step: calls.append(1) or step.sum(0) + da.random.random(8))
+    y = sim["x"].map(lambda step: calls.append(1) or step.sum(0) + da.random.default_rng(0).random(8))
     assert_close(run(sim, y - y.lag(1)), np.diff(DATA[USED].sum(1), axis=0))
     assert calls == [1]
 
@@ -83,11 +83,14 @@ def test_a_later_time_slice_does_not_depend_on_the_order_of_the_operands():
     assert [[each.step for each in sim.run(both[2:])] for both in (x + y, y + x)] == [[6, 9]] * 2
 
 
-def test_a_scan_beside_a_sparse_array_sees_only_its_steps():
+def test_a_scan_meets_a_sparse_array_only_if_it_has_the_same_steps():
     steps = np.arange(1.0, 6)[:, None]
     sim = Simulation({"x": steps, "sparse": 0 * steps}, every={"sparse": 2})
-    total = scan(lambda state, step: (state + step,) * 2, 0, sim["x"])
-    np.testing.assert_array_equal(sim.values(total + sim["sparse"]), [[1], [4], [9]])
+    total, sparse = scan(add, 0, sim["x"]), sim["sparse"]
+    for meet in np.add, lambda a, b: capture(b, when=a[:, 0] > 3), lambda a, b: b.map(np.add, 2 * a):
+        with pytest.raises(ValueError, match="would change what the scan sums up"):
+            meet(total, sparse)
+    np.testing.assert_array_equal(sim.values(scan(add, 0, sim["x"][::2]) + sparse), [[1], [4], [9]])
 
 
 def test_a_static_array_has_no_time_axis():

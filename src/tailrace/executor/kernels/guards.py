@@ -4,6 +4,7 @@ A result is copied because the function may have returned a work array, which it
 """
 
 from collections.abc import Callable
+from contextlib import suppress
 from copy import deepcopy
 from typing import Any
 
@@ -11,6 +12,11 @@ import numpy as np
 
 from tailrace.executor import nested
 from tailrace.executor.program import Formula, evaluate
+
+NOT_ELEMENTWISE = (
+    "this function is not elementwise, so its answer would depend on how the array is divided: "
+    "drop elementwise=True and write it with dask.array functions"
+)
 
 
 def as_promised(shape: tuple[int, ...], dtype: np.dtype[Any] | None, block: Any) -> Any:
@@ -51,7 +57,7 @@ def evaluate_on_copies(formula: Formula, *inputs: Any) -> Any:
 
     A read-only array, such as a rank's piece, needs no copy. One that is returned stays read-only.
     """
-    returned = evaluate(formula, *(x if _is_read_only(x) else _private(x) for x in inputs))
+    returned = evaluate(formula, *map(own_copy, inputs))
     if not _is_read_only(returned):
         return _private(returned)
     if any(returned is x for x in inputs):
@@ -59,6 +65,10 @@ def evaluate_on_copies(formula: Formula, *inputs: Any) -> Any:
     copied = returned.copy("K")
     copied.flags.writeable = False
     return copied
+
+
+def own_copy(value: Any) -> Any:
+    return value if _is_read_only(value) else _private(value)
 
 
 def _is_read_only(value: Any) -> bool:
@@ -90,6 +100,41 @@ def call_on_steps(
     if values.shape != shape:
         raise ValueError(f"the function given to apply returned the shape {values.shape}, not shape={shape}")
     return values if values.dtype == dtype else _cast(values, dtype, "give apply that `dtype`")
+
+
+def call_elementwise(function: Callable[..., Any], *operands: Any) -> Any:
+    """Calls a function that is said to be elementwise, and again on its largest and smallest element alone.
+
+    The trial before the job had made-up numbers, and the function may look at others only for real ones.
+    """
+    values = function(*operands)
+    arrays = [x for x in operands if isinstance(x, np.ndarray) and x.shape == np.shape(values) and x.size > 1]
+    for flat in {arrays[0].argmin(), arrays[0].argmax()} if arrays else ():
+        place = np.unravel_index(flat, arrays[0].shape)
+        alone = [_element(x, place) if isinstance(x, np.ndarray) and x.ndim else x for x in operands]
+        if _differs(function, alone, values, place) and np.array_equal(
+            function(*operands), values, equal_nan=True
+        ):
+            raise ValueError(NOT_ELEMENTWISE)
+    return values
+
+
+def _element(array: Any, place: tuple[Any, ...]) -> Any:
+    return array[
+        tuple(
+            slice(n, n + 1) if length > 1 else slice(1) for n, length in zip(place, array.shape, strict=True)
+        )
+    ]
+
+
+def _differs(function: Callable[..., Any], alone: list[Any], values: Any, place: tuple[Any, ...]) -> bool:
+    with suppress(Exception):  # A function may be unable to take a single element.
+        own, expected = np.asarray(function(*alone)).item(), values[place].item()
+        if own != expected:
+            return not np.isclose(
+                own, expected, 1e-3, 1e-3 * abs(values[np.isfinite(values)]).max(), equal_nan=True
+            )
+    return False
 
 
 def call_checked(function: Callable[..., Any], dtype: np.dtype[Any], *operands: Any) -> Any:

@@ -169,6 +169,10 @@ def _paired(given: Sequence[_Operand], terms: Sequence[Sequence[Hashable]]) -> l
         located.sort(key=lambda at: (operands[at[0]].is_constant, operands[at[0]].length(at[1]) == 1))
         for i, n in located[1:]:
             operands[i] = _on_coordinates(operands[i], n, operands[located[0][0]].axes[located[0][1]])
+        for i, n in places if located else ():
+            if source := operands[i].axes[n].made_from:  # It must fit as the array that it came from would.
+                fitted = _Operand(None, [source], is_constant=False)
+                _on_coordinates(fitted, 0, operands[located[0][0]].axes[located[0][1]])
     return [x.values for x in operands]
 
 

@@ -29,6 +29,7 @@ from tailrace.graph.ir.expressions import Expression
 from tailrace.graph.ir.fields import TIME, Source
 from tailrace.graph.ir.gather import Applied
 from tailrace.graph.rules import calls, foreign, indexing, labelling, trials
+from tailrace.graph.rules.freezing import frozen
 from tailrace.graph.rules.labelling import Axis
 from tailrace.graph.rules.timeline import USE_LAG, Timeline, combine
 from tailrace.protocol.arrays.declaration import Layout
@@ -72,9 +73,9 @@ class VirtualArray(ArrayMethods, Labelled):
         on any matching parts of its arguments, and slices pass through it.
         """
         if elementwise:
-            safe = partial(guards.call_on_copies, foreign.frozen(f)) if foreign.is_foreign(f) else f
+            safe = partial(guards.call_on_copies, frozen(f)) if foreign.is_foreign(f) else frozen(f)
             result = dispatch.apply_elementwise(safe, self, *others)
-            return result.altered(step=trials.checked(result.expression))
+            return result.altered(step=trials.checked(result.expression, foreign.is_analysts(f)))
         steps, timeline = _unwrap([self, *others])
         return VirtualArray(trace_map(with_numpy_meanings(f), steps), timeline)
 
@@ -107,7 +108,7 @@ class VirtualArray(ArrayMethods, Labelled):
         steps, timeline = _unwrap([self, *others])
         skeleton, arguments = nested.split(steps, Expression)
         dtype = precision.number_type(dtype)
-        call = partial(guards.call_on_steps, *foreign.frozen((f, skeleton)), lengths, dtype)
+        call = partial(guards.call_on_steps, frozen(f), frozen(skeleton), lengths, dtype)
         return VirtualArray(Applied(call, arguments, lengths, dtype).view(), timeline)
 
     @public_call
@@ -251,6 +252,7 @@ def scan(
     step, timeline = _unwrap(x)
     if timeline.window is None:
         timeline = replace(timeline, window=range(FOREVER))
+    timeline = replace(timeline, is_scanned=True)
     initial = calls.without_masks(initial)
     if callable(initial) and not isinstance(initial, Delayed):
         initial = with_numpy_meanings(initial)

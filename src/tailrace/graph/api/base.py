@@ -117,6 +117,11 @@ class ArrayBase:
         """The same elements, except that the products behind them neither overflow nor underflow float32."""
         return self.altered(step=precision.widen_range(self.expression))
 
+    @property
+    def lags_of_rate(self) -> list[int]:
+        """If it is a derivative: the lags of the latest and the earliest step that it is computed from."""
+        return precision.lags_of_rate(self.expression)
+
     def __copy__(self) -> Self:
         duplicate = object.__new__(type(self))
         vars(duplicate).update(vars(self))

@@ -37,8 +37,13 @@ class Labelled(ArrayBase):
     @property
     def coords(self) -> dict[str, NDArray[Any]]:
         """A NumPy array for each axis that has coordinates. In maths with `x` it meets that axis."""
-        located = [(axis.name, axis.coords) for axis in self.axes if axis.name and axis.coords is not None]
-        return _Coordinates({name: AxisArray.along((name,), coords.copy()) for name, coords in located})
+        return _Coordinates(
+            {
+                axis.name: AxisArray.along((axis.name,), axis.coords.copy(), axis)
+                for axis in self.axes
+                if axis.name and axis.coords is not None
+            }
+        )
 
     @property
     def labels(self) -> Labels:

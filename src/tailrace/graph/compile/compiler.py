@@ -13,7 +13,7 @@ from tailrace.executor.program import ALWAYS, CALL, PIECE, PUBLISH, RECALL, SAVE
 from tailrace.graph.api import fallbacks
 from tailrace.graph.api.array import VirtualArray
 from tailrace.graph.api.reactions import Analysis, Reaction
-from tailrace.graph.compile import narrowing, resumable, sharing, turnover
+from tailrace.graph.compile import narrowing, overwriting, resumable, sharing, turnover
 from tailrace.graph.compile.capture_tasks import Sharding
 from tailrace.graph.dask import scans
 from tailrace.graph.ir import history
@@ -98,6 +98,7 @@ def _compile(analyses: Mapping[str, Reaction], is_resumable: bool) -> AnalysisSp
     tasks = graph.needed_by(
         graph.add(PUBLISH, (reaction.acts,), [result, *gates, *saved, *shards_made], 0, COORDINATOR)
     )
+    overwriting.copy_shared_arguments(graph, tasks)
     records = _records(tasks, is_shared)
     pickled = foreign.sent(program.dump, records, f"analysis {name!r}")
     depth = max(

@@ -7,8 +7,12 @@ graph of tasks or an expression that yields one. An analyst's function gets the 
 import operator
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
+from hashlib import blake2b
+from importlib import import_module
+from threading import get_ident
 from typing import Any, NamedTuple, TypeAlias
 
+import cloudpickle
 import dask.array as da
 import numpy as np
 from dask._expr import ProhibitReuse
@@ -78,6 +82,25 @@ def explaining_gaps() -> Iterator[None]:
             f"{error} Dask cannot do this yet with its array.query-planning setting on: start Python with "
             "DASK_ARRAY__QUERY_PLANNING=False, or use NumPy code through dask.delayed".lstrip()
         ) from error
+
+
+@contextmanager
+def sparing_classes() -> Iterator[None]:
+    """On this thread, Dask names a task without loading the pickle of its function.
+
+    Loading that would replace the methods of a script's class with copies that never see a variable change.
+    """
+    tokens: Any = import_module("dask.tokenize")
+    before, thread = tokens._normalize_pickle, get_ident()
+
+    def normalize(value: Any) -> Any:
+        return blake2b(cloudpickle.dumps(value)).hexdigest() if get_ident() == thread else before(value)
+
+    tokens._normalize_pickle = normalize
+    try:
+        yield
+    finally:
+        tokens._normalize_pickle = before
 
 
 def graph_of(name: str, tasks: Mapping[Any, Any], inputs: Iterable[Any]) -> HighLevelGraph:
@@ -186,3 +209,8 @@ def _layers(collections: Iterable[Any]) -> Mapping[str, Any]:
 
 def _without_suffix(key: Any) -> Any:
     return (_without_suffix(key[0]), *key[1:]) if isinstance(key, tuple) else key.rpartition("-")[0]
+
+
+def global_generators() -> list[Any]:
+    """The generators behind `da.random.normal` and its kin, once one of those has been called."""
+    return [*getattr(da.random, "_cached_states", {}).values()]

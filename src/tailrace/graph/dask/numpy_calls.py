@@ -5,8 +5,9 @@ differently, have other defaults, or approximate. So the call is bound to NumPy'
 on by name, and the functions that would still differ are replaced.
 """
 
+import pickle
 import warnings
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from functools import partial, wraps
 from inspect import Parameter, signature
 from threading import get_ident
@@ -14,9 +15,11 @@ from typing import Any
 
 import dask.array as da
 import numpy as np
+from dask.delayed import delayed
 from numpy.lib.array_utils import normalize_axis_tuple
 
 from tailrace.executor import nested
+from tailrace.graph.dask import adapter
 from tailrace.graph.rules.calls import (
     USE_APPLY,
     WITHOUT_EFFECT,
@@ -29,6 +32,8 @@ from tailrace.graph.rules.operations import require_inexact
 from tailrace.graph.rules.spellings import pad_each_axis, tensordot_terms
 
 _DASKS_OWN: Any = da.Array.__array_function__
+_DASKS_MATMUL: Any = getattr(da.Array, "__matmul__", None)
+_DASKS_UFUNC: Any = da.Array.__array_ufunc__
 
 
 def with_numpy_meanings(f: Callable[..., Any]) -> Callable[..., Any]:
@@ -40,14 +45,65 @@ def with_numpy_meanings(f: Callable[..., Any]) -> Callable[..., Any]:
     @wraps(f)
     def traced(*args: Any) -> Any:
         array_class: Any = da.Array
-        before, thread = array_class.__array_function__, get_ident()
-        array_class.__array_function__ = lambda *call: (_dispatch if get_ident() == thread else before)(*call)
+        thread, draws = get_ident(), _global_draws()
+        own: dict[str, Any] = {
+            "__array_function__": _dispatch,
+            "__array_ufunc__": _dispatch_ufunc,
+            "__matmul__": _matmul,
+        }
+        before = {name: getattr(array_class, name) for name in own if hasattr(array_class, name)}
+
+        def on_this_thread(name: str) -> Callable[..., Any]:
+            return lambda *call, **options: (own if get_ident() == thread else before)[name](*call, **options)
+
+        for name in before:
+            setattr(array_class, name, on_this_thread(name))
         try:
-            return f(*args)
+            returned = f(*args)
         finally:
-            array_class.__array_function__ = before
+            for name, method in before.items():
+                setattr(array_class, name, method)
+        # Another thread may have drawn the number, so the function must also mention `random`.
+        if "random" in getattr(getattr(f, "__code__", None), "co_names", ()) and _global_draws() != draws:
+            raise ValueError(
+                "this function is called only once, so its random numbers would be the same on every step: "
+                "for fresh noise draw them in x.map_blocks(f), and for fixed numbers use a generator with a "
+                "seed, such as np.random.default_rng(0)"
+            )
+        return returned
 
     return traced
+
+
+def _global_draws() -> bytes:
+    """The state of the generators behind `np.random.normal`, `da.random.normal` and their kin."""
+    return pickle.dumps((np.random.get_state(legacy=False), adapter.global_generators()))
+
+
+def _dispatch_ufunc(array: da.Array, ufunc: np.ufunc, method: str, *inputs: Any, **options: Any) -> Any:
+    """NumPy casts the operands to a ufunc's `dtype`, and Dask only its result."""
+    if method == "__call__" and options.get("dtype") is not None:
+        given = [type(x) if type(x) in (int, float, complex) else da.asarray(x).dtype for x in inputs]
+        wanted: Any = (*[None] * ufunc.nin, *[np.dtype(options["dtype"])] * ufunc.nout)
+        kinds: Any = (*given, *[None] * ufunc.nout)
+        types = ufunc.resolve_dtypes(kinds, signature=wanted, casting=options.get("casting", "same_kind"))
+        inputs = tuple(
+            x.astype(dtype) if hasattr(x, "astype") else x for x, dtype in zip(inputs, types, strict=False)
+        )
+    result = _DASKS_UFUNC(array, ufunc, method, *inputs, **options)
+    return _in_type_of(inputs, result) if ufunc is np.matmul and result is not NotImplemented else result
+
+
+def _matmul(a: da.Array, b: Any) -> Any:
+    product = _DASKS_MATMUL(a, b)
+    return product if product is NotImplemented else _in_type_of((a, b), product)
+
+
+def _in_type_of(operands: Sequence[Any], total: Any) -> Any:
+    """A sum of products of booleans or small integers keeps their type in NumPy."""
+    dtype = np.result_type(*(da.asarray(x).dtype for x in operands))
+    # Dask may declare that type while its chunks have a wider one, so `astype` would do nothing.
+    return total.map_blocks(np.asarray, dtype, dtype=dtype) if dtype.kind in "biu" else total
 
 
 def _dispatch(array: da.Array, function: Any, types: Any, args: Any, options: dict[str, Any]) -> Any:
@@ -63,7 +119,10 @@ def _dispatch(array: da.Array, function: Any, types: Any, args: Any, options: di
         except FutureWarning:
             raise TypeError(f"Dask has no {public_name(function)} to run on pieces: {USE_APPLY}") from None
     positional, named = _for_dask(function, in_dask, args, options)
-    return in_dask(*positional, **named)
+    result = in_dask(*positional, **named)
+    if function is np.einsum and options.get("dtype") is None:
+        return _in_type_of(args[1:] if isinstance(args[0], str) else args[:-1:2], result)
+    return result
 
 
 def _for_dask(function: Any, in_dask: Any, args: Any, options: dict[str, Any]) -> tuple[Any, Any]:
@@ -220,6 +279,24 @@ def _cholesky(x: Any, upper: bool = False) -> Any:
     return da.linalg.cholesky(x, lower=not upper)
 
 
+def _insert(x: Any, obj: Any, values: Any, axis: int | None = None) -> Any:
+    """NumPy casts the new values to the array's type, and Dask widens the array."""
+    x = da.asarray(x)
+    return da.insert(x.ravel() if axis is None else x, obj, da.asarray(values).astype(x.dtype), axis or 0)
+
+
+def _lstsq(a: Any, b: Any, rcond: float | None = None) -> Any:
+    """Dask divides by the zeros of a rank-deficient matrix. The residuals are there whatever the rank."""
+    a, b = _inexact(a), _inexact(b)
+    q, r = da.linalg.qr(a)
+    rcond = np.finfo(float).eps * max(a.shape) if rcond is None else rcond
+    solved = delayed(np.linalg.lstsq)(r.rechunk(-1), _dot(q.T.conj(), b).rechunk(-1), rcond)
+    x = da.from_delayed(solved[0], (a.shape[1], *b.shape[1:]), np.result_type(a.dtype, b.dtype))
+    residuals = (abs(b - _dot(a, x)) ** 2).sum(axis=0, keepdims=b.ndim == 1)
+    singular = da.from_delayed(solved[3], (min(a.shape),), residuals.dtype)
+    return x, residuals, da.from_delayed(solved[2], (), int), singular
+
+
 def _svd(x: Any, full_matrices: bool = True, compute_uv: bool = True) -> Any:
     if not compute_uv:
         return da.linalg.svd(x)[1]
@@ -241,6 +318,8 @@ _REPLACED: dict[Any, Callable[..., Any]] = {
     np.select: _select,
     np.linalg.cholesky: _cholesky,
     np.linalg.svd: _svd,
+    np.linalg.lstsq: _lstsq,
+    np.insert: _insert,
     **{f: partial(_place_of_extreme, f) for f in (np.argmax, np.argmin, np.nanargmax, np.nanargmin)},
     **{f: partial(_nan_spread, f) for f in (np.nanvar, np.nanstd)},
     **{f: partial(_quantile, f) for f in (np.percentile, np.nanpercentile, np.quantile, np.nanquantile)},

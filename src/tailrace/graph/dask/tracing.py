@@ -9,6 +9,7 @@ from functools import cached_property, lru_cache, partial
 from itertools import accumulate, product
 from math import prod
 from threading import RLock
+from types import BuiltinFunctionType, FunctionType
 from typing import Any, NamedTuple, NoReturn
 from uuid import uuid4
 
@@ -30,11 +31,13 @@ from tailrace.graph.ir.fields import Derived, summary_task
 from tailrace.graph.ir.lowering import compute
 from tailrace.graph.ir.tasks import Graph, Task, without_collecting
 from tailrace.graph.rules import foreign
+from tailrace.graph.rules.freezing import frozen
 
 LAZY = (da.Array, Delayed)
 MIN_AUTO_CHUNK_BYTES = 4 << 20
 _CONFIG_LOCK = RLock()
-_PLAIN = {int, float, bool, str, tuple, slice, type(None)}
+_PLAIN = {int, float, bool, str, slice, type(None)}
+_UNCHANGING = (np.generic, np.dtype, np.ufunc, type, FunctionType, BuiltinFunctionType)
 _ENDS = operator.attrgetter("start", "stop", "step")
 
 
@@ -91,6 +94,7 @@ def tracing(arguments: Sequence[Expression] = ()) -> Iterator[None]:
         _CONFIG_LOCK,
         dask.config.set(settings, array_optimize=_as_it_is, delayed_optimize=_as_it_is),
         adapter.explaining_gaps(),
+        adapter.sparing_classes(),
     ):
         yield
 
@@ -128,6 +132,7 @@ class _Call(NamedTuple):
     hint: Hinted | None = None
     cut: _Cut | None = None
     """Set if all that the call does is to slice its one input."""
+    is_analysts: bool = False
 
     @property
     def evaluate(self) -> Callable[..., Any]:
@@ -143,7 +148,7 @@ class Trace:
             self.collections = [adapter.snapshot(c) if is_sized(c) else delayed(c) for c in collections]
         reader = _Reader()
         self._calls = {key: reader.read(node) for key, node in adapter.nodes_of(self.collections).items()}
-        self.repeats = reader.repeats
+        self.repeats = not any(isinstance(call, _Call) and call.is_analysts for call in self._calls.values())
         """Whether its tasks are sure to give the same values if they run again."""
         self._constants: dict[Hashable, Any] = {}
 
@@ -222,7 +227,10 @@ class Trace:
         if call.cut:
             return graph.add(CALL, (call.cut,), inputs, nbytes)
         turn = sum(n for n in key if isinstance(n, int)) if isinstance(key, tuple) else 0
-        return graph.add(CALL, (call.evaluate, call.formula), inputs, nbytes, turn=turn)
+        task = graph.add(CALL, (call.evaluate, call.formula), inputs, nbytes, turn=turn)
+        if call.is_analysts and not call.foreign:
+            graph.uncopied.add(task)
+        return task
 
     def _size_of(self, key: Hashable) -> tuple[tuple[int, ...], int] | None:
         return self._chunk_sizes.get(key[0]) if isinstance(key, tuple) else None
@@ -262,9 +270,8 @@ class _Reader:
     """Turns Dask's nodes into formulas that share nothing which the analyst could still change."""
 
     def __init__(self) -> None:
-        self._seen: dict[int, tuple[Any, bool]] = {}
+        self._seen: dict[int, tuple[Any, bool, bool]] = {}
         self._cuts: dict[Hashable, Formula] = {}
-        self.repeats = True
 
     def read(self, node: GraphNode | adapter.Slicing) -> _Call | _StandIn:
         if isinstance(node, DaskTask) and isinstance(node.func, _StandIn):
@@ -272,12 +279,12 @@ class _Reader:
         if isinstance(node, adapter.Slicing):
             return self._slicing(operator.getitem, *node)
         self._sources: dict[Hashable, int] = {}
-        self._foreign = False
+        self._foreign = self._is_analysts = False
         hint = node.func if isinstance(node, DaskTask) and isinstance(node.func, Hinted) else None
         formula = self._formula(node)
         if not (self._foreign or hint) and (index := _cut_of(formula)):
             return self._slicing(formula[1], next(iter(self._sources)), index)
-        return _Call(formula, list(self._sources), self._foreign, hint)
+        return _Call(formula, list(self._sources), self._foreign, hint, None, self._is_analysts)
 
     def _slicing(self, getitem: Any, source: Hashable, index: tuple[slice, ...]) -> _Call:
         key = (getitem, *map(_ENDS, index))
@@ -286,7 +293,7 @@ class _Reader:
         return _Call(formula, [source], False, None, formula[1])
 
     def _formula(self, node: Any) -> Formula:
-        if type(node) in _PLAIN:
+        if _is_plain(node):
             return LITERAL, node
         if isinstance(node, TaskRef | Alias):
             key = node.target if isinstance(node, Alias) else node.key
@@ -300,16 +307,24 @@ class _Reader:
         return APPLY, self._kept(function), args, {k: self._formula(arg) for k, arg in node.kwargs.items()}
 
     def _kept(self, value: Any) -> Any:
-        if type(value) in _PLAIN:
+        if _is_plain(value):
             return value
         if id(value) not in self._seen:
             own = foreign.is_foreign(value)
-            self.repeats = self.repeats and not (own and foreign.is_analysts(value))
-            kept = foreign.frozen(value) if own or isinstance(value, np.ndarray) else value
-            self._seen[id(value)] = kept, own and foreign.needs_copies(value)
-        kept, needs_copies = self._seen[id(value)]
+            kept = frozen(value) if own or not isinstance(value, _UNCHANGING) else value
+            self._seen[id(value)] = (
+                kept,
+                own and foreign.needs_copies(value),
+                own and foreign.is_analysts(value),
+            )
+        kept, needs_copies, is_analysts = self._seen[id(value)]
         self._foreign |= needs_copies
+        self._is_analysts |= is_analysts
         return kept
+
+
+def _is_plain(value: Any) -> bool:
+    return type(value) in _PLAIN or (type(value) is tuple and all(map(_is_plain, value)))
 
 
 class Shaped(Field):

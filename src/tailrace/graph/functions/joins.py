@@ -70,7 +70,8 @@ def _rolled(x: VirtualArray, shifts: Iterable[tuple[Any, Any]]) -> VirtualArray:
         (spatial,) = x.spatial_axes(n, "roll")
         if cut := -int(distance) % x.shape[n]:
             labels = with_axis(x.axes, spatial, x.axes[spatial].rolled(-cut, x.places[spatial]))
-            joined = end_to_end([along(x, n, slice(cut, None)), along(x, n, slice(cut))], n, x.origin)
+            origin = x.origin and x.origin.after_roll(spatial, -cut)
+            joined = end_to_end([along(x, n, slice(cut, None)), along(x, n, slice(cut))], n, origin)
             x = x.derive(joined.step, labels)
     return x
 

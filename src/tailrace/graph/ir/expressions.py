@@ -10,7 +10,7 @@ from abc import ABC, abstractmethod
 from bisect import bisect_left, bisect_right
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, replace
-from functools import cache, cached_property, lru_cache, partial
+from functools import cache, cached_property, lru_cache, partial, reduce
 from itertools import pairwise
 from math import prod
 from operator import call
@@ -272,10 +272,13 @@ class Expression(Leaf, ABC):
         If it combines different slices, this is the origin of the first, and a changing array comes before a
         static one.
         """
-        for view in self._by_precedence():
-            if view.field.origin and view.shape == self.shape:
-                return view.field.origin.part([*map(as_slice, view.ranges)], view.axes)
-        return None
+        views = [view for view in self._by_precedence() if view.field.origin and view.shape == self.shape]
+        origins = (
+            view.field.origin.part([*map(as_slice, view.ranges)], view.axes)
+            for view in views
+            if view.field.origin and view.field.static == views[0].field.static
+        )
+        return reduce(Origin.beside, origins) if views else None
 
     @property
     def places(self) -> Places:

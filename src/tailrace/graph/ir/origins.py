@@ -1,7 +1,11 @@
 """The way back from the elements of a virtual array to those of the simulation's array."""
 
-from collections.abc import Sequence
-from dataclasses import dataclass
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass, field, replace
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
 
 
 @dataclass(frozen=True)
@@ -12,6 +16,8 @@ class Origin:
     """The indices taken, on each axis of the global array."""
     axes: tuple[int | None, ...]
     """The global axis behind each spatial axis of the virtual array. None for an added one."""
+    rolled: Mapping[int, NDArray[Any]] = field(default_factory=dict, compare=False, repr=False)
+    """By global axis along which a roll has moved the elements: the indices that they came from."""
 
     @property
     def places(self) -> tuple[range | None, ...]:
@@ -21,7 +27,21 @@ class Origin:
     def locate(self, position: Sequence[int]) -> tuple[int, ...]:
         """The global index of an element. Neither has a time axis."""
         along = dict(zip(self.axes, position, strict=True))
-        return tuple(indices[along.get(axis, 0)] for axis, indices in enumerate(self.ranges))
+        return tuple(
+            int(self.rolled.get(axis, indices)[along.get(axis, 0)])
+            for axis, indices in enumerate(self.ranges)
+        )
+
+    def after_roll(self, n: int, distance: int) -> "Origin":
+        if (axis := self.axes[n]) is None:
+            return self
+        moved = np.roll(self.rolled.get(axis, self.ranges[axis]), distance)
+        return replace(self, rolled={**self.rolled, axis: moved})
+
+    def beside(self, other: "Origin") -> "Origin":
+        """The origin of the two's combination. Where their rolls differ, that is a stencil's centre."""
+        alike = {n: own for n, own in self.rolled.items() if np.array_equal(own, other.rolled.get(n, ()))}
+        return replace(self, rolled=alike)
 
     def part(self, key: Sequence[slice], axes: Sequence[int | None]) -> "Origin":
         """Returns the origin of the slice `key` of the virtual array, with its axes arranged as in `axes`."""
@@ -29,4 +49,5 @@ class Origin:
         return Origin(
             tuple(indices[along.get(axis, slice(None))] for axis, indices in enumerate(self.ranges)),
             tuple(None if n is None else self.axes[n] for n in axes),
+            {axis: indices[along.get(axis, slice(None))] for axis, indices in self.rolled.items()},
         )

@@ -86,12 +86,22 @@ def widen_range(x: Expression) -> Expression:
     return wide
 
 
+def lags_of_rate(x: Expression) -> list[int]:
+    """For a derivative or a slice of one, the lags of the latest and the earliest time that it spans.
+
+    A derivative is a quotient under a plus sign, whose divisor is made of those two times alone.
+    """
+    rate = x.operands[0] if isinstance(x, Elementwise) and x.function is np.positive else None
+    if not (isinstance(rate, Elementwise) and rate.function is np.divide and is_item(rate.operands[1])):
+        return []
+    lags = sorted({view.lag for view in rate.operands[1].views})
+    return lags if len(lags) == 2 else []
+
+
 def _is_arithmetic(x: Elementwise) -> bool:
     """A plus sign ends the arithmetic, except on a derivative of a product."""
     if x.function is np.positive:
-        rate = x.operands[0]
-        is_rate = isinstance(rate, Elementwise) and rate.function is np.divide and is_item(rate.operands[1])
-        return is_rate and multiplies(rate.operands[0])
+        return bool(lags_of_rate(x)) and multiplies(x.operands[0].operands[0])
     return x.function in _ARITHMETIC and x.dtype.kind in "fc"
 
 

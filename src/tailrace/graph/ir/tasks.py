@@ -135,6 +135,8 @@ class Graph:
         """Whether large ones are carried too, because a scan takes them in and must not miss a step."""
         self.tasks: list[Task] = []
         self.slots: list[Slot] = []
+        self.uncopied: set[Task] = set()
+        """The calls of an analyst's functions that are marked `without_copies`."""
         self.known: dict[Hashable, Task] = {}
         self.traced: dict[Hashable, dict[Hashable, Task]] = defaultdict(dict)
         """For each trace and lag: the tasks by Dask's keys."""

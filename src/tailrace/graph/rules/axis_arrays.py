@@ -8,39 +8,74 @@ from typing import Any
 import numpy as np
 
 from tailrace.executor import nested
+from tailrace.graph.rules.labelling import Axis, same_coordinates
 
 _MAKE_A_NEW_AXIS = (np.dot, np.inner, np.tensordot, np.einsum)
-_ELEMENTWISE = (np.where, np.select, np.interp, np.polyval, np.isin, np.digitize, np.copy)
-"""These are not ufuncs, and return plain arrays."""
+_OF_ALL_OPERANDS = (np.where, np.select, np.polyval, np.clip, np.isclose)
+_OF_THE_FIRST = (
+    np.interp,
+    np.isin,
+    np.digitize,
+    np.copy,
+    np.round,
+    np.around,
+    np.unwrap,
+    np.gradient,
+    np.sinc,
+)
+"""These treat each place on the axis by itself, but are not ufuncs, and return plain arrays."""
+_ALONG_THE_FIRST = (np.diff, np.ediff1d, np.append, np.insert, np.delete, np.pad, np.convolve)
+"""Their results lie along the same axis, at other places."""
 
 
 class AxisArray(np.ndarray[Any, Any]):
     dims: tuple[str] | None = None
-    """The axis' name. An array that gains an axis, or is combined with another axis' values, has None."""
+    """The axis' name. An array that gains an axis has None."""
+    made_from: Axis | None = None
+    """The places on that axis which its elements belong to, where that is known."""
 
     @staticmethod
-    def along(dims: tuple[str] | None, values: Any) -> Any:
+    def along(dims: tuple[str] | None, values: Any, made_from: Axis | None = None) -> Any:
         if dims is None or np.ndim(values) != 1:
             return np.asarray(values)
         named = np.asarray(values).view(AxisArray)
-        named.dims = dims
+        named.dims, named.made_from = dims, made_from
         return named
 
     def __array_finalize__(self, parent: Any) -> None:
         self.dims = getattr(parent, "dims", None) if self.ndim == 1 else None
 
+    def __getitem__(self, key: Any) -> Any:
+        taken = super().__getitem__(key)
+        if isinstance(taken, AxisArray) and taken.dims and self.made_from:
+            taken.made_from = self.made_from.take(key)
+        return taken
+
     def __array_wrap__(self, array: Any, context: Any = None, return_scalar: bool = False, /) -> Any:
         if return_scalar:
             return np.asarray(array)[()]
-        ufunc, operands, _ = context or (np.positive, [self], 0)
-        return self.along(None if ufunc.signature else _common_dims(operands), array)
+        if context is None:
+            return self.along(self.dims, array)
+        ufunc, operands, _ = context
+        return np.asarray(array) if ufunc.signature else _like(operands, array)
 
     def __array_function__(self, function: Any, types: Any, args: Any, options: Any) -> Any:
         result = super().__array_function__(function, types, args, options)
-        if not isinstance(result, np.ndarray) or function not in (*_MAKE_A_NEW_AXIS, *_ELEMENTWISE):
+        if not isinstance(result, np.ndarray):
             return result
-        operands = args[:1] if function in (np.interp, np.isin, np.digitize) else args
-        return self.along(None if function in _MAKE_A_NEW_AXIS else _common_dims(operands), result)
+        if function in _MAKE_A_NEW_AXIS:
+            return np.asarray(result)
+        if function in _ALONG_THE_FIRST:
+            return self.along(getattr(args[0], "dims", None) if args else None, result)
+        if function in _OF_THE_FIRST:
+            return _like(args[:1], result)
+        return _like(args, result) if function in _OF_ALL_OPERANDS else result
+
+    def astype(self, *args: Any, **options: Any) -> Any:
+        return _like([self], super().astype(*args, **options))
+
+    def round(self, *args: Any, **options: Any) -> Any:
+        return _like([self], np.asarray(self).round(*args, **options))
 
     def __repr__(self) -> str:
         return repr(np.asarray(self))
@@ -50,6 +85,17 @@ class AxisArray(np.ndarray[Any, Any]):
         return AxisArray.along, (self.dims, np.asarray(self))
 
 
-def _common_dims(operands: Any) -> tuple[str] | None:
-    dims = {x.dims for x in nested.split(list(operands), AxisArray)[1]} - {None}
-    return dims.pop() if len(dims) == 1 else None
+def _like(operands: Any, result: Any) -> Any:
+    """Lays the result of an elementwise function along its operands' axis."""
+    named = [x for x in nested.split(list(operands), AxisArray)[1] if x.dims and x.shape == np.shape(result)]
+    if not named:
+        return np.asarray(result)
+    if len(names := dict.fromkeys(x.dims[0] for x in named)) > 1 and result.size > 1:
+        first, second, *_ = names
+        raise ValueError(
+            f"the coordinates of {first!r} and {second!r} would be paired element by element: for a mesh of "
+            "both, add an axis as in r[:, None] * z, or pass np.asarray(r) to pair them all the same"
+        )
+    axis = named[0].made_from
+    is_agreed = axis and all(x.made_from and same_coordinates(x.made_from.coords, axis.coords) for x in named)
+    return AxisArray.along(named[0].dims, result, axis if is_agreed else None)

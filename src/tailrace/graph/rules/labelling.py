@@ -39,6 +39,8 @@ class Axis:
     """After a roll: the index in the simulation's array that each element came from."""
     taken_from: NDArray[Any] | None = None
     """After an index or a roll: the coordinates of the whole axis."""
+    made_from: "Axis | None" = None
+    """For maths on `x.coords`, which pairs by position: the axis whose coordinates those were."""
 
     def take(self, key: Any) -> "Axis":
         coords, unrolled, places = (
@@ -71,7 +73,14 @@ class Axis:
         opposed = any(
             (up[1:] > up[:-1]).all() and (down[1:] < down[:-1]).all() for up, down in ((a, b), (b, a))
         )
-        return same_coordinates(a, b) or not (same_coordinates(a, b[::-1]) or (opposed and len(a) > 2))
+        is_shuffled = same_coordinates(np.sort(a), np.sort(b)) and not self._is_rotation_of(other)
+        return same_coordinates(a, b) or not (is_shuffled or (opposed and len(a) > 2))
+
+    def _is_rotation_of(self, other: "Axis") -> bool:
+        """Whether both are all of a periodic axis, as in `x.isel(theta=(n + 1) % len(n))` and `x`."""
+        a, b, whole = self.at_rest, other.at_rest, self.whole
+        assert a is not None and b is not None and whole is not None
+        return len(a) == len(whole) > 2 and same_coordinates(np.roll(a, -int(np.argmax(a == b[0]))), b)
 
 
 def same_coordinates(a: Any, b: Any) -> bool:
@@ -164,7 +173,7 @@ def of_constant(x: Any, dim: Any) -> Axis:
     """The labels of one dimension of an `xarray.DataArray` or an `AxisArray`. Dates are left out."""
     if dim in getattr(x, "coords", ()) and (coords := canonical(x[dim])).dtype.kind in "iufU":
         return Axis(str(dim), coords, x[dim].attrs.get("units"))
-    return Axis(str(dim))
+    return Axis(str(dim), made_from=getattr(x, "made_from", None))
 
 
 def to_plain(axes: Sequence[Axis], units: str | None) -> Labels:

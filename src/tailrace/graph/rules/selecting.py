@@ -118,4 +118,15 @@ def _end(name: str | None, coords: NDArray[Any], given: Any) -> Any:
     if np.ndim(given) or (end := constant(given)).dtype.kind not in ("U" if is_text else "iuf"):
         kind = "text" if is_text else "plain numbers; use np.where for others"
         raise TypeError(f"the ends of a slice of {name!r} must be {kind}")
-    return _as_declared(end.ravel(), coords).item()
+    is_rounded = end.dtype.kind == coords.dtype.kind == "f" and _has_to_do_with_float32(end, coords)
+    return (_as_declared(end.ravel(), coords) if is_rounded else end).item()
+
+
+@np.errstate(over="ignore")
+def _has_to_do_with_float32(end: NDArray[Any], coords: NDArray[Any]) -> bool:
+    """Whether the end is a float32 number, or some coordinate looks like the decimal form of one.
+
+    Short decimals such as 0.1 say nothing of the declared type, so an end beside one is compared exactly.
+    """
+    inexact = coords[coords.astype(np.float32) != coords]
+    return bool(end.astype(np.float32) == end) or any(float(f"{each:.6g}") != each for each in inexact)

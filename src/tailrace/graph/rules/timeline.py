@@ -17,6 +17,8 @@ class Timeline:
     window: range | None
     """The step numbers that slices have left, or None for a static array."""
     every: int = 1
+    is_scanned: bool = False
+    """Whether a scan is behind the array, which would sum up other steps if the analysis had fewer."""
 
     @property
     def steps(self) -> Steps:
@@ -66,4 +68,12 @@ def combine(timelines: Sequence[Timeline]) -> Timeline:
                 f"one array has {first} and another has {other}: slice their time axes alike; {USE_LAG}"
             )
     windows = [timeline.window for timeline in [first, *others] if timeline.window is not None]
-    return Timeline(first.run, reduce(common, windows) if windows else None, every)
+    scanned = [timeline for timeline in timelines if timeline.is_scanned]
+    both = Timeline(first.run, reduce(common, windows) if windows else None, every, bool(scanned))
+    for timeline in scanned:
+        if timeline._used(every) != timeline._used(timeline.every):
+            raise ValueError(
+                f"a scan of {timeline} meets an array that leaves the analysis only {both}, which would "
+                "change what the scan sums up: slice its input to those steps, or submit the two apart"
+            )
+    return both

@@ -17,7 +17,7 @@ REPEATS = 20
 """A difference counts only if it recurs this many times. Otherwise the function is taken to be random."""
 
 
-def checked(x: Expression) -> Expression:
+def checked(x: Expression, is_analysts: bool) -> Expression:
     """Raises if a trial shows that an analyst's function is not elementwise.
 
     It returns the same call with a check of the result's type, which may depend on the data in ways that no
@@ -28,12 +28,13 @@ def checked(x: Expression) -> Expression:
         return x
     # The function may raise for numbers below zero, or look at other elements only for them.
     if _depends_on_cuts(x, lowest=-4) or _depends_on_cuts(x, lowest=1):
-        raise ValueError(
-            "this function is not elementwise, so its answer would depend on how the array is divided: "
-            "drop elementwise=True and write it with dask.array functions"
-        )
-    call = Elementwise(partial(guards.call_checked, x.function, x.dtype), x.operands, x.dtype, x.weak)
-    return Drawn(call).view() if any(_varies(x, *ends) for ends in ((0, 0), (-4, 5), (1, 5))) else call
+        raise ValueError(guards.NOT_ELEMENTWISE)
+    is_drawn = is_analysts and any(_varies(x, *ends) for ends in ((0, 0), (-4, 5), (1, 5)))
+    function = partial(guards.call_checked, x.function, x.dtype)
+    if is_analysts and not is_drawn:
+        function = partial(guards.call_elementwise, function)
+    call = Elementwise(function, x.operands, x.dtype, x.weak)
+    return Drawn(call).view() if is_drawn else call
 
 
 def _blocks(x: Elementwise, lowest: float, highest: float) -> list[Any]:

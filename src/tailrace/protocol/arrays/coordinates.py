@@ -13,8 +13,11 @@ import numpy as np
 from tailrace.protocol.arrays import dlpack
 from tailrace.protocol.arrays.labels import MOST_COORDINATES, TIME_DIM, Coordinates
 
-Digest: TypeAlias = tuple[float, float, float]
-"""The first coordinate of a share, the last one, and a weighted mean that changes if two are swapped."""
+Digest: TypeAlias = tuple[float, float, float, float]
+"""The first coordinate of a share, the last one, and two sums with scattered weights of either sign.
+
+Rounding errors cancel in those sums, and other differences are most unlikely to in both.
+"""
 
 ROUNDING = 1e-6
 """Ranks that compute the same coordinate may differ by this share of the axis' extent."""
@@ -84,7 +87,9 @@ def canonical(given: Any) -> np.ndarray[Any, Any]:
 
 def digest(share: Sequence[Any]) -> Digest:
     numbers = [crc32(each.encode(errors="replace")) if isinstance(each, str) else each for each in share]
-    return float(numbers[0]), float(numbers[-1]), float(np.average(numbers, weights=range(1, len(share) + 1)))
+    weights = np.exp(1j * np.arange(1.0, len(share) + 1) ** 2) / (2 * np.sqrt(len(share)))
+    total = complex((np.array(numbers, float) * weights).sum())
+    return float(numbers[0]), float(numbers[-1]), total.real, total.imag
 
 
 def slack(axis: Sequence[Any]) -> float:

@@ -1,0 +1,149 @@
+"""Copies an analyst's function or object when a call is written, with its variables' values at that time.
+
+Pickling and loading does that, with two exceptions. A function may use a name that is yet to be defined,
+which its copy then looks up later. And loading a script's class would overwrite the analyst's own. So a copy
+shares its classes, and gets them as they were only if they have changed by the time that it is sent.
+"""
+
+import builtins
+import dis
+import io
+import pickle
+from dataclasses import dataclass
+from functools import lru_cache
+from types import CellType, CodeType, FunctionType
+from typing import Any
+
+import cloudpickle
+import numpy as np
+
+from tailrace.executor.kernels.elementwise import same
+from tailrace.graph.rules.axis_arrays import AxisArray
+from tailrace.graph.rules.foreign import sent
+
+
+def frozen(value: Any) -> Any:
+    """A deep copy. One that holds a script's class is wrapped until it is pickled, and can only be called."""
+    written = _Pickled(value, with_classes=False)
+    return _WithClasses(value, written) if written.classes else written.load()
+
+
+def is_unfinished(function: FunctionType) -> bool:
+    return CellType() in (function.__closure__ or ()) or any(
+        name not in function.__globals__ and not hasattr(builtins, name)
+        for name in _globals_of(function.__code__)
+    )
+
+
+@lru_cache(1 << 10)
+def _globals_of(code: CodeType) -> list[str]:
+    own = {each.argval for each in dis.get_instructions(code) if each.opname == "LOAD_GLOBAL"}
+    return sorted(own.union(*(_globals_of(inner) for inner in code.co_consts if isinstance(inner, CodeType))))
+
+
+@dataclass
+class _Original:
+    """Passes through a pickle uncopied."""
+
+    value: Any
+
+
+class _Pickled(cloudpickle.Pickler):  # type: ignore[misc]
+    def __init__(self, value: Any, with_classes: bool) -> None:
+        super().__init__(file := io.BytesIO())
+        self._with_classes = with_classes
+        self._originals: list[Any] = []
+        self.classes: list[type] = []
+        """The script's classes that the value refers to."""
+        sent(self.dump, value, repr(getattr(value, "__name__", type(value).__name__)))
+        self.clear_memo()
+        self.data = file.getvalue()
+
+    def persistent_id(self, item: Any) -> int | None:
+        if type(item) is not _Original:
+            return None
+        self._originals.append(item.value)
+        return len(self._originals) - 1
+
+    def reducer_override(self, item: Any) -> Any:
+        if isinstance(item, AxisArray):  # The workers, and the states that they keep, get plain arrays.
+            return np.array, (np.asarray(item),)
+        reduced = super().reducer_override(item)
+        if reduced is NotImplemented or len(reduced) < 3:  # The workers will import it.
+            return reduced
+        if isinstance(item, type):
+            self.classes.append(item)
+            if not self._with_classes:
+                return same, (_Original(item),)
+            # Without its last but one argument, an id, cloudpickle makes a new class.
+            make, (*arguments, _, extra), *rest = reduced
+            return make, (*arguments, None, extra), *rest
+        if is_unfinished(item):
+            return _blank_copy, (_Original(item),), _variables(item), None, None, _set_variables
+        return reduced
+
+    def load(self) -> Any:
+        return _Reader(self.data, self._originals).load()
+
+
+class _Reader(pickle.Unpickler):
+    def __init__(self, data: bytes, originals: list[Any]) -> None:
+        super().__init__(io.BytesIO(data))
+        self._originals = originals
+
+    def persistent_load(self, number: int) -> Any:
+        return self._originals[number]
+
+
+class _WithClasses:
+    def __init__(self, value: Any, written: _Pickled) -> None:
+        self._copy, self._classes = written.load(), written.classes
+        self._as_written = _Pickled(value, with_classes=True)
+        self._classes_then = _Pickled(self._classes, with_classes=True).data
+
+    def __call__(self, *args: Any, **keywords: Any) -> Any:
+        return self._copy(*args, **keywords)
+
+    def __reduce__(self) -> Any:
+        is_unchanged = _Pickled(self._classes, with_classes=True).data == self._classes_then
+        return same, (self._copy if is_unchanged else self._as_written.load(),)
+
+
+class _Globals(dict[str, Any]):
+    """A copy of the global variables that were defined, which finds any others where the original would."""
+
+    def __init__(self, later: dict[str, Any]) -> None:
+        super().__init__()
+        self._later = later
+
+    def __missing__(self, name: str) -> Any:
+        return self._later[name]
+
+    def __contains__(self, name: object) -> bool:
+        return super().__contains__(name) or name in self._later
+
+
+def _blank_copy(function: FunctionType) -> FunctionType:
+    """It shares the cells that are still empty."""
+    cells = tuple(cell if cell == CellType() else CellType() for cell in function.__closure__ or ())
+    return FunctionType(function.__code__, _Globals(function.__globals__), function.__name__, None, cells)
+
+
+def _variables(function: FunctionType) -> tuple[dict[str, Any], dict[int, Any], dict[str, Any]]:
+    """Its defined global variables, its filled cells by their places, and its attributes."""
+    names = ("__defaults__", "__kwdefaults__", "__qualname__", "__module__", "__dict__")
+    scope, cells = function.__globals__, enumerate(function.__closure__ or ())
+    return (
+        {name: scope[name] for name in _globals_of(function.__code__) if name in scope},
+        {place: cell.cell_contents for place, cell in cells if cell != CellType()},
+        {name: getattr(function, name) for name in names},
+    )
+
+
+def _set_variables(function: Any, variables: tuple[dict[str, Any], dict[int, Any], dict[str, Any]]) -> None:
+    scope, cells, attributes = variables
+    function.__globals__.update(scope)
+    for place, contents in cells.items():
+        function.__closure__[place].cell_contents = contents
+    for name, value in attributes.items():
+        setattr(function, name, value)

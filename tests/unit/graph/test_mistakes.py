@@ -1,0 +1,138 @@
+"""Spellings that used to give a wrong value as `ok` now give the right one, or are refused."""
+
+import dask.array as da
+import numpy as np
+import pytest
+import xarray as xr
+
+from tailrace import alert, derivative
+from tailrace.protocol.arrays.declaration import Block, assemble
+from tailrace.protocol.arrays.labels import Labels
+from tests.unit.harness import Simulation
+
+R, Z = np.array([0.1, 0.2, 0.4, 0.5, 0.7, 1.0]), np.arange(1.0, 7)
+DATA = np.random.default_rng(0).normal(size=(1, 6, 6))
+SIM = Simulation({"x": DATA}, (2, 2))
+X = SIM["x"].labelled(Labels(("r", "z"), {"r": tuple(R), "z": tuple(Z)}))
+
+
+@pytest.mark.parametrize(
+    "f",
+    [
+        lambda x: np.fft.fftshift(x, axes=1)[:, 3],
+        lambda x: abs(np.roll(np.roll(x, 1, 1), 2, (1, 2)))[:, 3] * 2,
+        lambda x: np.roll(x.cumsum(2) * 0 + x, 2, 1)[:, 2:3].squeeze(1),
+        lambda x: np.roll(x, (3, 1), (1, 2))[:, 3, 5],
+    ],
+)
+def test_an_alert_names_the_true_cell_after_a_roll_and_an_integer_index(f):
+    hot = np.zeros((1, 6, 6))
+    hot[0, 0, 4] = 9
+    sim = Simulation({"x": hot}, (2, 2))
+    (found,) = sim.values(alert(f(sim["x"]), above=1))
+    assert (found.fired, found.index, found.is_global) == (True, (0, 4), (True, True))
+
+
+def test_a_stencil_of_rolls_lies_at_its_centre():
+    assert (np.roll(X, -1, 1) - np.roll(X, 1, 1))[:, 3].origin.locate([2]) == (3, 2)
+
+
+@pytest.mark.parametrize("r", [np.arange(13) / 10, np.arange(300) / 256])
+@pytest.mark.parametrize("part", [slice(None, 1 - 1e-9), slice(1 + 1e-9, None), slice(1, None)])
+def test_the_ends_of_a_slice_are_compared_exactly(r, part):
+    x = Simulation({"x": r[None]})["x"].labelled(Labels(("r",), {"r": tuple(r)}))
+    np.testing.assert_array_equal(x.sel(r=part).coords["r"], xr.DataArray(r, {"r": r}).sel(r=part))
+
+
+@pytest.mark.parametrize(
+    "f",
+    [
+        lambda r, z: np.flip(X, "r") - r,
+        lambda r, z: np.flip(X, "r") * np.round(np.cos(r), 1).astype("f4"),
+        lambda r, z: np.flip(X, "r").mean("r", where=r > 0.6),
+        lambda r, z: np.gradient(np.flip(X, "r"), r, axis="r"),
+        lambda r, z: X * r[::-1],
+        lambda r, z: X.isel(r=[3, 1, 2]) - X.isel(r=[1, 2, 3]),
+        lambda r, z: X * (r * z),
+        lambda r, z: X * np.where(r > 0.3, z, 0),
+    ],
+)
+def test_coordinates_that_do_not_belong_together_are_refused(f):
+    with pytest.raises(ValueError, match="coordinates"):
+        f(*X.coords.values())
+
+
+@pytest.mark.parametrize(
+    "f",
+    [
+        lambda x, r: np.flip(x, 1) * r[::-1],
+        lambda x, r: x[:, 1:] * r[:-1],
+        lambda x, r: np.roll(x, 1, 1) * r,
+        lambda x, r: np.diff(x, axis=1) / np.diff(r, axis=0),
+        lambda x, r: x * np.round(r, 1) * np.unwrap(r, axis=0) * r.round(),
+        lambda x, r: x * np.diff(r, axis=0, prepend=0),
+        lambda x, r: x[:, (np.arange(6) + 1) % 6] - x,
+    ],
+)
+def test_stencils_and_functions_of_coordinates_lie_along_their_axis(f):
+    np.testing.assert_allclose(SIM.values(f(X, X.coords["r"])), f(DATA, R[:, None]))
+
+
+@pytest.mark.parametrize("errors", [{1: 0.3, 2: -0.2}, {400: 0.3}])
+def test_ranks_that_disagree_on_inner_coordinates_are_refused(errors):
+    theta = np.arange(1000.0)
+    other = theta + [errors.get(n, 0) for n in range(1000)]
+    blocks = [
+        {"u": Block((2, 1000), (rank, 0), (1, 1000), "f8", dims=("r", "theta"), coords={"theta": own})}
+        for rank, own in enumerate([theta, other])
+    ]
+    with pytest.raises(ValueError, match="differ between rank 1"):
+        assemble(blocks)
+
+
+def test_a_function_that_looks_at_other_elements_only_for_real_data_fails_the_step():
+    sim = Simulation({"n": 1e18 * np.arange(64.0).reshape(1, 8, 8)})
+    (result,) = sim.run(sim["n"].map(lambda n: np.where(n > 1e19, n.mean(), n), elementwise=True))
+    assert result.status == "failed" and "not elementwise" in result.reason
+
+
+@pytest.mark.parametrize("f", [lambda a: a + np.random.random(), lambda a: a + da.random.random(a.shape)])
+def test_noise_that_would_be_the_same_on_every_step_is_refused(f):
+    with pytest.raises(ValueError, match="same on every step"):
+        X.map(f)
+
+
+@pytest.mark.parametrize(
+    ("f", "order"),
+    [
+        (lambda x: derivative(derivative(x)), 2),
+        (lambda x: derivative(derivative(x)[:, ::-1].lag(1)), 2),
+        (lambda x: derivative(derivative(derivative(x)), order=2), 4),
+    ],
+)
+def test_a_derivative_of_a_derivative_is_right_after_a_skip(f, order):
+    sim = Simulation({"x": np.arange(12.0)[:, None] ** order * np.ones(4)})
+    found = sim.values(f(sim["x"]), skipped={3, 7, 8})
+    np.testing.assert_allclose(found, np.full((len(found), 4), np.prod(range(1, order + 1))))
+    assert len(found) >= 5
+
+
+COUNTS = np.arange(1.0, 9)
+MATRIX = np.stack([0.1 * COUNTS, 0.3 * COUNTS, np.sin(COUNTS)], 1)
+
+
+@pytest.mark.parametrize(
+    ("step", "f"),
+    [
+        (np.full(8, 3e19, "f4"), lambda n: np.multiply(n, n, dtype="f8")),
+        (np.full(8, 100, "i1"), lambda i: np.add(i, 100, dtype="i4")),
+        (np.full(8, 100, "i1"), lambda i: np.einsum("k,k", i > 0, i > 0)),
+        (np.full((8, 8), 101, "i1"), lambda i: i @ i),
+        (np.full(8, 100, "i1"), lambda i: np.insert(i, 0, 7.5)),
+        (MATRIX, lambda m: np.linalg.lstsq(m[:, :2], m[:, 2])[0]),
+        *((MATRIX, lambda m, n=n: np.linalg.lstsq(m[:, 1:], np.cos(m))[n]) for n in range(4)),
+    ],
+)
+def test_numpy_calls_inside_map_give_numpys_answer(step, f):
+    sim = Simulation({"x": step[None]}, (2,))
+    np.testing.assert_allclose(sim.values(sim["x"].map(f))[0], f(step), atol=1e-12)
