@@ -1,0 +1,97 @@
+"""The contact file decides which scheduler leads, and whether it is the same cluster as before."""
+
+import os
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
+
+import pytest
+
+import tailrace
+from tailrace.net import contact
+from tests.cluster.commands import Command, one_rank
+from tests.promises.harness.processes import paused
+from tests.system import PATIENCE_S, eventually
+
+
+class Cluster(ExitStack):
+    def __init__(self, path):
+        super().__init__()
+        self.path = path
+
+    def start_scheduler(self, *options, **env):
+        scheduler = self.enter_context(Command("scheduler", "--contact-file", self.path, *options, env=env))
+        scheduler.line("listening")
+        return scheduler
+
+    def start_with_a_recipe(self):
+        """Returns the scheduler and a client."""
+        scheduler = self.start_scheduler()
+        self.enter_context(Command("worker", self.path, "--count", 2))
+        client = self.enter_context(tailrace.Client(self.path))
+        eventually(lambda: len(client.status().workers) == 2)
+        client.submit(lambda arrays: {"total": arrays["phi"].sum(axis=(1, 2))}, name="recipe")
+        return scheduler, client
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    with Cluster(tmp_path / "contact.json") as cluster:
+        yield cluster
+
+
+def stop(scheduler):
+    scheduler.process.terminate()
+    assert scheduler.wait() == 0
+
+
+def test_everybody_leaves_a_paused_scheduler_for_its_successor_and_it_gives_way_when_it_wakes(cluster):
+    old, client = cluster.start_with_a_recipe()
+    job = client.job("recipe")
+    with one_rank(cluster.path) as put, ThreadPoolExecutor() as pool:
+        put(1)
+        with paused([old.process.pid]):
+            proposed = pool.submit(client.submit, lambda arrays: {"all": arrays["phi"]}, name="second")
+            cluster.start_scheduler()
+            step = put(2)
+            assert next(job.results("total", start=step, timeout=PATIENCE_S)).value == 2 * 8 * 16
+            assert proposed.result(PATIENCE_S).name == "second"
+        assert old.wait() == 1
+        assert old.line(f"{contact.read(cluster.path).address} has taken over")
+
+
+def test_without_its_contact_file_the_cluster_starts_empty_and_a_client_follows_it(cluster):
+    first, client = cluster.start_with_a_recipe()
+    stop(first)
+    second = cluster.start_scheduler()  # The next cluster's epochs will be lower than this one's.
+    assert eventually(lambda: client.status().epoch >= contact.read(cluster.path).epoch)
+    assert [job.name for job in client.status().jobs] == ["recipe"]
+    token = contact.read(cluster.path).token
+    stop(second)
+    os.remove(cluster.path)
+    cluster.start_scheduler(TAILRACE_TOKEN=token)
+    eventually(lambda: not (status := client.status()).jobs and len(status.workers) == 2)
+    with one_rank(cluster.path) as put:
+        job = client.submit({"max": client.array("phi").max(axis=(1, 2))})
+        assert next(job.results("max", start=put(3), timeout=PATIENCE_S)).value == 3
+
+
+def test_a_contact_file_that_others_could_read_hands_on_the_jobs_but_not_the_token(cluster):
+    first, client = cluster.start_with_a_recipe()
+    before = contact.read(cluster.path)
+    cluster.path.chmod(0o640)
+    stop(first)
+    assert cluster.start_scheduler().line("goes on with a new token")
+    assert contact.read(cluster.path).token != before.token
+    eventually(lambda: client.status().epoch >= contact.read(cluster.path).epoch)
+    assert [job.name for job in client.status().jobs] == ["recipe"]
+
+
+def test_of_two_schedulers_that_race_for_a_file_the_last_to_write_it_stays(cluster, tmp_path):
+    loser = cluster.start_scheduler()
+    cluster.enter_context(Command("worker", cluster.path)).line("serving")
+    winner = cluster.enter_context(Command("scheduler", "--contact-file", tmp_path / "draft.json"))
+    winner.line("listening")
+    contact.write(cluster.path, contact.read(tmp_path / "draft.json"))
+    assert loser.wait() == 1
+    with tailrace.Client(cluster.path) as client:
+        eventually(lambda: client.status().workers)

@@ -1,0 +1,65 @@
+"""What a scheduler takes over from the one before it."""
+
+import asyncio
+import socket
+
+import pytest
+from hypothesis import given
+from hypothesis import strategies as st
+
+from tailrace.errors import ClusterError
+from tailrace.net import contact
+from tailrace.protocol.control.placement import Placement
+from tailrace.protocol.control.run_state import RunState
+from tailrace.protocol.wire import messages as m
+from tailrace.scheduler import succession
+from tailrace.scheduler.recovery import epochs
+from tailrace.scheduler.recovery.reports import age
+from tailrace.scheduler.recovery.takeover import Predecessor
+from tailrace.scheduler.state_machine import Scheduler
+from tests.unit.machines import RANK_TIMEOUT_TICKS, Driver, member
+
+marks = st.integers(0, (1 << epochs.MARK_BITS) - 1)
+
+
+@given(marks, marks, st.integers(0, (1 << epochs.COUNT_BITS) - 2))
+def test_a_successors_epochs_exceed_all_that_its_predecessor_goes_on_to_make(old, new, count):
+    first = epochs.new_term(0, old)
+    assert epochs.after(first + count) < epochs.new_term(first, new)
+
+
+@given(marks)
+def test_a_scheduler_whose_count_runs_out_keeps_its_mark(mark):
+    last = epochs.new_term(0, mark) + (1 << epochs.COUNT_BITS) - 1
+    assert epochs.after(last) > last
+    assert epochs.have_one_maker(epochs.after(last), last)
+
+
+def test_a_scheduler_without_the_contact_file_takes_the_term_after_a_workers():
+    theirs = epochs.new_term(epochs.new_term(0, 1), 2) + 5
+    scheduler = Driver(Scheduler(epochs.new_term(0, 3), None, RANK_TIMEOUT_TICKS))
+    scheduler.hear("a", m.Register(member("a"), theirs, False))
+    assert scheduler.take("a", m.Seal)[-1].epoch > theirs + 1000
+
+
+def test_a_newer_recipe_outranks_an_older_run_but_a_newer_run_without_jobs_does_not():
+    old = age(Placement(epoch=1, run="old", revision=9), RunState())
+    assert age(Placement(epoch=2, run="new"), RunState()) < old < age(Placement(epoch=2, revision=1), RunState())
+
+
+@pytest.mark.parametrize(("listens", "fate"), [(False, Predecessor.ENDED), (True, Predecessor.SILENT)])
+def test_a_port_that_takes_a_connection_and_says_nothing_is_no_sign_of_an_end(tmp_path, listens, fate):
+    with socket.socket() as port:
+        port.bind(("127.0.0.1", 0))
+        if listens:
+            port.listen()
+        contact.write(path := tmp_path / "contact.json", contact.Contact(*port.getsockname(), "token"))
+        assert asyncio.run(succession.find_predecessor(path)) is fate
+
+
+def test_only_a_file_that_no_scheduler_wrote_begins_a_new_cluster(tmp_path):
+    assert succession.read_earlier(path := tmp_path / "contact.json") is None
+    path.touch()
+    assert succession.read_earlier(path) is None
+    with pytest.raises(ClusterError, match="cannot be read"):
+        succession.read_earlier(tmp_path)
