@@ -29,6 +29,7 @@ from tailrace.protocol.state_machine import (
 from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire import tasks
 from tailrace.protocol.wire.messages import Assignment, Beat, Died, Stuck, TileCopy, Unanswered
+from tailrace.scheduler.state_machine import Scheduler
 from tailrace.worker.state_machine import Store
 
 CONNECT_TIMEOUT_S, HANDSHAKE_TIMEOUT_S, KEEPALIVE_S = 3.0, 20.0, 30.0
@@ -51,6 +52,13 @@ class End:
         self.node, self.link, self.use, self.other = node, link, use, None
         self.unsent, self.stalled_at, self.quiet_s = None, None, 0
         self.inbox, self.due, self.waking = deque(), 0.0, False
+
+    @property
+    def is_probed(self):
+        """Workers watch the machines of all their ranks, and the scheduler that of a waiting rank 0."""
+        if isinstance(self.node.machine, Scheduler):
+            return isinstance(peer := self.other.node.machine, Rank) and peer.join.rank == 0
+        return self.use is Use.CONTROL_LINK
 
 
 class Node:
@@ -128,6 +136,8 @@ class World:
         self.nodes = {}
         self.cuts = set()
         """Pairs of nodes: nothing gets from the first to the second."""
+        self.walls, self._silenced = set(), set()
+        """The cuts that answer with resets, and the ends of single links on which nothing arrives."""
         self.pipeline_task_s, self.hung, self.unfit = {}, set(), set()
         """Pipelines with their own pace, those that hang, and each worker with one that it cannot load."""
         self.pipeline_load_s = {}
@@ -197,6 +207,17 @@ class World:
             side.inbox.clear()
             self._post(side, CLOSE)
 
+    def silence(self, end):
+        """Nothing passes on this link any more, and neither end gives it up."""
+        self._silenced |= {end, end.other}
+
+    def wall_off(self, nodes):
+        """Cuts them off by a firewall that refuses every dial, and resets a link once it is used."""
+        cuts = both_ways(nodes, set(self.nodes.values()).difference(nodes))
+        self.cuts |= cuts
+        self.walls |= cuts
+        return cuts
+
     def resume(self, node):
         node.paused = False
         self.heal(())
@@ -212,6 +233,7 @@ class World:
 
     def heal(self, cuts):
         self.cuts.difference_update(cuts)
+        self.walls &= self.cuts
         stalled, self._stalled = self._stalled, []
         for end in stalled:
             self.after(self._delay(), self._deliver, end)
@@ -263,15 +285,15 @@ class World:
                 self.tick(node)
 
     def tick(self, node):
-        if isinstance(node.machine, Store) and node.machine.ticks % round(1 / TICK_S) == 0:
-            self._probe_control_links(node)
+        if isinstance(node.machine, Store | Scheduler) and node.machine.ticks % round(1 / TICK_S) == 0:
+            self._probe_ranks(node)
         heard, node.heard = node.heard, set()
         node.machine.tick(heard)
         self.flush(node)
 
-    def _probe_control_links(self, node):
+    def _probe_ranks(self, node):
         """A paused rank's kernel still answers."""
-        for end in [end for end in node.ends.values() if end.use is Use.CONTROL_LINK]:
+        for end in [end for end in node.ends.values() if end.is_probed]:
             rank, was_unanswered = end.other.node, end.quiet_s > 2 * PROBE_S
             answers = rank.powered and self.cuts.isdisjoint([(node, rank), (rank, node)])
             end.quiet_s = 0 if answers else end.quiet_s + 1
@@ -291,7 +313,9 @@ class World:
             or (target, node) in self.cuts
             or not (target is None or target.powered)
         )
+        is_walled = (node, target) in self.walls
         if target is None or not target.alive or barred:
+            barred = barred and not is_walled
             mine.other = End(Node(self, "nowhere", None), 0)
             mine.other.other = mine
             ending = Ending.UNKNOWN if barred else Ending.REFUSED
@@ -315,10 +339,13 @@ class World:
         """This end times out. The other is reset once it can be reached."""
         if end.node.ends.get(end.link) is end and end.node.alive:
             self._close(end)
-            end.node.ends[end.link] = husk = End(end.node, end.link)
-            husk.other = End(Node(self, "nowhere", None), 0)
-            husk.other.other = husk
-            self._post(husk, Ending.UNKNOWN)
+            self._end_locally(end, Ending.UNKNOWN)
+
+    def _end_locally(self, end, ending):
+        end.node.ends[end.link] = husk = End(end.node, end.link)
+        husk.other = End(Node(self, "nowhere", None), 0)
+        husk.other.other = husk
+        self._post(husk, ending)
 
     def _keep_alive(self, end, stalled_at):
         if end.stalled_at == stalled_at and (end.other.node, end.node) in self.cuts:
@@ -360,6 +387,13 @@ class World:
             if due > self.now + 1e-9:
                 self.after(due - self.now, self._deliver, end)
                 return
+            if end in self._silenced:
+                return
+            if (end.other.node, node) in self.walls and end.other.node.ends.get(end.other.link) is end.other:
+                del end.other.node.ends[end.other.link]
+                end.inbox.clear()
+                end.inbox.append((self.now, CLOSE))
+                self._end_locally(end.other, CLOSE)
             if node.paused or (end.other.node, node) in self.cuts:
                 if not node.paused and end.stalled_at is None:
                     end.stalled_at = self.now

@@ -18,6 +18,7 @@ from numpy.typing import ArrayLike
 
 from tailrace.bridge.arrays.arguments import PutArguments
 from tailrace.bridge.arrays.blocks import all_blocks, blocks_of, checked_declaration
+from tailrace.bridge.launch import simulation_name
 from tailrace.bridge.receipt import Receipt
 from tailrace.bridge.shell import MIN_QUIET_S, RankShell
 from tailrace.bridge.state_machine import Rank
@@ -108,7 +109,10 @@ class Bridge:
             )
         budget = None if buffer_bytes is None else int(buffer_bytes)
         declaration = (self.rank, self.size, blocks, budget, self.put_timeout, socket.gethostname())
-        self._machine = Rank(Join(secrets.token_hex(8), "", *declaration, index(first_step)))
+        simulation = simulation_name(self.size)
+        self._machine = Rank(
+            Join(secrets.token_hex(8), "", *declaration, index(first_step), simulation=simulation)
+        )
         self._arguments = PutArguments(blocks, index(first_step))
         self._lock = threading.Lock()
         self._shell = RankShell(self._machine, contact.check(address), self._lock)

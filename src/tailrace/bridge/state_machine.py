@@ -252,7 +252,10 @@ class Rank(Machine):
         if (links is None or links.lost) and self._lookup.is_due and not self.is_closed(firm=True):
             stalled = links is not None and links.silent_ticks >= TIMEOUTS.stall
             unreachable = links.holders[0] if links and stalled else ""
-            self._lookup.ask(replace(self.join, unreachable=unreachable, hears_holder=hears_holder))
+            epoch = self.session.assignment.epoch if self.session else 0
+            self._lookup.ask(
+                replace(self.join, unreachable=unreachable, hears_holder=hears_holder, epoch=epoch)
+            )
         self._lookup.update(hears_holder)
 
     @property

@@ -29,6 +29,7 @@ WRITE_BYTES = 256 << 20
 """The most in one write, and about the most that waits in the transport. At 2 GiB uvloop closes the link."""
 BEHIND_BYTES = 64 << 10
 """With more than this waiting in the transport, a message that a later one may replace is held back."""
+REJECTED = "the peer hung up in the handshake, as one with another token does"
 
 
 class Listener(Protocol):
@@ -143,6 +144,8 @@ class Connection(asyncio.BufferedProtocol):
     def make_control_link(self) -> None:
         """Gives the socket a control link's options, once the accepting side knows the link's use."""
         sockets.make_control_link(self._socket)
+
+    def keep_probing(self) -> None:
         sockets.keep_probing(self._socket)
 
     @property
@@ -157,7 +160,7 @@ class Connection(asyncio.BufferedProtocol):
 
     @property
     def is_unanswered(self) -> bool:
-        """Whether the machine at the other end of an accepted control link has stopped answering."""
+        """Whether the machine at the other end has stopped answering, after `keep_probing`."""
         return not self._is_closing() and sockets.is_unanswered(self._socket)
 
     def hold(self, held: bool) -> None:
@@ -322,7 +325,7 @@ class Connection(asyncio.BufferedProtocol):
 
     def _end(self, ending: Ending) -> None:
         if not self.proven:
-            self.fail("the peer hung up in the handshake, as one with another token does")
+            self.fail(REJECTED)
         else:
             self.fail("the connection closed" if ending is Ending.CLOSED else "the connection broke", ending)
 

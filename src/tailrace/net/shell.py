@@ -29,6 +29,8 @@ from tailrace.protocol.state_machine import (
     Send,
     Use,
 )
+from tailrace.protocol.timeouts import TIMEOUTS
+from tailrace.protocol.wire.messages import Unanswered
 
 logger = logging.getLogger("tailrace")
 M = TypeVar("M", bound=Machine)
@@ -65,6 +67,8 @@ class Shell(Generic[M]):
         self._lock = lock or nullcontext()
         self._watched_link: Link | None = None
         """A worker's latest link to the scheduler."""
+        self._unanswered: dict[Link, bool] = {}
+        """The links whose peers' machines are watched, each with its state at the last check."""
         self._accepted = count(1)
         self._tasks: set[asyncio.Task[None]] = set()
         self._flush_due = False
@@ -105,6 +109,11 @@ class Shell(Generic[M]):
             self._unproven.discard(link)
             self.connections[link].fail("another scheduler has taken its place")
 
+    def watch_peers_machine(self, link: Link) -> None:
+        """From now on, the state machine gets `Unanswered` when the peer's kernel falls silent or returns."""
+        self.connections[link].keep_probing()
+        self._unanswered.setdefault(link, False)
+
     def allocate(self, link: Link, message: Message, size_bytes: int) -> memoryview:
         return frames.allocate(message, size_bytes)
 
@@ -127,6 +136,8 @@ class Shell(Generic[M]):
         if link in self._unproven:
             reason = self._locator.explain(reason)
         self._reread_contact(link)
+        if link < 0 and reason == connection.REJECTED:  # A restarted scheduler may have changed the token.
+            self._locator.failed()
         if link == self._scheduler_link and reason != self.trouble:
             self.trouble = reason
             logger.info("waiting for the scheduler at %s: %s", self._scheduler, reason)
@@ -136,7 +147,8 @@ class Shell(Generic[M]):
         self.flush_soon()
 
     def dial(self, link: Link, address: str, use: Use) -> None:
-        made = connection.dial(_Listener(self, link), self.token, use, partial(self.allocate, link))
+        token = self._locator.known.token if self._locator.known else self.token
+        made = connection.dial(_Listener(self, link), token, use, partial(self.allocate, link))
         self.connections[link] = made
         if use is Use.SCHEDULER_LINK:
             self._watched_link = link
@@ -203,6 +215,8 @@ class Shell(Generic[M]):
             self.connections[link].heard = False
         with self._lock:
             self.machine.tick(heard)
+        if self._unanswered and self.machine.ticks % TIMEOUTS.uneasy == 0:
+            self._report_unanswered()
 
     def schedule_tick(self) -> None:
         self._timer = self._loop.call_later(TICK_S, self._tick)
@@ -211,6 +225,14 @@ class Shell(Generic[M]):
         self.schedule_tick()
         self.tick()
         self.flush()
+
+    def _report_unanswered(self) -> None:
+        for link, was_unanswered in list(self._unanswered.items()):
+            if link not in self.connections:
+                del self._unanswered[link]
+            elif self.connections[link].is_unanswered != was_unanswered:
+                self._unanswered[link] = not was_unanswered
+                self.received(link, Unanswered(not was_unanswered), b"")
 
     async def _open_scheduler(self, made: Connection) -> None:
         try:

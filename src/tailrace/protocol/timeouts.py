@@ -28,6 +28,8 @@ class Timeouts:
     """Between two heartbeats from the root of the relay tree to the scheduler."""
     suspect: int = 15
     """A peer that has been silent for this long is reported, and its work moves."""
+    bulk_beat: int = 20
+    """Between two heartbeats on a rank's bulk link."""
     failover: int = 30
     """A failover has normally ended by now, so a rank that has heard of none asks the scheduler."""
     silent_rank: int = 30
@@ -64,6 +66,7 @@ class Timeouts:
     def __post_init__(self) -> None:
         assert list(astuple(self)) == sorted(astuple(self))
         assert self.failover >= self.suspect + self.report + self.beat
+        assert self.bulk_beat % self.beat == 0  # They share a wake-up.
         assert self.lookup >= 3 * self.reminder
         assert self.end_marker >= self.stall + self.suspect
 

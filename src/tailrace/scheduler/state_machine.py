@@ -41,6 +41,8 @@ class Running:
     """The ticks since the root last sent anything."""
     deaf_ticks: int = 0
     """The ticks since the root last showed that it hears the scheduler."""
+    lagging_ticks: int = 0
+    """The ticks for which some worker has lacked a change of the jobs, and the workers have taken up none."""
     progress_reports: list[ProgressReport] = field(default_factory=list)
     regroup_at: int | None = None
     """The tick at which newcomers get work. Workers come in groups, and one epoch serves them all."""
@@ -70,7 +72,7 @@ class Scheduler(Machine):
             Rendezvous(self),
             RequestHandler(self, self.registry, self._campaigns),
         )
-        self._takeover = Takeover(self, self.membership, self.registry)
+        self._takeover = Takeover(self, self.membership, self.registry, self._rendezvous)
         self.phase: Sealing | Running = Sealing(self, self.membership, self.absences, self._takeover)
         self._balance, self._boundaries = Balance(self.registry), StepBoundaries()
         self._applicants: dict[Link, tuple[Link, m.Register]] = {}
@@ -116,7 +118,8 @@ class Scheduler(Machine):
         if link in self._applicants:
             asker, register = self._applicants.pop(link)
             reason = f"the scheduler cannot reach this worker at {register.member.address}"
-            self.send(asker, m.Wait(f"{reason}: give it another --host or --interface", fatal=True))
+            advice = "give it another --host or --interface"
+            self.send(asker, m.Wait(f"{reason}: {advice}", fatal=ending is Ending.REFUSED))
         elif self.absences.owns(link):
             self.absences.closed(link, ending)
         elif worker := self.membership.workers.pop(link, None):
@@ -134,6 +137,7 @@ class Scheduler(Machine):
                 self._boundaries.watch(registry.admission.run_state.schedule, self.ticks)
                 self._balance.watch(self.placement, self.ticks)
                 self._watch_root(phase, heard)
+                self._watch_amendments(phase)
                 if self._should_regroup(phase):
                     self.seal()
                     obstacle = self.waiting_for
@@ -181,7 +185,8 @@ class Scheduler(Machine):
                 self._takeover.note_checked(worker.link, checked)
             case ProgressReport(epoch=self._epoch) as progress, Running() as running:
                 running.progress_reports.append(progress)
-                self._request_handler.revision = progress.revision
+                if progress.revision != self._request_handler.revision:
+                    self._request_handler.revision, running.lagging_ticks = progress.revision, 0
                 if progress.revision == self.placement.revision:
                     running.broadcast.clear()
             case m.Pull() as pull, Running() as running:
@@ -221,6 +226,8 @@ class Scheduler(Machine):
             case m.Join():
                 self._rendezvous.enter(link, message)
                 self._direct(link, message)
+            case m.Unanswered(is_unanswered):
+                self._rendezvous.note_unanswered(link, is_unanswered)
             case m.Describe():
                 self.send(link, self._overview(message.version))
             case m.Count():
@@ -302,6 +309,13 @@ class Scheduler(Machine):
             > TIMEOUTS.suspect * self.placement.timeout_factor
         ):
             self.membership.accuse("", [self.placement.members[self.placement.root].id])
+            self.seal()
+
+    def _watch_amendments(self, phase: Running) -> None:
+        """Seals if a change of the jobs does not arrive. It alone needs the link to every worker."""
+        is_lagging = self._request_handler.revision != self.placement.revision
+        phase.lagging_ticks = phase.lagging_ticks + 1 if is_lagging else 0
+        if phase.lagging_ticks > TIMEOUTS.stall * self.placement.timeout_factor:
             self.seal()
 
     def _should_regroup(self, phase: Running) -> bool:
@@ -465,7 +479,10 @@ class Scheduler(Machine):
             former_holders=sorted(self.absences.pairs),
         )
         self._run_state = registry.install(self.placement)
-        install = m.Install(self.placement, self._run_state)
+        of_run = (report for report in reports.values() if report.placement.run == self.placement.run)
+        install = m.Install(
+            self.placement, self._run_state, frozenset().union(*(each.closed for each in of_run))
+        )
         broadcast = Broadcast(self, registry.documents, install)
         for worker in (*serving, *benched):
             new = sorted(registry.documents.keys() - set(reports[worker.member.id].documents))
@@ -492,7 +509,9 @@ class Scheduler(Machine):
         registry, progress = self.registry, self.registry.admission.progress
         # A simulation may be restarted before the old one is known to be dead. Then the new arrays are meant.
         restarted = any(not join.cohort for join in self._rendezvous.joins.values())
-        dying = progress and (progress.ranks.disconnected or (restarted and not progress.present))
+        dying = (
+            (progress.ranks.disconnected or (restarted and not progress.present)) if progress else restarted
+        )
         is_open = registry.open_run and registry.open_run.id == self.placement.run and not dying
         rejected = self._rendezvous.state.reason if self._rendezvous.state.fatal else ""
         placement = self.placement if known is None or self._supersedes(known) else None

@@ -38,7 +38,6 @@ from tailrace.protocol.wire.messages import (
     StateCopy,
     Stuck,
     TileCopy,
-    Unanswered,
     Wait,
     WorkerStats,
 )
@@ -151,8 +150,8 @@ class _StoreShell(Shell[Store]):
         self._batches = Batches()
         self._cpu_s: dict[Link, float] = {}
         self._executors: dict[Link, Executor] = {}
-        self._control_links: dict[Link, bool] = {}
-        """The ranks' control links, each with whether it was unanswered at the last check."""
+        self._obstacle = ""
+        """Why the scheduler last could not take this worker on."""
         self._executor_bytes = 0
         """The memory of all the executors, as last measured."""
 
@@ -216,11 +215,14 @@ class _StoreShell(Shell[Store]):
         return super().allocate(link, message, size_bytes)
 
     def received(self, link: Link, message: Message, payload: Payload) -> None:
-        if isinstance(message, Wait):
+        if isinstance(message, Wait) and message.fatal:
             signal.raise_signal(signal.SIGTERM)
+        elif isinstance(message, Wait) and message.reason != self._obstacle:
+            self._obstacle = message.reason
+            logger.warning("waiting, because %s", message.reason)
         if isinstance(message, Attach) and not message.bulk:
             self.connections[link].make_control_link()
-            self._control_links[link] = False
+            self.watch_peers_machine(link)
         if payload and isinstance(message, Copy):
             self._intake.end(link)
         if isinstance(message, Padding):
@@ -305,8 +307,6 @@ class _StoreShell(Shell[Store]):
         self._report_stuck()
         if self.machine.ticks % MEMORY_CHECK_TICKS == 0:
             self._check_memory()
-        if self.machine.ticks % TIMEOUTS.uneasy == 0:
-            self._report_unanswered()
 
     def stop(self) -> None:
         super().stop()
@@ -361,14 +361,6 @@ class _StoreShell(Shell[Store]):
                 stuck = executor.stuck_s() >= TIMEOUTS.stuck * TICK_S
                 if stuck != driver.stuck:
                     self.received(driver.link, Stuck(stuck), b"")
-
-    def _report_unanswered(self) -> None:
-        for link, was_unanswered in list(self._control_links.items()):
-            if link not in self.connections:
-                del self._control_links[link]
-            elif self.connections[link].is_unanswered != was_unanswered:
-                self._control_links[link] = not was_unanswered
-                self.received(link, Unanswered(not was_unanswered), b"")
 
     def _share_cpu(self) -> None:
         contenders = {

@@ -226,8 +226,10 @@ class Store(Machine):
                 self._amend(replace(placement, campaigns=message.campaigns))
             case m.CheckEpoch() if message.epoch == self._sealed and not self.running:
                 self._epoch_check = EpochCheck(self, self._control_links, message)
-            case m.Wait():
+            case m.Wait(fatal=True):
                 self.refusal = message.reason
+            case m.Wait():  # It applies again on a new link.
+                self._drop_scheduler_link()
             case m.Drained() if message.epoch == self.view.epoch:
                 self._is_released = True
             case m.Fetch():
@@ -241,9 +243,18 @@ class Store(Machine):
             placement = Placement(epoch=placement.epoch, revision=placement.revision)
         watermarks, timestamps = self._results.watermarks(), self._held_timestamps()
         names, delivered = list(self._documents), self._ranks.delivered_steps()
-        copied = self._ranks.replicated_steps(m.Kind.PIECE)
+        copied, closed = self._ranks.replicated_steps(m.Kind.PIECE), self._control_links.closed_ranks()
         return m.Report(
-            seal.epoch, placement, run_state, watermarks, names, suspects, timestamps, delivered, copied
+            seal.epoch,
+            placement,
+            run_state,
+            watermarks,
+            names,
+            suspects,
+            timestamps,
+            delivered,
+            copied,
+            closed,
         )
 
     def _find_download(self, name: str) -> tuple[Message, Payload] | None:
@@ -380,6 +391,7 @@ class Store(Machine):
         self._relay = Relay(self, self._peers, view) if view.serving else None
         self._replicas.install(view, fencing.rule(before, view))
         self._results.install(view)
+        self._control_links.inherit_closed(view, install.closed)
         self._ranks.install(view)
         self._start_analyses(afresh=True)
         for item in list(self._replicas.items.values()):

@@ -44,7 +44,9 @@ def test_a_scheduler_without_the_contact_file_takes_the_term_after_a_workers():
 
 def test_a_newer_recipe_outranks_an_older_run_but_a_newer_run_without_jobs_does_not():
     old = age(Placement(epoch=1, run="old", revision=9), RunState())
-    assert age(Placement(epoch=2, run="new"), RunState()) < old < age(Placement(epoch=2, revision=1), RunState())
+    assert (
+        age(Placement(epoch=2, run="new"), RunState()) < old < age(Placement(epoch=2, revision=1), RunState())
+    )
 
 
 @pytest.mark.parametrize(("listens", "fate"), [(False, Predecessor.ENDED), (True, Predecessor.SILENT)])
@@ -58,7 +60,8 @@ def test_a_port_that_takes_a_connection_and_says_nothing_is_no_sign_of_an_end(tm
 
 
 def test_only_a_file_that_no_scheduler_wrote_begins_a_new_cluster(tmp_path):
-    assert succession.read_earlier(path := tmp_path / "contact.json") is None
+    path = tmp_path / "contact.json"
+    assert succession.read_earlier(path) is None
     path.touch()
     assert succession.read_earlier(path) is None
     with pytest.raises(ClusterError, match="cannot be read"):

@@ -30,7 +30,7 @@ class Links:
         self.silent_ticks = 0
         """The ticks since the primary's last heartbeat.
 
-        The primary sends them only while it hears the rank, so a heartbeat shows that both directions work.
+        The primary sends them only while it hears both of the rank's links, so one shows that all is well.
         """
         self._machine, self._run, self._rank = machine, run, rank
         self._control_links: dict[Link, ControlLink] = {}
@@ -175,6 +175,8 @@ class Links:
             # After a long cut, TCP may take minutes to try an old connection again.
             for address in self.holders:
                 self._dial(address)
+        if ticks % TIMEOUTS.bulk_beat == 0 and self._bulk_is_open:
+            self.ship(m.Beat())
         if ticks % TIMEOUTS.beat == 0:
             self.dial_missing()
             self.tell(m.Beat())
@@ -239,7 +241,7 @@ class Links:
 
     def _let_go(self, link: Link) -> None:
         if self._control_links.pop(link).is_open:
-            self._machine.send(link, m.Detach())
+            self._machine.send(link, m.Detach(self.epoch))
         else:
             self._machine.hangup(link)
 

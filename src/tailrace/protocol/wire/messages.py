@@ -20,6 +20,8 @@ from tailrace.protocol.wire.tiles import Term
 
 MAX_RANKS = 1 << 20
 MAX_STEP = 1 << 60
+SIMULATION_VARIABLE = "TAILRACE_SIMULATION"
+"""The environment variable with which a user sets `Join.simulation`."""
 
 Step: TypeAlias = Annotated[int, Meta(ge=0, le=MAX_STEP)]
 RankNumber: TypeAlias = Annotated[int, Meta(ge=0, lt=MAX_RANKS)]
@@ -159,7 +161,7 @@ class Beat(Message):
     """A heartbeat."""
 
     stale: bool = False
-    """From a worker that may have been replaced without knowing it."""
+    """From a worker that may have been replaced without knowing it, to a rank that should find out."""
     intake_s: float = 0.0
     """To a rank: how long this worker may take to receive a large piece."""
 
@@ -182,6 +184,10 @@ class Join(Message):
     """The address of a primary that the rank has not heard for a long time."""
     hears_holder: bool = False
     """A worker of its latest run still answers it, though that worker may have lost its scheduler."""
+    simulation: str = ""
+    """Only ranks with the same name form a run together."""
+    epoch: int = 0
+    """The epoch of its latest assignment in that run."""
 
 
 class Directions(Message):
@@ -220,6 +226,9 @@ class Attach(Message):
 
 class Detach(Message):
     """The rank no longer needs this control link. It may not close it itself, so it asks the worker to."""
+
+    epoch: int
+    """The epoch in which it has other holders."""
 
 
 class Ping(Message):
@@ -426,6 +435,8 @@ class Report(Message):
     """The steps of which it holds a replicated copy. A worker that is then benched can say so only here."""
     copied: frozenset[int] = frozenset()
     """Those of them with a replicated piece, which shows that a scheduler allowed their second copies."""
+    closed: frozenset[int] = frozenset()
+    """The ranks whose machines have closed their control links to it."""
 
 
 class CheckEpoch(Message):
@@ -447,7 +458,7 @@ class EpochChecked(Message):
 
 
 class CheckedRanks(Message):
-    """A worker's answer to `CheckEpoch`. It leaves out the ranks that have moved on, and those of others."""
+    """A worker's answer to `CheckEpoch`. It leaves out the ranks that have never dialled it."""
 
     check: CheckEpoch
     stayed: frozenset[int]
@@ -455,6 +466,8 @@ class CheckedRanks(Message):
     """The ranks that ended while they still had a control link to this worker."""
     silent: frozenset[int]
     """The ranks that have a control link to this worker, and have yet to answer."""
+    moved_on: bool
+    """Whether some rank has said that it has worked under a later placement."""
 
 
 class Install(Message):
@@ -462,6 +475,8 @@ class Install(Message):
 
     placement: Placement
     run_state: RunState
+    closed: frozenset[int] = frozenset()
+    """As in the reports. The workers that saw these ranks die may be about to leave."""
 
     @property
     def name(self) -> str:
@@ -720,7 +735,7 @@ class Stuck(Message):
 
 
 class Unanswered(Message):
-    """From a worker's shell: whether the machine at the other end of a control link has stopped answering."""
+    """From a process' own shell: whether the machine at the other end of a link has stopped answering."""
 
     is_unanswered: bool
 

@@ -11,7 +11,9 @@ from tailrace.protocol.arrays.declaration import name_ranks
 from tailrace.protocol.state_machine import Link, Machine
 from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire.documents import Run
-from tailrace.protocol.wire.messages import Directions, Join, Wait
+from tailrace.protocol.wire.messages import SIMULATION_VARIABLE, Directions, Join, Wait
+
+_OTHER_LAUNCH = f"(if those that were launched apart belong to it, give all the same {SIMULATION_VARIABLE})"
 
 
 class Rendezvous:
@@ -19,20 +21,34 @@ class Rendezvous:
         self.joins: dict[Link, Join] = {}
         self.state = Wait("a simulation")
         self._waiting: list[Run] = []
-        """The whole simulations that are waiting."""
+        """The whole simulations that are waiting, and whose first rank's machine still answers."""
+        self._unanswered: set[Link] = set()
         self._directed: dict[Link, Join] = {}
         """The ranks that have been told where their workers are."""
         self._machine = machine
         self._told: dict[Link, tuple[bool, int]] = {}
-        self._judged: dict[str, tuple[list[Link], Run | Wait]] = {}
+        self._judged: dict[tuple[str, str], tuple[list[Link], Run | Wait]] = {}
 
     def has_rival(self, run: Run | None) -> bool:
-        """Whether another whole simulation is waiting. The run's own ranks come here too, if lost."""
+        """Whether another whole simulation is waiting. The run's own ranks come here too, if lost.
+
+        A rival that is out of reach does not count, since it may then be this machine that is cut off.
+        """
         return any(run is None or each.instances != run.instances for each in self._waiting)
 
     def has_rank_of(self, run: Run) -> bool:
         """Whether one of the run's ranks is still connected, and so may be alive with no link to a worker."""
         return any(is_rank_of(run, join) for join in chain(self._directed.values(), self.joins.values()))
+
+    def epochs_of(self, run: Run | None) -> set[int]:
+        """The epochs in which those of the run's ranks that have come here were last assigned."""
+        return {join.epoch for join in self.joins.values() if run and is_rank_of(run, join)}
+
+    def machines(self) -> set[str]:
+        return {join.machine for join in self.joins.values()}
+
+    def note_unanswered(self, link: Link, is_unanswered: bool) -> None:
+        (self._unanswered.add if is_unanswered else self._unanswered.discard)(link)
 
     def enter(self, link: Link, join: Join) -> None:
         self.joins[link] = join
@@ -45,25 +61,29 @@ class Rendezvous:
     def leave(self, link: Link) -> None:
         self.joins.pop(link, None)
         self._directed.pop(link, None)
+        self._unanswered.discard(link)
         self._told.pop(link, None)
 
     def form_run(self, run_id: str, obstacle: str) -> Run | None:
         """Forms a run if one is complete and there is no obstacle. Tells the others why they wait."""
-        cohorts: dict[str, list[Link]] = defaultdict(list)
+        cohorts: dict[tuple[str, str], list[Link]] = defaultdict(list)
         for link, join in self.joins.items():
-            cohorts[join.cohort].append(link)
+            cohorts[join.cohort, join.simulation].append(link)
         judged, self._judged = self._judged, {}
         self.state, self._waiting = Wait("a simulation"), []
-        for cohort, links in sorted(cohorts.items(), reverse=True):
+        # Ranks that come from a run go first. Of new simulations, the one that has waited longest does.
+        for cohort, links in sorted(cohorts.items(), key=lambda item: item[0][0], reverse=True):
             known, verdict = judged.get(cohort, (None, self.state))
             if known != links or (isinstance(verdict, Run) and not obstacle):
                 verdict = _judge(run_id, [self.joins[link] for link in links])
             self._judged[cohort] = (links, verdict)
             if isinstance(verdict, Run) and not obstacle:
                 return verdict
-            if isinstance(verdict, Run):
+            if isinstance(verdict, Run) and self._unanswered.isdisjoint(links):
                 self._waiting.append(verdict)
             self.state = Wait(obstacle) if isinstance(verdict, Run) else verdict
+            if isinstance(verdict, Wait) and any(other[1] != cohort[1] for other in cohorts):
+                self.state = verdict if verdict.fatal else Wait(f"{verdict.reason} {_OTHER_LAUNCH}")
             for link in links:
                 fatal, told_at = self._told.get(link, (None, 0))
                 if fatal != self.state.fatal or self._machine.ticks - told_at >= TIMEOUTS.reminder:

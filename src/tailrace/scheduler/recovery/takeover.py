@@ -15,6 +15,7 @@ from tailrace.protocol.state_machine import Link, Machine
 from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire.messages import CheckedRanks, CheckEpoch, Fetch, Report
 from tailrace.scheduler.jobs.registry import JobRegistry
+from tailrace.scheduler.membership.rendezvous import Rendezvous
 from tailrace.scheduler.membership.workers import Membership
 from tailrace.scheduler.recovery.reports import age, is_majority, newest_of
 
@@ -30,10 +31,13 @@ class Predecessor(Enum):
 
 
 class Takeover:
-    def __init__(self, machine: Machine, membership: Membership, registry: JobRegistry) -> None:
+    def __init__(
+        self, machine: Machine, membership: Membership, registry: JobRegistry, rendezvous: Rendezvous
+    ) -> None:
         self.inherited = False
         """Whether the sealed placement is an earlier scheduler's."""
         self._machine, self._membership, self._registry = machine, membership, registry
+        self._rendezvous = rendezvous
         self._asked: dict[str, Link] = {}
         """The documents that are still missing, each with the worker that was asked for it."""
         self._silent_ticks = 0
@@ -107,18 +111,21 @@ class Takeover:
     def awaits_ranks(self, placement: Placement) -> bool:
         """Whether a rank may yet say if steps were admitted under a later placement.
 
-        That takes every rank's vote, so one that has stayed settles it.
+        That takes every rank's vote, so one that has stayed settles it. Ranks that have yet to dial any of
+        these workers show nothing either way.
         """
-        if not self.may_be_outdated(placement) or self._ranks().stayed:
+        if not self.may_be_outdated(placement) or self._has_any_stayed(placement):
             return False
+        is_open = placement.run and not self._registry.admission.run_state.vacated
+        if is_open and not (self._ranks().closed or self._has_any_moved_on(placement)):
+            return True
         answers = (answer for link, answer in self._checked.items() if link in self._membership.workers)
         return any(answer is None or answer.silent for answer in answers)
 
     def conclude(self, placement: Placement, reports: Mapping[str, Report]) -> None:
         """Tells admission what the earlier scheduler may have decided with the workers that are missing."""
-        admission, ranks = self._registry.admission, self._ranks()
-        # A rank lets go of its holders only once it has others.
-        have_moved_on = not ranks.stayed and len(ranks.closed | ranks.silent) < len(placement.primaries)
+        admission = self._registry.admission
+        have_moved_on = self._has_any_moved_on(placement) and not self._has_any_stayed(placement)
         if self.may_be_outdated(placement) and have_moved_on and not admission.run_state.vacated:
             admission.forget_verdicts()
         elif self.inherited and placement.run:  # Even if the root is here, an earlier root may not be.
@@ -126,6 +133,15 @@ class Takeover:
             admission.inherit_offers({step for report in theirs for step in report.delivered})
             admission.inherit_copies({step for report in theirs for step in report.copied})
         self.inherited, self._checked = False, {}
+
+    def _has_any_stayed(self, placement: Placement) -> bool:
+        """A rank that hears none of its holders comes to the scheduler, and so can say it there."""
+        epochs = self._rendezvous.epochs_of(self._registry.run)
+        return bool(self._ranks().stayed) or any(each <= placement.epoch for each in epochs)
+
+    def _has_any_moved_on(self, placement: Placement) -> bool:
+        epochs = self._rendezvous.epochs_of(self._registry.run)
+        return self._ranks().moved_on or any(each > placement.epoch for each in epochs)
 
     def _ranks(self) -> CheckedRanks:
         """The workers' answers, added up."""
@@ -135,4 +151,5 @@ class Takeover:
             none.union(*(answer.stayed for answer in answers)),
             none.union(*(answer.closed for answer in answers)),
             none.union(*(answer.silent for answer in answers)),
+            any(answer.moved_on for answer in answers),
         )

@@ -28,6 +28,17 @@ class ControlLinks:
         self._told: dict[int, m.LinkReport] = {}
         """By primary, the link report that was last sent to it."""
         self._changed = False
+        self._moved: dict[str, int] = {}
+        """By run, the latest epoch for which a rank has left this worker."""
+
+    @property
+    def latest_move(self) -> int:
+        return self._moved.get(self._view.placement.run, 0)
+
+    @property
+    def is_superseded(self) -> bool:
+        """Whether a rank has shown that there is an epoch which this worker lacks."""
+        return self.latest_move > self._view.epoch
 
     def of(self, rank: int) -> Link | None:
         return self._latest.get((self._view.placement.run, rank))
@@ -51,7 +62,13 @@ class ControlLinks:
     def closed_ranks(self) -> frozenset[int]:
         return frozenset(rank for run, rank in self._closed if run == self._view.placement.run)
 
+    def inherit_closed(self, view: View, ranks: frozenset[int]) -> None:
+        """Takes over what other workers have seen of the ranks whose primary this one now is."""
+        own = {(view.placement.run, rank) for rank in ranks.intersection(view.ranks)}
+        self._closed |= own - self._latest.keys()
+
     def install(self, view: View) -> None:
+        self._moved = {run: epoch for run, epoch in self._moved.items() if run == view.placement.run}
         self._view, self._told, self._changed = view, {}, True
         self._closed = {(run, rank) for run, rank in self._closed if run == view.placement.run}
 
@@ -64,6 +81,10 @@ class ControlLinks:
         self._latest[who], self._changed = link, True
         self._closed.discard(who)
         return link
+
+    def note_moved(self, link: Link, epoch: int) -> None:
+        run = self.attached[link].run
+        self._moved[run] = max(epoch, self._moved.get(run, 0))
 
     def detach(self, link: Link) -> None:
         self._machine.hangup(link)
@@ -105,6 +126,17 @@ class ControlLinks:
     def complain(self, link: Link, complaint: m.Complaint) -> None:
         if self.of(rank := self.attached[link].rank) == link:
             self._complaints[rank] = (self._machine.ticks, complaint)
+
+    def is_envoy(self, rank: int, complaint: m.Complaint) -> bool:
+        """Whether a stale standby should send this rank to the scheduler.
+
+        The first of those that miss a primary goes for all, so a scheduler that was away gets few messages.
+        """
+        since = self._machine.ticks - TIMEOUTS.failover
+        return self.is_superseded or not any(
+            other < rank and at > since and its.primary == complaint.primary
+            for other, (at, its) in self._complaints.items()
+        )
 
     def upheld_complaints(self) -> list[m.Unreachable]:
         """Returns the ranks' complaints about their primaries that the scheduler should hear.

@@ -15,7 +15,7 @@ class EpochCheck:
         """The control links on which the question has gone out, each with its rank."""
         self._answers: dict[int, bool] = {}
         """By rank: whether it has stayed."""
-        self._told: tuple[bool, bool] | None = None
+        self._told: tuple[bool, ...] | None = None
 
     def answered(self, link: Link, answer: EpochChecked) -> None:
         if link in self._asked and answer.check == self._check:
@@ -24,7 +24,8 @@ class EpochCheck:
     def advance(self) -> CheckedRanks | None:
         """Asks on any new control link, and returns the answers if they are news to the scheduler.
 
-        They are news at the start, once the first rank has stayed, and once the last has answered.
+        They are news at the start, once the first rank has stayed, moved on or ended, and once the last has
+        answered.
         """
         control_links = self._control_links.open()
         for rank, link in control_links.items():
@@ -33,9 +34,11 @@ class EpochCheck:
                 self._machine.send(link, self._check)
         stayed = frozenset(rank for rank, has_stayed in self._answers.items() if has_stayed)
         silent = frozenset(control_links.keys() - self._answers.keys())
-        if self._told == (news := (bool(stayed), bool(silent))):
+        closed = self._control_links.closed_ranks() - self._answers.keys()
+        moved_on = (
+            len(stayed) < len(self._answers) or self._control_links.latest_move > self._check.latest_known
+        )
+        if self._told == (news := (bool(stayed), bool(closed), bool(silent), moved_on)):
             return None
         self._told = news
-        return CheckedRanks(
-            self._check, stayed, self._control_links.closed_ranks() - self._answers.keys(), silent
-        )
+        return CheckedRanks(self._check, stayed, closed, silent, moved_on)

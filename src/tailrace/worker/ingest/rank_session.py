@@ -23,6 +23,8 @@ class RankSession:
     link: Link | None = None
     """The control link on which the rank has its assignment."""
     silent_ticks: int = 0
+    unmatched_beats: int = 0
+    """The heartbeats that have come on its control link since anything came on its bulk link."""
     disconnected: bool = False
     """Whether the rank has no control link here, and its machine has closed one."""
     dead_ticks: int = 0
@@ -41,9 +43,20 @@ class RankSession:
     received: list[m.Key] = field(default_factory=list)
     """The copies that are yet to be confirmed. Their `Got` goes with the next message, to save a wake-up."""
 
+    def in_next_epoch(self) -> "RankSession":
+        """The counts go on, or epochs in quick succession would hide a dead rank or link for good."""
+        return RankSession(
+            silent_ticks=self.silent_ticks, unmatched_beats=self.unmatched_beats, dead_ticks=self.dead_ticks
+        )
+
     @property
     def has_left(self) -> bool:
         return self.end_marker is not None or self.gone
+
+    @property
+    def is_bulk_silent(self) -> bool:
+        """It goes by the rank's own clock, which stands still while a solver holds the GIL."""
+        return self.unmatched_beats * TIMEOUTS.beat >= TIMEOUTS.stall - TIMEOUTS.suspect
 
     @property
     def undelivered(self) -> frozenset[int]:

@@ -53,10 +53,7 @@ class Ranks:
         before = self._sessions if view.placement.run == self._view.placement.run else {}
         self._view, self._link_reports = view, {}
         self._control_links.install(view)
-        self._sessions = {
-            rank: RankSession(silent_ticks=before.get(rank, RankSession()).silent_ticks)
-            for rank in view.ranks
-        }
+        self._sessions = {rank: before.get(rank, RankSession()).in_next_epoch() for rank in view.ranks}
         for item in self._replicas.items.values():
             self.note(item.copy)
         self._delivered = self.delivered_steps()
@@ -105,16 +102,17 @@ class Ranks:
         attach = self._bulk.get(link) or self._control_links.attached[link]
         session = self._sessions.get(attach.rank) if attach.run == self._view.placement.run else None
         match message:
-            case m.Detach() if not attach.bulk:
+            case m.Detach(epoch) if not attach.bulk:
+                self._control_links.note_moved(link, epoch)
                 self._control_links.detach(link)
                 self._detach_session(link, attach.rank)
             case m.Unanswered(is_unanswered):
                 self._control_links.note_unanswered(link, is_unanswered)
             case m.Ping() if not (attach.bulk or self._view.is_sealed):
                 self._route(link)
-            case m.Complaint() if not attach.bulk:
+            case m.Complaint() if not attach.bulk and attach.run == self._view.placement.run:
                 self._control_links.complain(link, message)
-                self._machine.send(link, m.Beat(stale))
+                self._machine.send(link, m.Beat(stale and self._control_links.is_envoy(attach.rank, message)))
             case m.EndMarkerCopy() if session is None and self._control_links.of(attach.rank) == link:
                 if _is_well_formed(attach.rank, message) and attach.rank < len(
                     self._view.placement.primaries
@@ -124,6 +122,8 @@ class Ranks:
                 pass
             case _ if session.gone or self._outlives_run(message):
                 self._dismiss(session)
+            case m.Beat() if link == session.link:
+                session.unmatched_beats += 1
             case m.RankStatus() if link == session.link and message.epoch == self._view.epoch:
                 before, session.status = session.status, message
                 self.has_news = self.has_news or is_news(self._sessions, before, message)
@@ -185,6 +185,8 @@ class Ranks:
 
     def watch(self, heard: Set[Link], stale: bool) -> None:
         heard_now = {attach.rank for link, attach in self._bulk.items() if link in heard}
+        for rank in heard_now & self._sessions.keys():
+            self._sessions[rank].unmatched_beats = 0
         heard_now |= {rank for rank, session in self._sessions.items() if session.link in heard}
         self._heard |= heard_now
         for rank, session in self._sessions.items():
@@ -199,7 +201,8 @@ class Ranks:
         if not (self._view.is_sealed or stale):
             given_up = self._view.run_state.ranks_given_up
             for rank, session in self._sessions.items():
-                session.dead_ticks = session.dead_ticks + 1 if self._seems_dead(rank, session) else 0
+                if self._has_standby_reported:
+                    session.dead_ticks = session.dead_ticks + 1 if self._seems_dead(rank, session) else 0
                 silent_ticks = session.silent_ticks if given_up is GivenUp.SILENT else 0
                 is_overdue = max(session.dead_ticks, silent_ticks) > self._view.placement.rank_timeout_ticks
                 if is_overdue and not session.has_left:
@@ -230,16 +233,24 @@ class Ranks:
     def _beat(self, stale: bool) -> None:
         """Sends a heartbeat to each rank that was heard, or whose machine was.
 
-        A silent rank on such a machine may only be queued behind others on a full link.
+        A silent rank on such a machine may only be queued behind others on a full link. A rank whose bulk
+        link is silent gets none, so it complains and dials again. A stale worker sends only its first rank to
+        the scheduler, unless it knows that it has been replaced.
         """
         machines = self._view.run.machines if self._view.run else []
         reachable = {machines[rank] for rank in self._heard & self._sessions.keys()}
+        awake = (rank for rank, each in self._sessions.items() if each.silent_ticks < TIMEOUTS.failover)
+        envoy = min(awake, default=0)
         for rank, session in self._sessions.items():
-            if rank in self._heard or (
-                session.silent_ticks < TIMEOUTS.abandon and machines[rank] in reachable
-            ):
-                self._tell(session, m.Beat(stale))
+            is_queued = session.silent_ticks < TIMEOUTS.abandon and machines[rank] in reachable
+            if (rank in self._heard or is_queued) and not session.is_bulk_silent:
+                self._tell(session, m.Beat(stale and (rank <= envoy or self._control_links.is_superseded)))
         self._heard.clear()
+
+    @property
+    def _has_standby_reported(self) -> bool:
+        standby = self._view.placement.standbys[self._view.me]
+        return standby == self._view.me or standby in self._link_reports
 
     def _seems_dead(self, rank: int, session: RankSession) -> bool:
         """Whether the rank's machine has closed a control link, and no worker has another.
@@ -247,9 +258,6 @@ class Ranks:
         Where unreachable ranks are given up, it is enough that its machine answers no worker.
         """
         view, reports = self._view, self._link_reports.values()
-        standby = view.placement.standbys[view.me]
-        if standby != view.me and standby not in self._link_reports:
-            return False
         if view.run_state.ranks_given_up is GivenUp.NONE:
             return session.disconnected and not any(rank in each.open for each in reports)
         is_reached = any(rank in each.open and rank not in each.unanswered for each in reports)

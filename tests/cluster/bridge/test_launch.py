@@ -1,0 +1,73 @@
+"""Two simulations that start together are told apart by their launchers, and one is never split."""
+
+import os
+import subprocess
+import sys
+
+import numpy as np
+import pytest
+
+import tailrace
+from tailrace.bridge.launch import simulation_name
+from tests.system import BIN, PATIENCE_S, eventually
+
+BLOCKS = [{"u": tailrace.Block((2,), (rank,), (1,), "i8")} for rank in range(2)]
+SAY_NAME = """
+import os, sys
+from tailrace.bridge.launch import simulation_name
+os.write(1, f"{simulation_name(int(sys.argv[1]))}\\n".encode())
+"""
+
+
+def names_under_mpiexec(processes, size):
+    """Each rank is on a node of its own, and behind a shell script."""
+    hosts = ["-launcher", "fork", "-hosts", "127.0.0.1,127.0.0.2", "-n", str(processes)]
+    rank = ["sh", "-c", '"$@"; :', "sh", sys.executable, "-c", SAY_NAME, str(size)]
+    return subprocess.check_output([BIN / "mpiexec", *hosts, *rank], text=True).splitlines()
+
+
+def test_mpich_gives_each_launch_one_name():
+    first, second = names_under_mpiexec(2, size=2), names_under_mpiexec(2, size=2)
+    assert first[0] == first[1] != second[0] == second[1]
+
+
+def test_a_launch_that_is_only_part_of_a_simulation_gives_no_name():
+    assert names_under_mpiexec(2, size=4) == ["", ""]
+
+
+@pytest.mark.parametrize(
+    ("common", "variable"),
+    [
+        ({"SLURM_JOB_ID": "7", "SLURM_STEP_NUM_TASKS": "2"}, "SLURM_STEP_ID"),
+        ({"SLURM_STEP_ID": "0", "SLURM_STEP_NUM_TASKS": "2"}, "SLURM_JOB_ID"),
+        ({"OMPI_COMM_WORLD_SIZE": "2", "SLURM_STEP_ID": "0", "SLURM_STEP_NUM_TASKS": "2"}, "PMIX_NAMESPACE"),
+        ({"OMPI_COMM_WORLD_SIZE": "2", "PMIX_NAMESPACE": "0"}, "TAILRACE_SIMULATION"),
+    ],
+)
+def test_other_launchers_and_users_name_a_simulation_by_a_variable(monkeypatch, common, variable):
+    names = set()
+    for value in "12":
+        monkeypatch.setattr(os, "environ", common | {variable: value})
+        names.add(simulation_name(2))
+    assert len(names - {""}) == 2
+
+
+def test_ranks_of_two_simulations_form_no_run_together(cluster, client, monkeypatch):
+    def join(member, rank):
+        monkeypatch.setenv("TAILRACE_SIMULATION", f"member {member}")
+        return tailrace.Bridge(cluster.address, rank=rank, size=2, arrays=BLOCKS[rank])
+
+    job = client.submit(lambda arrays: {"u": arrays["u"]})
+    bridges = {(1, 0): join(1, 0), (2, 1): join(2, 1)}
+    eventually(lambda: "TAILRACE_SIMULATION" in client.status().waiting_for)
+    bridges |= {(2, 0): join(2, 0), (1, 1): join(1, 1)}
+    served = eventually(lambda: [who for who, bridge in bridges.items() if bridge.wait_for_analysis(0)])[0][0]
+    for member in (served, 3 - served):
+        for rank in range(2):
+            assert bridges[member, rank].wait_for_analysis(PATIENCE_S)
+        for rank in range(2):
+            bridges[member, rank].put({"u": np.full(1, member)})
+        for rank in range(2):
+            bridges[member, rank].close()
+    results = job.results("u", timeout=PATIENCE_S)
+    assert [next(results).value.tolist() for _ in range(2)] == [[served] * 2, [3 - served] * 2]

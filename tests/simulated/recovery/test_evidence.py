@@ -1,0 +1,167 @@
+"""What counts as evidence about a rank, a worker or a link, and what is only silence."""
+
+import random
+
+import pytest
+
+from tailrace.protocol.state_machine import Ending, Use
+from tailrace.protocol.wire import messages as m
+from tests.simulated.recovery.test_takeover import flows
+from tests.simulated.scenario import LONG_S, Cluster
+from tests.simulated.story import SIZE, Story
+from tests.simulated.users import Simulation
+from tests.simulated.world import World, both_ways
+
+
+def cut_off(world, nodes):
+    cuts = both_ways(nodes, set(world.nodes.values()).difference(nodes))
+    world.cuts |= cuts
+    return cuts
+
+
+@pytest.mark.parametrize("hears_route", [False, True])
+def test_ranks_that_have_yet_to_dial_a_new_worker_have_not_moved_on(hears_route):
+    story = Story()
+    world, cluster = story.world, story.cluster
+    first, second = cluster.workers
+    story.simulation.pause()
+    world.run(1)
+    if not hears_route:
+        world.cuts |= both_ways([first], story.simulation.nodes)
+    cluster.add_worker()
+    cluster.retire(second)
+    assert world.run(20, lambda: not second.alive)
+    world.run(5)
+    for node in (cluster.scheduler, first):
+        world.kill(node, silently=True)
+    if hears_route:
+        for node in story.simulation.nodes:
+            world.give_turn(node)  # It reads the route, but gets no further.
+            node.paused = True
+    for node in (cluster.scheduler, first):
+        world.reboot(node)
+    world.heal(set(world.cuts))
+    cluster.restart_scheduler()
+    world.run(LONG_S)
+    story.simulation.go_on()
+    assert flows(story, LONG_S)
+    assert not cluster.scheduler.machine.placement.pipelines()[100].forfeited
+    assert story.finish() == []
+
+
+@pytest.mark.parametrize("beside", [1, 2])
+def test_a_waiting_simulation_that_is_out_of_reach_too_does_not_end_the_run(beside):
+    story = Story()
+    world, cluster = story.world, story.cluster
+    Simulation(world, 1, 0.2, name="waiting")
+    world.run(1)
+    cuts = cut_off(world, [cluster.scheduler, *cluster.workers[:beside]])
+    world.run(25)
+    world.heal(cuts)
+    assert flows(story, LONG_S)
+    assert story.finish() == []
+
+
+@pytest.mark.parametrize("workers", [1, 3])
+def test_a_silent_bulk_link_is_replaced(workers):
+    story = Story(workers=workers)
+    (bulk,) = (end for end in story.simulation.nodes[1].ends.values() if end.use is Use.BULK)
+    story.world.silence(bulk)
+    story.world.run(1)
+    assert flows(story, 20)
+    assert story.finish() == []
+
+
+def test_a_job_starts_although_one_worker_and_the_scheduler_do_not_hear_each_other():
+    story = Story(workers=3)
+    other = next(node for node in story.cluster.workers if node is not story.primary(0))
+    story.world.cuts |= both_ways([story.cluster.scheduler], [other])
+    reader = story.submit(200, "corner")
+    assert story.world.run(5, lambda: reader.reading.results)
+    assert story.finish() == []
+
+
+def test_a_run_that_died_with_the_schedulers_machine_is_not_offered_in_place_of_the_next():
+    story = Story(workers=3)
+    world, cluster, dead_run = story.world, story.cluster, story.scheduler.placement.run
+    for node in story.simulation.nodes:
+        world.kill(node)
+    for node in (cluster.scheduler, cluster.workers[0]):
+        world.lose_power(node)
+    cluster.restart_scheduler()
+    following, scheduler = Simulation(world, SIZE, 0.2, name="next"), cluster.scheduler.machine
+    world.run(0.1)
+    assert world.run(2 * LONG_S, lambda: scheduler._overview(None).open_run)
+    assert scheduler.placement.run != dead_run
+    assert world.run(5, lambda: following.nodes[0].machine.connected)
+
+
+def test_the_death_of_ranks_is_noticed_although_the_workers_that_saw_it_leave():
+    story = Story()
+    world, cluster, old = story.world, story.cluster, list(story.cluster.workers)
+    for node in story.simulation.nodes:
+        world.kill(node)
+    for _ in old:
+        cluster.add_worker()
+    world.run(1)
+    for node in old:
+        cluster.retire(node)
+    assert world.run(20, lambda: story.aborted)
+
+
+def test_the_death_of_ranks_is_noticed_although_one_epoch_follows_another():
+    story = Story()
+    for node in story.simulation.nodes:
+        story.world.kill(node)
+    for _ in range(10):
+        story.scheduler.seal()
+        story.world.run(2)
+    assert story.aborted
+
+
+def test_a_new_worker_that_the_scheduler_cannot_call_back_at_first_applies_again():
+    world = World(random.Random(0))
+    cluster = Cluster(world, 1)
+    (worker,), scheduler = cluster.workers, cluster.scheduler.machine
+    receive = scheduler.receive
+
+    def cut_once_it_applies(link, message, payload):
+        scheduler.receive = receive
+        world.after(5, world.heal, cut_off(world, [worker]))
+        receive(link, message, payload)
+
+    scheduler.receive = cut_once_it_applies
+    assert world.run(LONG_S, lambda: worker.machine.view.serving)
+
+
+@pytest.mark.parametrize("with_a_worker", [False, True])
+def test_a_scheduler_that_was_away_for_long_hears_from_one_rank_for_each_worker(with_a_worker):
+    world, joins = World(random.Random(0)), []
+    cluster, simulation = Cluster(world, 2), Simulation(world, 24, 0.5)
+    simulation.start()
+    assert world.run(20, lambda: all(node.machine.connected for node in simulation.nodes))
+    for node in [cluster.scheduler, *cluster.workers[:with_a_worker]]:
+        world.kill(node)
+    world.run(15)
+    world.trace = lambda now, end, item: joins.append(end) if _is_join(item) else None
+    cluster.restart_scheduler()
+    assert world.run(20, cluster.is_repaired)
+    assert 0 < len({end.other.node for end in joins}) <= 2
+
+
+def _is_join(item):
+    return not isinstance(item, Ending | str) and isinstance(item[0], m.Join)
+
+
+def test_all_ranks_leave_two_workers_that_were_given_up_but_still_answer_them():
+    world = World(random.Random(0))
+    cluster, simulation = Cluster(world, 5), Simulation(world, 20, 0.5)
+    simulation.start()
+    assert world.run(20, lambda: all(node.machine.connected for node in simulation.nodes))
+    placement = cluster.scheduler.machine.placement
+    pair = [world.nodes[placement.members[each].address] for each in placement.holders(19)]
+    world.cuts |= both_ways(pair, [cluster.scheduler, *set(cluster.workers).difference(pair)])
+    gone = {node.name for node in pair}
+    assert world.run(
+        25, lambda: all(gone.isdisjoint(node.machine.session.links.holders) for node in simulation.nodes)
+    )
