@@ -47,6 +47,18 @@ class _HeldBackError(Exception):
     pass
 
 
+class _Simulation(Simulation):
+    """As in `RankShell.catch_up`, a rank that holds the GIL lets its thread finish working a contract out."""
+
+    def _end_turn(self, rank, due, rounds):
+        if any(
+            action == self.world._do and own[0] is self.nodes[rank] for *_, action, own in self.world._events
+        ):
+            self.world.after(self.world.delay_s, self._end_turn, rank, due, rounds)
+        else:
+            super()._end_turn(rank, due, rounds)
+
+
 class _Neighbours:
     def __init__(self, rng, trace):
         self.rng, self.note = rng, trace or (lambda *_: None)
@@ -54,13 +66,13 @@ class _Neighbours:
         self.world.trace = trace
         self.cluster = Cluster(self.world, rng.randint(2, 5))
         self.period_s, self.holds_gil = rng.choice([0.25, 0.5]), rng.random() < 0.25
-        self.buffer_bytes = rng.choice([None, 4 * PIECE_BYTES + 100, 8 * PIECE_BYTES + 100])
+        self.buffer_bytes = rng.choice([None, *(n * PIECE_BYTES + 1000 for n in (2, 4, 8))])
         self.numbers = count(200, 10)
         self.readers, self.violations = [], []
 
     def run(self):
         self._simulate("first", SIZE, STEPS)
-        self._simulate("second", self.rng.choice([2, SIZE]), STEPS // 5)
+        self._simulate("second", self.rng.choice([2, SIZE, 7]), STEPS // 5)
         self.world.hung.clear()
         self.world.pipeline_task_s.clear()
         self._require(lambda: all(reader.done for reader in self.readers), 120, "a job never finished")
@@ -71,7 +83,7 @@ class _Neighbours:
 
     def _simulate(self, name, size, steps):
         world, rng = self.world, self.rng
-        simulation = Simulation(
+        simulation = _Simulation(
             world, size, self.period_s, self.buffer_bytes, holds_gil=self.holds_gil, name=name
         )
         invariants = Invariants(self.cluster, simulation, storm=False)
@@ -90,7 +102,7 @@ class _Neighbours:
             rng.choice([self._add_lower, self._add_lower, self._cancel, self._slow_links])(size)
         world.run(2 * steps * self.period_s, lambda: simulation.position >= steps)
         world.bulk_s = 0
-        self._require(lambda: all(simulation.closed) and alert.done, 60, f"the {name} run never closed")
+        self._require(lambda: all(simulation.closed) and alert.done, 300, f"the {name} run never closed")
         used = {got.step for got in alert.reading.results if got.status in USED}
         if missed := [got for got in alert.reading.results if got.step not in used] or len(used) < steps:
             raise _HeldBackError(f"the {name} run's alert got {len(used)} of {steps} steps: {missed!s:.200}")

@@ -77,9 +77,12 @@ class View:
         return self.epoch if self.run_state.complete and not self.is_sealed else 0
 
     def holders(self, key: Key) -> list[int]:
-        if key.kind is Kind.SHARD:
-            return self.placement.shard_holders(key.partition, self.pipelines[key.pipeline])
-        return self.placement.holders(key.partition, self.pipelines.get(key.pipeline))
+        owners = [key.pipeline]
+        if key.kind is Kind.PIECE:  # A job's static piece is named after its first pipeline.
+            owners = [*key.readers] if key.step >= 0 else [-key.step]
+        return self.placement.holders(
+            key.partition, next(filter(None, map(self.pipelines.get, owners)), None)
+        )
 
     def run_of(self, pipeline: Pipeline) -> Run:
         return self.runs[self._run_of[pipeline.id]]
@@ -151,7 +154,7 @@ class View:
                     for pipeline in key.readers
                     if pipeline in self.analyses
                 )
-                return not any(cursor and key.step in cursor.stored for cursor in cursors)
+                return not any(cursor and key.step in cursor.leased for cursor in cursors)
             case Kind.PIECE if key.step >= 0:
                 return not self.run_state.is_needed(key.step, key.readers) or self._was_sent_in_vain(key)
             case Kind.PIECE:

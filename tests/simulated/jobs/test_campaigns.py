@@ -97,3 +97,23 @@ def test_a_replacement_stops_waiting_for_an_analysis_that_turns_out_to_hang():
         for name in ("chunked", "total")
     )
     assert pipelines["chunked"].past.note.startswith("leaves out the steps from 4 on")
+
+
+def test_a_recipe_waits_for_its_own_slow_job_of_the_run_before_and_leaves_no_step_out():
+    campaign = Campaign(0)
+    world, campaign.world.task_s = campaign.world, 0.001
+    campaign.propose()
+    first = Run(world, "first", 0, 0.2)
+    assert world.run(20, first.is_admitted)
+    first.stop, slow = 8, campaign.placement.jobs[0].by_name()["total"].id
+    world.pipeline_task_s[slow] = 2.0
+    first.put()
+    world.run(2)
+    first.end(killed=False)
+    second = Run(world, "second", 8, 1.0)
+    assert world.run(3, lambda: all(node.machine.session for node in second.nodes))
+    assert campaign.placement.pipelines()[slow].draining
+    assert world.run(300, second.is_admitted)
+    (job,) = campaign.placement.fed()
+    assert job.by_name()["total"].past.origin.step == 8
+    assert all(pipeline.past.is_whole for pipeline in job.pipelines)

@@ -98,3 +98,50 @@ def test_cancelling_it_frees_its_steps():
     story.world.run(2)
     assert story.reader.done
     assert pieces(story) == []
+
+
+@pytest.mark.parametrize("fault", FAULTS)
+def test_the_next_run_does_not_wait_for_an_analysis_that_is_merely_slow(fault):
+    story = Story(workers=3)
+    story.world.pipeline_task_s[100] = 1.0
+    story.world.run(5)
+    story.simulation.last_step = story.simulation.position + 1
+    assert story.world.run(3, lambda: all(story.simulation.closed))
+
+    def meanwhile():
+        assert not story.reader.done
+        fail(story, fault)
+
+    run_another(story, 3, 200, meanwhile)
+    assert story.world.run(200, lambda: story.reader.done)
+    assert objections(story.simulation, story.reader) == []
+
+
+@pytest.mark.parametrize("size", [1, 40])
+def test_its_steps_stay_spread_over_the_workers_whatever_the_size_of_the_next_run(size):
+    def most_pieces():
+        stores = [node.machine._replicas.items for node in story.cluster.workers]
+        return max(sum(100 in key.readers for key in items) for items in stores)
+
+    story = Story(workers=4)
+    story.world.hung.add(100)
+    story.world.run(5)
+    story.simulation.last_step = story.simulation.position + 1
+    assert story.world.run(3, lambda: all(story.simulation.closed))
+    before = most_pieces()
+    run_another(story, size, 200, lambda: None)
+    assert most_pieces() <= before
+
+
+def test_a_failover_does_not_end_a_suspension():
+    story = Story(workers=3, buffer_bytes=300)
+    story.world.hung.add(200)
+    story.submit(200, "total")
+    assert story.world.run(2 * STUCK_S, lambda: story.cursors[200].suspended)
+    for executor in [each for node in story.cluster.workers for each in node.executors]:
+        if executor.machine.pipeline == 200:
+            story.world.kill_executor(executor)
+    story.world.kill(story.primary(1))
+    assert not story.world.run(STUCK_S + 5, lambda: not story.cursors[200].suspended)
+    story.world.hung.clear()
+    assert story.world.run(5, lambda: not story.cursors[200].suspended)

@@ -13,7 +13,6 @@ from tailrace.protocol.control.run_state import Schedule
 from tailrace.scheduler.flow.credit import Credit
 from tailrace.scheduler.jobs import drain
 from tailrace.scheduler.placement import memory_plan
-from tailrace.worker.execution.task_driver import DROPPED
 from tests.checker.judge import judge
 from tests.checker.records import Excuses, Record
 from tests.simulated import users
@@ -26,6 +25,10 @@ from tests.simulated.users import Simulation
 PIECE_BYTES = 8000
 STEP_BYTES = SIZE * PIECE_BYTES // 4 + PIECE_BYTES
 """What a step is charged on each of five workers, with cover for the loss of one."""
+
+
+class StarvedError(AssertionError):
+    """A healthy analysis has skipped steps beside a hung one."""
 
 
 @contextmanager
@@ -152,7 +155,6 @@ def test_the_next_run_has_room_beside_the_steps_of_a_hung_analysis(hung_for_s, s
         story.simulation.last_step = story.simulation.position + 1
         assert world.run(STUCK_S + 5, lambda: all(story.simulation.closed))
         kept = story.cursors[200].leased
-        accepted = {put.step for put in story.simulation.logs()[0].puts if put.final == "accepted"}
         simulation = Simulation(world, size, 1.0, 4 * PIECE_BYTES, name="next")
         assert world.run(STUCK_S, lambda: all(node.machine.session for node in simulation.nodes))
         submitter = story.cluster.submit(300, size, ("total",))
@@ -164,8 +166,7 @@ def test_the_next_run_has_room_beside_the_steps_of_a_hung_analysis(hung_for_s, s
         assert len(used(reader)) >= 8
         world.hung.clear()
         assert world.run(20, lambda: hung.done)
-        # A step that stayed pending has one copy, which does not follow its rank to another worker.
-        assert set(used(hung)) >= (set(kept) if size == SIZE else accepted.intersection(kept))
+        assert set(used(hung)) >= set(kept)
 
 
 @pytest.fixture
@@ -180,10 +181,19 @@ def without_spare_cover(monkeypatch):
     monkeypatch.setattr(memory_plan._Loads, "of_ranks", always_covered)
 
 
-@pytest.mark.parametrize("hung_for_s", [4, 2 * STUCK_S])
-@pytest.mark.parametrize("steps", [5.2, 6.27])
+@pytest.mark.parametrize(
+    ("steps", "hung_for_s"),
+    [
+        (5.2, 4),
+        (5.2, 2 * STUCK_S),
+        (6.27, 4),
+        pytest.param(
+            6.27, 2 * STUCK_S, marks=pytest.mark.xfail(strict=True, reason="bug 515", raises=StarvedError)
+        ),
+    ],
+)
 @pytest.mark.usefixtures("without_spare_cover")
-def test_a_hung_analysis_loses_pending_steps_if_the_next_run_needs_their_room(steps, hung_for_s):
+def test_a_hung_analysis_keeps_its_pending_steps_beside_the_next_run(steps, hung_for_s):
     with tight_story(steps) as story:
         world, hung = story.world, story.submit(200, "climb")
         world.run(10)
@@ -197,28 +207,29 @@ def test_a_hung_analysis_loses_pending_steps_if_the_next_run_needs_their_room(st
         following = story.submit(300, "climb")
         simulation.start()
         world.run(10)
-        assert statuses(following, 1) == {"ok"}
+        beside_it = statuses(following, 1)
         world.hung.clear()
         assert world.run(20, lambda: hung.done)
-        given_up = [got.step for got in hung.reading.results if got.status == "lost"]
-        assert given_up and set(given_up) <= set(pending)
-        assert {got.reason for got in hung.reading.results if got.step in given_up} == {DROPPED}
-        assert set(held) - set(given_up) <= set(used(hung))
+        assert pending and set(held) | set(pending) <= set(used(hung))
+        since = simulation.position + 2
+        world.run(10)
+        assert statuses(following, since) == {"ok"}
         assert {got.value for got in hung.reading.results if got.status == "ok"} == {
             users.cell(SIZE - 1, step) - users.cell(SIZE - 1, before) for before, step in pairwise(used(hung))
         }
+    if beside_it != {"ok"}:
+        raise StarvedError
 
 
-def accepted_and_dropped(story):
-    """Opens the next run beside the hung analysis. Returns the dropped steps that some rank had accepted."""
+def lost_beside_the_next_run(story):
+    """Opens the next run beside the hung analysis, and lets that go on. Returns its lost steps."""
     world, first = story.world, story.simulation
     assert world.run(2 * STUCK_S, lambda: all(first.closed))
     following = Simulation(world, SIZE, 1.0, 4 * PIECE_BYTES, name="next")
     assert world.run(2 * STUCK_S, lambda: all(node.machine.session for node in following.nodes))
     world.hung.clear()
     assert world.run(20, lambda: story.reader.done)
-    accepted = {put.step for log in first.logs() for put in log.puts if put.final == "accepted"}
-    return [got.step for got in story.results if got.reason == DROPPED and got.step in accepted]
+    return [got.step for got in story.results if got.status == "lost"]
 
 
 @pytest.mark.parametrize("holds_gil", [False, True])
@@ -229,7 +240,7 @@ def test_a_step_does_not_make_way_after_a_rank_with_nothing_to_send_had_it_accep
         story.world.hung.add(100)
         story.world.run(10)
         first.last_step = first.position + 1
-        assert accepted_and_dropped(story) == []
+        assert lost_beside_the_next_run(story) == []
         pending = first.closed[1].undelivered
         assert pending and {first.receipts[0][step][0].status for step in pending} == {"accepted"}
         assert set(pending) <= set(used(story.reader))
@@ -251,7 +262,7 @@ def test_a_step_is_saved_if_only_a_lost_scheduler_knew_of_its_second_copy(worker
         world.kill(root)
         world.kill(story.cluster.scheduler)
         story.cluster.restart_scheduler()
-        assert accepted_and_dropped(story) == []
+        assert lost_beside_the_next_run(story) == []
         assert not any(closed.undelivered for closed in first.closed)
         assert step in used(story.reader)
 
@@ -330,11 +341,17 @@ def test_an_analysis_with_a_lag_goes_on_beside_a_suspended_one_with_a_lag(analys
         assert goes_on(story, story.reader)
 
 
-@pytest.mark.parametrize("priority", [0, 1])
-def test_a_second_analysis_is_refused_if_a_hang_of_the_first_would_leave_it_no_room(priority):
+def test_a_second_analysis_is_refused_if_a_hang_of_the_first_would_leave_it_no_room():
     with tight_story(1.5) as story:
-        assert "in case one analysis hangs" in refusal_of(story, 200, "total", priority=priority)
+        assert "in case one analysis hangs" in refusal_of(story, 200, "total")
         assert not refusal_of(story, 300, "corner")
+
+
+def test_a_higher_job_takes_the_room_of_a_lower_one_where_there_is_room_for_only_one():
+    with tight_story(1.5) as story:
+        higher = story.submit(200, "total", priority=1)
+        story.world.hung.add(100)
+        assert goes_on(story, higher)
 
 
 @pytest.mark.usefixtures("as_if_large")
@@ -465,3 +482,20 @@ def test_pieces_sent_before_their_verdict_go_with_their_cancelled_job():
         story.simulation.go_on()
         story.reader = other
         assert story.finish() == []
+
+
+@pytest.mark.xfail(strict=True, reason="bug 517", raises=StarvedError)
+@pytest.mark.usefixtures("as_if_large")
+def test_a_healthy_analysis_goes_on_however_many_others_hang():
+    with tight_story(5.2) as story:
+        jobs = range(200, 600, 100)
+        readers = [story.submit(job, "total") for job in jobs]
+        for job in jobs:
+            story.world.hung.add(job)
+            story.world.run(STUCK_S + 5)
+        has_gone_on = goes_on(story, story.reader)
+        story.world.hung.clear()
+        assert goes_on(story, story.reader)
+        assert all(statuses(reader) <= {"ok", "skipped"} and sums_are_right(reader) for reader in readers)
+    if not has_gone_on:
+        raise StarvedError

@@ -108,11 +108,11 @@ def test_a_lower_job_is_refused_if_it_would_leave_a_higher_one_too_few_buffers(b
 
 
 @pytest.mark.parametrize("buffer_bytes", [80, 150])
-def test_a_higher_job_is_refused_if_an_earlier_one_would_leave_it_too_few_buffers(buffer_bytes):
+def test_a_higher_job_starts_though_an_earlier_one_leaves_it_few_buffers(buffer_bytes):
     story = Story(workers=3, buffer_bytes=buffer_bytes, holds_gil=True, period_s=1.0)
-    submitter = story.cluster.submit(200, SIZE, ("corner",), priority=1)
-    assert story.world.run(5, lambda: submitter.done)
-    assert "buffer_bytes" in submitter.refusal
+    higher = story.submit(200, "corner", priority=1)
+    story.world.run(30)
+    assert len(used(higher)) == len(higher.reading.results) > 25
 
 
 @pytest.mark.parametrize("hangs", [False, True])

@@ -51,8 +51,8 @@ def test_a_lower_job_is_refused_if_its_lag_would_take_the_higher_ones_credits():
     assert [got.reason for got in story.results if got.status != "ok"] == []
 
 
-def test_a_higher_job_is_refused_rather_than_held_back_by_the_lag_of_an_earlier_one():
+def test_a_higher_job_gets_its_steps_beside_the_lag_of_an_earlier_one():
     story = Story(analysis="long lag")
-    submitter = story.cluster.submit(200, 4, ("total",), priority=1)
-    assert story.world.run(20, lambda: submitter.done)
-    assert "Or cancel '100'" in submitter.refusal
+    higher = story.submit(200, "total", priority=1)
+    story.world.run(20)
+    assert len(used(higher)) == len(higher.reading.results) > 80

@@ -81,9 +81,19 @@ def test_the_ipv6_wildcard_serves_ipv4_too():
         ([(5, 1.0, 0), (-3, 0.1, 0), (0, 0.1, 0)], [0, 24, 12]),
         ([(1, 0.1, 0), (1, 1.0, 0), (0, 0.01, 0)], [0, 6, 24]),
         ([(0, 0.01, 0), (0, 0, 2.0)], [0, 10]),
-        ([(9, 0.01, HUNG_S), (0, 1.0, 0)], [MOST_DEMOTION, 0]),
+        ([(0, 0.01, HUNG_S), (0, 1.0, 0)], [MOST_DEMOTION, 0]),
+        ([(9, 0.01, HUNG_S), (9, 1.0, 0), (5, 1.0, 0), (0, 1.0, 0)], [12, 0, 12, 24]),
     ],
-    ids=["alike", "cheap first", "priority first", "three levels", "both", "a long first task", "hung"],
+    ids=[
+        "alike",
+        "cheap first",
+        "priority first",
+        "three levels",
+        "both",
+        "a long first task",
+        "hung",
+        "hung above others",
+    ],
 )
 def test_the_core_goes_by_priority_and_then_by_cost(claims, expected):
     assert demotions([Contender(*each) for each in claims]) == expected

@@ -12,7 +12,7 @@ from tailrace.protocol.control.run_state import LATE_OFFER, Cursor, RunState, Sc
 from tailrace.scheduler.flow import leases
 from tailrace.scheduler.flow.admission import Admission
 from tailrace.scheduler.flow.credit import SUSPENDED, Cause, Credit, Refusal
-from tailrace.scheduler.placement.memory_plan import Budget
+from tailrace.scheduler.placement.memory_plan import MAX_CREDITS, Budget
 from tests.unit.machines import PUTTING, RUN, altered, job
 
 
@@ -345,7 +345,27 @@ def test_a_stuck_pipeline_is_suspended_only_once_the_window_is_full_and_only_unt
     cursor = driven.run_state.cursors[2]
     assert (cursor.suspended, cursor.leased, driven.run_state.skipped) == (True, [0, 1, 2, 3], 0)
     driven.hear(stuck=frozenset())
+    assert driven.run_state.cursors[2].suspended, "a failover starts the task afresh, and it may hang again"
+    driven.hear(watermarks={2: Watermark(1)})
     assert not driven.run_state.cursors[2].suspended
+
+
+def test_a_stuck_pipeline_with_a_long_time_window_is_suspended_before_its_backlog_slows_a_higher_one():
+    driven = Driven(job(1, priority=1), job(2, stretch=16_384))
+    driven.admission.amend(
+        Placement(1, run=RUN.id, jobs=[job(1, priority=1), job(2, stretch=16_384)], revision=1),
+        Budget(slots=64, ahead=2, room=1e6, costs={1: 1.0, 2: 1.0}),
+    )
+    driven.hear(stuck=frozenset([2]))
+    driven.step(2 * MAX_CREDITS, committing=[1])
+    assert driven.run_state.cursors[2].suspended
+    assert len(driven.schedule.leased) < MAX_CREDITS + 8
+
+
+def test_a_peek_hangs_with_the_pipeline_whose_state_it_waits_for():
+    driven = Driven(job(1), job(2), job(3, priority=-1, lender=2))
+    driven.hear(stuck=frozenset([2]))
+    assert driven.admission.hung == {2, 3}
 
 
 def test_a_rank_that_leaves_ends_the_offers_but_no_admitted_step():

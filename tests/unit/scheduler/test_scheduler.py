@@ -217,7 +217,7 @@ def test_cancel_is_answered_once_the_coordinator_has_stopped_and_the_ranks_have_
     assert [job.state for job in cluster.placement.jobs] == ["cancelling"]
     cluster.progress(reached=3, stopped=frozenset([1]), watermarks={1: Watermark(2)})
     assert (cluster.placement.pipelines()[1].phase, cluster.take("analyst", m.Answer)) == (
-        Ended(0, 2, False),
+        Ended(0, 2),
         [],
     )
     cluster.progress(reached=4, since=5)

@@ -138,7 +138,7 @@ class RemoteShards:
         directory, began = self._directory, time.monotonic()
         while time.monotonic() - began < directory.timeout_s:
             try:
-                holders = directory.placement.shard_holders(key.partition, self._placed_pipeline())
+                holders = directory.placement.holders(key.partition, self._placed_pipeline())
                 match await self._reader.read(key, holders):
                     case m.ShardCopy() as copy, payload:
                         return copy, payload

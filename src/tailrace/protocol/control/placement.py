@@ -118,8 +118,6 @@ class Ended(Struct, frozen=True, tag=True, array_like=True):
 
     first: int
     end: int
-    has_drained: bool
-    """Whether it outlived its run, so that its captures lie where a draining pipeline puts them."""
 
 
 class Pipeline(Struct, frozen=True):
@@ -150,6 +148,8 @@ class Pipeline(Struct, frozen=True):
     """Both coordinators were lost, and may have published up to this step. State restarts only past it."""
     error: str = ""
     """Why no worker can load its program any more, so that its steps fail."""
+    ranks: int | None = None
+    """The size of its run. None stands for that of the present run."""
 
     @property
     def draining(self) -> Draining | None:
@@ -346,25 +346,14 @@ class Placement(Struct, frozen=True):
     def holders(self, partition: int, pipeline: Pipeline | None = None) -> list[int]:
         """The one or two workers that hold a partition's data, the primary first.
 
-        A draining job's partition lies with this run's rank of the same number, modulo the number of ranks.
+        A pipeline's steps, states and captures may outlive its run. Under a run of another size they are
+        spread evenly, since that run's first ranks may all be on a few workers.
         """
         if partition == COORDINATOR:
             assert pipeline is not None
             return pipeline.coordinators
-        return self.pair(self.primaries[partition % len(self.primaries)])
-
-    def shard_holders(self, partition: int, pipeline: Pipeline) -> list[int]:
-        """Returns the workers that hold a partition's shards of a capture.
-
-        Captures outlive their run, so under a run of another size the partitions are spread over the workers.
-        """
-        if (
-            partition == COORDINATOR
-            or pipeline.draining
-            or (pipeline.ended and pipeline.ended.has_drained)
-            or (pipeline.room and pipeline.room.ranks == len(self.primaries))
-        ):
-            return self.holders(partition, pipeline)
+        if pipeline is None or pipeline.ranks in (None, len(self.primaries)):
+            return self.pair(self.primaries[partition % len(self.primaries)])
         working = [worker for worker, weight in enumerate(self.weights) if weight > 0]
         return self.pair(working[partition % len(working)] if working else partition % len(self.members))
 

@@ -58,13 +58,6 @@ class Cursor(Struct, frozen=True, array_like=True):
     """Its steps are those of an earlier run."""
     since: int = 0
     """The first step that it can be given, where that is later than `first`."""
-    dropped_from: int = FOREVER
-    """For a draining pipeline: the step from which its pending pieces have made way for the next run."""
-
-    @property
-    def stored(self) -> list[int]:
-        """The leased steps whose pieces the workers still store."""
-        return [step for step in self.leased if step < self.dropped_from]
 
     def uncommitted(self, watermark: Watermark | None = None) -> list[int]:
         """The leased steps from the cursor's watermark on, or from a newer `watermark`."""

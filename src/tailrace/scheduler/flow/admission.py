@@ -13,6 +13,7 @@ from tailrace.protocol.control.placement import JobEntry, Placement
 from tailrace.protocol.control.progress_report import ProgressReport, RankSummary
 from tailrace.protocol.control.run_state import LATE_OFFER, GivenUp, RunState, Skip
 from tailrace.protocol.control.steering import Numbers
+from tailrace.protocol.wire.documents import LEAST_SLOTS
 from tailrace.scheduler.flow import leases, steering
 from tailrace.scheduler.flow.credit import Cause, Credit, Grant, Refusal
 from tailrace.scheduler.flow.rate import Pace
@@ -133,6 +134,13 @@ class Admission:
         """Whether the run state differs from the latest that was sent."""
         return self.run_state != self._sent
 
+    @property
+    def hung(self) -> Set[int]:
+        """The pipelines that are stuck or still suspended, and the peeks that wait for their states."""
+        hung = {pipeline for pipeline, cursor in self.run_state.cursors.items() if cursor.suspended}
+        hung.update(self.progress.pipelines.stuck if self.progress else ())
+        return hung | {each.id for job in self._running for each in job.pipelines if each.lender in hung}
+
     def has_loaded(self, job: JobEntry) -> bool:
         progress = self.progress
         return (
@@ -182,7 +190,7 @@ class Admission:
 
     def blocking(self, job: JobEntry, budget: Budget) -> list[JobEntry]:
         """The jobs whose hung pipelines would leave no room for a step, with this new job and its budget."""
-        stuck = self.progress.pipelines.stuck if self.progress else frozenset()
+        stuck = self.hung
         hung = [each for each in self._running if any(n.id in stuck for n in each.pipelines)]
         if not hung:
             return []
@@ -368,15 +376,15 @@ class Admission:
             taken_slots = credit.taken_slots(progress, late_before)
             # Ranks that have yet to report the latest step may have freed a slot since their last report.
             may_wait = progress.low < schedule.reached and step > start + rate * REPORTING_S
-            if room <= 0 or (may_wait and taken_slots >= self.budget.slots):
+            if room <= 0 or (may_wait and taken_slots >= self.budget.slots >= LEAST_SLOTS):
                 break
             slowest_rank = progress.low if progress.present else None
             room -= self._record(step, credit.grant(step, slowest_rank, taken_slots=taken_slots))
-        if not progress.pipelines.stuck:
+        if not self.hung:
             self._use(self._planned)
         elif credit.is_top_starved():  # Their steps were admitted when there was more room, as before a loss.
             self._use(self._planned.without_cover or self._planned)
-        self._suspend(self._in_the_way(credit.full, progress))
+        self._suspend(self._in_the_way(credit.full))
 
     def _admit_copies(self) -> None:
         """Lets the workers make the second copies that they have room for."""
@@ -385,7 +393,7 @@ class Admission:
             return
         is_ending = bool(schedule.aborted) or progress.ranks.left or not progress.ranks.putting
         if is_ending:  # Closing ranks do not wait for the steps of a suspended pipeline.
-            self._suspend(progress.pipelines.stuck)
+            self._suspend(self.hung)
         credit = Credit(self.run_state, self._running, self.budget, MAX_CREDITS, self._budgets)
         schedule = replace(self.run_state.schedule, unreplicated=credit.admit_copies(is_ending=is_ending))
         self._run_state = replace(self.run_state, schedule=schedule)
@@ -426,17 +434,21 @@ class Admission:
         )
         return True
 
-    def _in_the_way(self, full: set[int], progress: ProgressReport) -> list[int]:
-        """Returns the stuck pipelines whose backlog is keeping steps from a pipeline that could use them."""
+    def _in_the_way(self, full: set[int]) -> list[int]:
+        """Returns the hung pipelines whose backlog is keeping steps from a pipeline that could use them.
+
+        A full window does that at its own priority and below. The backlog that a time window allows does it
+        at every priority, because each run state lists it, and so becomes slow to make and to read.
+        """
+        hung, cursors = self.hung, self.run_state.cursors
         priorities = {pipeline.id: job.priority for job in self._running for pipeline in job.pipelines}
-        lowest = min(
-            (level for pipeline, level in priorities.items() if pipeline not in progress.pipelines.stuck),
-            default=FOREVER,
-        )
+        others = [level for pipeline, level in priorities.items() if pipeline not in hung]
         return [
             pipeline
-            for pipeline in progress.pipelines.stuck
-            if priorities.get(pipeline) in full and priorities[pipeline] >= lowest
+            for pipeline in hung & priorities.keys() & cursors.keys()
+            if others and not cursors[pipeline].suspended
+            if (priorities[pipeline] in full and priorities[pipeline] >= min(others))
+            or len(cursors[pipeline].uncommitted()) > MAX_CREDITS
         ]
 
     def _suspend(self, hung: Collection[int]) -> None:

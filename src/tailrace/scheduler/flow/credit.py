@@ -173,12 +173,13 @@ class Credit:
         """How many slots the steps that have been offered will take up on some rank.
 
         Ranks whose links keep up free a slot in time, though their last reports may not show it. So slots are
-        counted only while a rank holds a step before `late_before` that has yet to be committed.
+        counted only while a rank holds a step before `late_before` that has yet to be committed, or if there
+        are too few to notice that in time.
         """
         run_state, budget = self._run_state, self._budget
         bulky = self._held.keys() - budget.summarised
         needed = {step for pipeline in bulky for step in self._held[pipeline]}
-        if not any(step < late_before for step in needed & progress.in_slots):
+        if budget.slots >= LEAST_SLOTS and not any(step < late_before for step in needed & progress.in_slots):
             return 0
         for pipeline in bulky & run_state.cursors.keys():
             needed.update(run_state.cursors[pipeline].leased)
@@ -265,7 +266,7 @@ class Credit:
         )
         is_lower = any(step in self._held[pipeline] for pipeline in self._active - self._top)
         if is_ending and not is_lower:
-            return in_use + 1
+            return in_use + 1 + self._budget.lag_cost
         if is_lower or (self._top and free_slots <= 1):  # The top level cannot go on without this buffer.
             return max(in_use, below_top + self._budget.cost(self._top))
         # A further buffer is of use only while the workers have room for a step in each.

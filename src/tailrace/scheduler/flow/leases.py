@@ -92,12 +92,14 @@ def renew(
             cursor = _lease(pipeline, run_state, [] if cursor.is_draining else won)
             committed = sum(step < watermark.step for step in cursor.leased)
             over = job.is_over or watermark.step >= run_state.end_of(pipeline)
+            # A failover starts a hung task afresh, so only a commit shows that the hang is over.
+            is_waiting = watermark.step == cursor.watermark.step and bool(cursor.uncommitted())
             cursors[pipeline.id] = replace(
                 cursor,
                 watermark=watermark,
                 leased=[] if over else cursor.leased[max(0, committed - pipeline.depth) :],
                 skips=[skip for skip in cursor.skips if skip.stop > watermark.step],
-                suspended=cursor.suspended and pipeline.id in progress.pipelines.stuck,
+                suspended=cursor.suspended and (is_waiting or pipeline.id in progress.pipelines.stuck),
             )
     return replace(run_state, cursors=cursors)
 

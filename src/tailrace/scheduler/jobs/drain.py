@@ -1,65 +1,17 @@
-"""Jobs that outlive their run, because an analysis is stuck in a task and the next simulation is waiting.
+"""Jobs that outlive their run, because an analysis is still at work and the next simulation has come.
 
 Such a job gets no more steps. It keeps those that it has accepted, and finishes them beside the next run.
 """
 
+from collections import Counter
 from collections.abc import Iterable, Mapping
 
 from msgspec.structs import replace
 
 from tailrace.protocol.control.placement import Draining, JobEntry
-from tailrace.protocol.control.progress_report import ProgressReport
 from tailrace.protocol.control.run_state import Cursor, RunState
 from tailrace.protocol.wire.messages import Report
 from tailrace.scheduler.placement.demand import Demand
-from tailrace.scheduler.placement.memory_plan import Budget
-
-NEXT_RUN_STEPS = 2
-"""The room that the next run needs, to receive one step while it analyses another."""
-
-
-def are_all_stuck(jobs: Iterable[JobEntry], run_state: RunState, progress: ProgressReport | None) -> bool:
-    """Whether nothing is left to do for these jobs but analyses that are stuck."""
-    pipelines = [pipeline for job in jobs for pipeline in job.pipelines]
-    if (
-        progress is None
-        or not run_state.complete
-        or any(pipeline.id not in run_state.cursors for pipeline in pipelines)
-    ):
-        return False
-    behind = {
-        pipeline.id
-        for pipeline in pipelines
-        if run_state.cursors[pipeline.id].watermark.step < run_state.end_of(pipeline)
-    }
-    return bool(behind) and behind <= progress.pipelines.stuck
-
-
-def with_room_for_next_run(run_state: RunState, budget: Budget, progress: ProgressReport | None) -> RunState:
-    """Drops the pieces of the latest pending steps, until jobs like these would fit beside the rest.
-
-    A step goes only if every rank has said that it left it undelivered. The run state cannot show that, since
-    a rank that the hung analysis does not read needs no second copy to be told `accepted`.
-    Only a pipeline's last steps go, so no other result can depend on them. They end up `lost`.
-    """
-    undelivered = (progress and progress.ranks.undelivered) or frozenset()
-    budget, unreplicated = budget.without_cover or budget, run_state.schedule.unreplicated
-    cursors = {pipeline: cursor for pipeline, cursor in run_state.cursors.items() if not cursor.is_draining}
-    held = sum(
-        budget.cost([pipeline]) * (1 + budget.copy_cost * (step not in unreplicated))
-        for pipeline, cursor in cursors.items()
-        for step in cursor.leased
-    )
-    for step in sorted(undelivered.intersection(unreplicated), reverse=True):
-        for pipeline, cursor in cursors.items():
-            if (
-                held + NEXT_RUN_STEPS > budget.room
-                and cursor.stored[-1:] == [step]
-                and step in cursor.uncommitted()
-            ):
-                cursors[pipeline] = replace(cursor, dropped_from=step)
-                held -= budget.cost([pipeline])
-    return replace(run_state, cursors=run_state.cursors | cursors)
 
 
 def start_draining(job: JobEntry, run_state: RunState, demand: Demand) -> tuple[JobEntry, dict[int, Cursor]]:
@@ -68,7 +20,7 @@ def start_draining(job: JobEntry, run_state: RunState, demand: Demand) -> tuple[
     pipelines, cursors = [], {}
     for pipeline in job.pipelines:
         cursor = run_state.cursors[pipeline.id]
-        copies = sum(1 if step in run_state.schedule.unreplicated else 2 for step in cursor.stored)
+        copies = sum(1 if step in run_state.schedule.unreplicated else 2 for step in cursor.leased)
         # A finished pipeline has only its final state, and a recipe's next job reserves the room for that.
         is_finished = cursor.watermark.step >= run_state.end_of(pipeline)
         versions = 2 if not is_finished else 0 if job.campaign else 1
@@ -97,8 +49,10 @@ def with_timestamps(job: JobEntry, reports: Mapping[str, Report]) -> JobEntry:
     )
 
 
-def held_bytes(jobs: Iterable[JobEntry]) -> int:
-    """The size of one copy of the steps and states that the draining jobs hold."""
-    return sum(
-        pipeline.draining.size_bytes for job in jobs for pipeline in job.pipelines if pipeline.draining
-    )
+def held_bytes(jobs: Iterable[JobEntry]) -> Counter[int]:
+    """The size of one copy of the steps and states that the draining jobs hold, by the size of their runs."""
+    held = Counter[int]()
+    for pipeline in (pipeline for job in jobs for pipeline in job.pipelines):
+        if pipeline.draining and pipeline.ranks:
+            held[pipeline.ranks] += pipeline.draining.size_bytes
+    return held

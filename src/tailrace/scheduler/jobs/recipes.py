@@ -5,7 +5,7 @@ has it.
 """
 
 import hashlib
-from collections.abc import Iterator, Set
+from collections.abc import Iterator
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -172,12 +172,15 @@ class Campaigns:
         if not self._table.campaigns or registry.run is None or registry.run.id != placement.run:
             return
         run = registry.run.id
-        self._wanted_since = {run: self._wanted_since.get(run, ticks)}
+        is_early = any(
+            self._is_catching_up(each) for each in self._table.campaigns.values() if each.awaits(run)
+        )
+        self._wanted_since = {run: ticks if is_early else self._wanted_since.get(run, ticks)}
         may_wait = ticks - self._wanted_since[run] < COMPILE_WAIT_TICKS
         for offer in list(self._offers.values()):
             campaign = self._table.campaigns.get(offer.compiled.campaign)
             if campaign and campaign.awaits(run) and registry.open_run and offer.is_for(run, placement.epoch):
-                if self._first_step() is None:
+                if self._first_step() is None or self._is_catching_up(campaign):
                     continue
                 self._pin_states(campaign, ticks)
                 self._start(campaign, offer, placement)
@@ -261,9 +264,15 @@ class Campaigns:
             if self._is_inherited(job, campaign):
                 yield from ((job, pipeline) for pipeline in job.pipelines if pipeline.past)
 
-    def _stuck(self) -> Set[int]:
-        progress = self._registry.admission.progress
-        return progress.pipelines.stuck if progress else frozenset()
+    def _is_catching_up(self, campaign: Campaign) -> bool:
+        """Whether its job of an earlier run is still making a state that its next job may need."""
+        admission = self._registry.admission
+        return any(
+            pipeline.draining
+            and self._watermark(pipeline).step < pipeline.draining.end
+            and pipeline.id not in admission.hung
+            for _, pipeline in self._live_pipelines(campaign)
+        )
 
     def _watermark(self, pipeline: Pipeline) -> Watermark:
         return self._registry.admission.run_state.watermark_of(pipeline)
@@ -326,7 +335,7 @@ class Campaigns:
             for old in (each for each in job.pipelines if each.id == past.awaits):
                 watermark = self._watermark(old)
                 is_behind = watermark.step < registry.admission.run_state.end_of(old)
-                if (old.past and old.past.awaits) or (is_behind and old.id not in self._stuck()):
+                if (old.past and old.past.awaits) or (is_behind and old.id not in registry.admission.hung):
                     return
                 settled = restore_sources.taking_over(past, job, old, watermark, is_behind)
         pipelines = registry.jobs[job_id].pipelines
@@ -389,7 +398,7 @@ class Campaigns:
             if job.state == "running"
             and self._registry.has_started(job)
             and not pipeline.draining
-            and pipeline.id not in self._stuck()
+            and pipeline.id not in admission.hung
         }
         schedule, first_step = admission.run_state.schedule, segment.first_step
         if any(map(self._registry.has_started, self._registry.running(campaign.name))):

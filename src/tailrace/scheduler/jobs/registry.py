@@ -1,6 +1,6 @@
 """The run and its jobs: taking jobs on, ending them, and the placement that they call for."""
 
-from collections.abc import Iterable, Mapping, Sequence, Set
+from collections.abc import Callable, Iterable, Mapping, Sequence, Set
 from typing import Literal, NamedTuple
 
 import numpy as np
@@ -48,6 +48,7 @@ class _Plan(NamedTuple):
     emptied: list[JobEntry]
     """Jobs that are over, as they will be once their captures have made way."""
     budget: memory_plan.Budget
+    is_light: bool
 
 
 class JobRegistry:
@@ -100,19 +101,17 @@ class JobRegistry:
         self.admission = Admission(run_state)
 
     def may_make_way(self) -> bool:
-        """Whether another run may take this one's place."""
+        """Whether another run may take this one's place. That waits for no analysis' tasks."""
         run_state, own = self.admission.run_state, self._own()
-        return self.run is None or (
-            run_state.vacated and (not own or drain.are_all_stuck(own, run_state, self.admission.progress))
-        )
+        can_drain = (run_state.complete and job.state == "running" and self.has_started(job) for job in own)
+        return self.run is None or (run_state.vacated and all(can_drain))
 
     def open(self, run: Run) -> None:
-        """Starts a new run. The old one's unfinished jobs drain, or end if they are peeks or cancelled."""
-        admission = self.admission
-        run_state = drain.with_room_for_next_run(admission.run_state, admission.budget, admission.progress)
+        """Starts a new run. The old one's unfinished jobs drain, or end if they are peeks."""
+        run_state = self.admission.run_state
         cursors = {pipeline: cursor for pipeline, cursor in run_state.cursors.items() if cursor.is_draining}
         for job in self._own():
-            if job.is_peek or job.state == "cancelling":
+            if job.is_peek:
                 self._end(
                     job, "cancelled", [run_state.cursors[pipeline.id].watermark for pipeline in job.pipelines]
                 )
@@ -131,7 +130,7 @@ class JobRegistry:
         if isinstance(plan := self._plan(request, spec, placement, campaign), str):
             return plan
         job = self._entry(request, spec, plan, placement.epoch, campaign)
-        if not job.is_peek and (hung := self.admission.blocking(job, plan.budget)):
+        if not (job.is_peek or plan.is_light) and (hung := self.admission.blocking(job, plan.budget)):
             names = ", ".join(repr(each.name) for each in hung)
             return f"the steps that a hung analysis holds would leave no room for another. Cancel {names}."
         self._apply(job, spec, plan)
@@ -162,21 +161,40 @@ class JobRegistry:
             for pipeline, each in enumerate(spec.analyses, request.job)
         ]
         rooms, plan, emptied = self._make_room(claims, placement)
+        is_light = memory_plan.is_light(claims, plan)
+
+        def plan_from(priority: int) -> memory_plan.Budget:
+            return self._plan_from(priority, claims, placement, emptied)
+
         # A recipe that has had a job was admitted then, so it too goes on after the loss of a worker.
         has_run = campaign and any(not attempt.error for attempt in self.table.campaigns[campaign].attempts)
-        # Nor is cover worth keeping the next run waiting for the steps of a hung analysis.
-        may_lack_cover = has_run or drain.held_bytes(self.unfinished())
-        if plan.shortfall and not (may_lack_cover and plan.fits):
-            return self._with_others(plan.shortfall, request.priority)
-        if refusal := self._why_unfair(claims, plan, placement, emptied):
+        if plan.shortfall and not (has_run and plan.fits):
+            # Lower priorities make do with what is left, as long as what they hold for good leaves it a step.
+            gets_steps = (is_light and plan.fits_ranks) or (plan.fits and plan.is_covered)
+            has_lower = any(job.priority < request.priority for job in self._own())
+            if not (gets_steps and has_lower) or plan_from(request.priority).shortfall:
+                return self._with_others(plan.shortfall, request.priority)
+        if not is_light and (refusal := self._why_unfair(request.priority, plan, plan_from)):
             return refusal
-        first = self.admission.first_step_within(plan)
+        reached = self.admission.run_state.schedule.reached
+        first = reached if is_light else self._first_step(claims, plan, placement)
         past = [each.name for each in spec.analyses if not each.steps.between(first)]
         if past and not campaign:
             return f"it could start at step {first}, which is past all the steps that {past[0]!r} asks for."
-        if campaign and first == self.admission.run_state.schedule.reached:
+        if campaign and first == reached:
             first = self.run.first_step  # No promised step is in the way, so none is cut off.
-        return _Plan(first, rooms, emptied, plan)
+        return _Plan(first, rooms, emptied, plan, is_light)
+
+    def _first_step(self, claims: Sequence[Claim], plan: memory_plan.Budget, placement: Placement) -> int:
+        """The step from which new pipelines fit into the steps that have been promised already."""
+        schedule, plans = self.admission.run_state.schedule, [plan]
+        if drain.held_bytes(self.unfinished()):
+            plans.append(memory_plan.plan(placement, self._demand(claims)))
+        firsts = [self.admission.first_step_within(each) for each in plans]
+        if any(self.jobs[job_id].priority > claims[0].priority for job_id in self._specs):
+            # Ranks may have no slot for a step that was withheld, and could then not vote for the higher job.
+            firsts += [step + 1 for step in schedule.withheld]
+        return max(firsts)
 
     def _entry(self, request: Submit, spec: JobSpec, plan: _Plan, epoch: int, campaign: int) -> JobEntry:
         assert self.run
@@ -191,6 +209,7 @@ class JobRegistry:
                 stretch=each.stretch,
                 room=plan.rooms.get(pipeline),
                 lender=each.loan.pipeline if each.loan else None,
+                ranks=self.run.size,
             )
             for pipeline, each in enumerate(spec.analyses, request.job)
         ]
@@ -341,7 +360,7 @@ class JobRegistry:
         for pipeline, watermark in zip(job.pipelines, watermarks, strict=True):
             cursor = run_state.cursors.get(pipeline.id)
             first = cursor.first if cursor else watermark.step
-            ended = Ended(first, watermark.step, has_drained=bool(pipeline.draining))
+            ended = Ended(first, watermark.step)
             pipelines.append(replace(pipeline, resume=watermark, phase=ended))
         self._specs.pop(job.id, None)
         aborted = run_state.schedule.aborted if state == "finished" and self.ended else ""
@@ -387,7 +406,10 @@ class JobRegistry:
     def _make_room(
         self, claims: Sequence[Claim], placement: Placement
     ) -> tuple[dict[int, Room], memory_plan.Budget, list[JobEntry]]:
-        """The new pipelines' room for captures, the budget, and the jobs whose captures have to go."""
+        """The new pipelines' room for captures, the budget, and the jobs whose captures have to go.
+
+        What draining jobs hold is left out. It may cost a new job its first steps, but not the whole run.
+        """
         assert self.run
         run, demand, is_peek = self.run, self._demand(claims), claims[0].priority == PEEK_PRIORITY
         # A peek moves no rank while other jobs run.
@@ -395,7 +417,7 @@ class JobRegistry:
             placement = assignment.arrange(placement, placement.members, demand, self._barred)
 
         def grant(jobs: Iterable[JobEntry]) -> tuple[dict[int, Room], memory_plan.Budget]:
-            reserved = self._reserved(run, jobs)
+            reserved = self._quotas.reserved(run, jobs, self.documents)
 
             def plan_with(more: Bytes) -> memory_plan.Budget:
                 return memory_plan.plan(placement, demand.with_reserved(reserved + more))
@@ -409,25 +431,28 @@ class JobRegistry:
                 granted = grant({**self.jobs, **emptied}.values())
         return *granted, list(emptied.values())
 
-    def _why_unfair(
-        self,
-        claims: Sequence[Claim],
-        plan: memory_plan.Budget,
-        placement: Placement,
-        emptied: Sequence[JobEntry],
-    ) -> str:
-        """Why some jobs would leave one of a higher priority too little room, whichever came first."""
+    def _plan_from(
+        self, priority: int, claims: Sequence[Claim], placement: Placement, emptied: Sequence[JobEntry]
+    ) -> memory_plan.Budget:
+        """The budget that the running and the new pipelines would have without those below this priority."""
         assert self.run
+        demand, jobs = self._demand(claims), {**self.jobs} | {job.id: job for job in emptied}
+        holding = (job for job in jobs.values() if job.is_over or job.priority >= priority)
+        higher = Demand(self.run, [claim for claim in demand.claims if claim.priority >= priority], demand)
+        higher = higher.with_reserved(self._quotas.reserved(self.run, holding, self.documents))
+        return memory_plan.plan(
+            assignment.arrange(placement, placement.members, higher, self._barred), higher
+        )
+
+    def _why_unfair(
+        self, priority: int, plan: memory_plan.Budget, plan_from: Callable[[int], memory_plan.Budget]
+    ) -> str:
+        """Why a new job of this priority would leave one of a higher priority too little room."""
         if min(plan.slots, plan.credits) >= documents.LEAST_SLOTS:
             return ""
-        demand = self._demand(claims)
-        reserved = self._reserved(self.run, ({**self.jobs} | {job.id: job for job in emptied}).values())
-        levels = sorted({claim.priority for claim in demand.claims})
-        for level in (each for each in levels[1:] if each >= claims[0].priority):
-            higher_claims = [claim for claim in demand.claims if claim.priority >= level]
-            higher = Demand(self.run, higher_claims, demand).with_reserved(reserved)
-            arranged = assignment.arrange(placement, placement.members, higher, self._barred)
-            if refusal := memory_plan.why_too_tight(plan, memory_plan.plan(arranged, higher)):
+        levels = {self.jobs[job_id].priority for job_id in self._specs}
+        for level in sorted(each for each in levels if each > priority):
+            if refusal := memory_plan.why_too_tight(plan, plan_from(level)):
                 return refusal + self._or_cancel(level)
         return ""
 
@@ -458,9 +483,5 @@ class JobRegistry:
         claims, latest = [*claims, *more], self._latest_demand
         if latest is None or latest.run is not self.run or not latest.is_of(claims):
             latest = self._latest_demand = Demand(self.run, claims, latest)
-        return latest.with_reserved(self._reserved(self.run, self.jobs.values()))
-
-    def _reserved(self, run: Run, jobs: Iterable[JobEntry]) -> Bytes:
-        """By rank: the room of these jobs' captures, and of what draining jobs hold."""
-        left_bytes = drain.held_bytes(self.unfinished())
-        return self._quotas.reserved(run, jobs, self.documents) + left_bytes / run.size
+        captures = self._quotas.reserved(self.run, self.jobs.values(), self.documents)
+        return latest.with_reserved(captures, drain.held_bytes(self.unfinished()))

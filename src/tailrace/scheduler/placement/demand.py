@@ -27,7 +27,9 @@ class Demand:
         """An `earlier` demand in the same run saves working out again which ranks are alike."""
         self.run, self.claims = run, claims
         self.reserved: Bytes = np.zeros(run.size)
-        """By rank: the room that is set aside for captures, and for the steps that draining jobs hold."""
+        """By rank: the room that is set aside for captures."""
+        self.draining_bytes: Mapping[int, int] = {}
+        """What the jobs of earlier runs still hold, by the number of ranks that it came from."""
         known = earlier._kinds if earlier and earlier.run is run else {}
         self._kinds: dict[int, list[int]] = {
             id(spec): known.get(id(spec)) or _kinds_of_rank(spec, run) for _, _, spec in claims
@@ -63,9 +65,9 @@ class Demand:
         higher = (self._read[claim.pipeline] for claim in self.claims if claim.priority >= priority)
         return np.minimum(self.piece, sum(higher))
 
-    def with_reserved(self, reserved: Bytes) -> Self:
+    def with_reserved(self, reserved: Bytes, draining_bytes: Mapping[int, int] | None = None) -> Self:
         other = copy(self)
-        other.reserved = reserved
+        other.reserved, other.draining_bytes = reserved, draining_bytes or {}
         return other
 
     def is_of(self, claims: Sequence[Claim]) -> bool:

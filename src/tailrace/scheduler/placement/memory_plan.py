@@ -10,6 +10,7 @@ on the workers is admitted like a step, when there is room for it.
 
 from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass, field, replace
+from math import ceil
 from statistics import median_high
 
 import numpy as np
@@ -37,6 +38,7 @@ MAX_SUSPENDED_LAG = 2
 
 Doing so for a lag of any length would double the memory that two long lags need.
 """
+LIGHT_STATE_BYTES = 1 << 20
 WAY_OUT = "Add workers, raise their --memory-limit, or read less."
 
 
@@ -58,12 +60,16 @@ class Budget:
     """The bytes that all ranks together send for one whole step."""
     copy_cost: float = 0.0
     """What a second copy adds to a step's cost, as a share of that. It is 0 where the cost includes it."""
+    lag_cost: float = 0.0
+    """What is reserved for lags and captures apart from `room`, in the same units."""
     lagging: frozenset[int] = frozenset()
     """The pipelines whose latest lagged step has no room reserved for its second copy."""
     is_covered: bool = True
     """Whether all of this would still fit after the loss of a worker."""
     fits: bool = True
     """Whether the analyses can run on the present workers, with cover or without."""
+    fits_ranks: bool = True
+    """Whether the ranks could serve them, whatever the workers' memory."""
     summarised: frozenset[int] = frozenset()
     """The pipelines that ranks send no elements for. A step that only they get takes no slot."""
     own_slots: dict[int, int] = field(default_factory=dict)
@@ -132,6 +138,17 @@ class _Loads:
         loads: Bytes = self.of_ranks(self._demand.by_rank(by_partition), copies) + at_coordinator
         return loads
 
+    def draining(self) -> Bytes:
+        """What the jobs of earlier runs hold. `Placement.holders` says where that lies."""
+        loads, workers = np.zeros(self._count), int((self._weights > 0).sum())
+        for ranks, size_bytes in self._demand.draining_bytes.items():
+            if ranks == self._demand.run.size:
+                loads += self.of_ranks(np.full(ranks, size_bytes / ranks), copies=2)
+            else:
+                each = ceil(ranks / max(1, workers - self.with_cover))
+                loads += min(ranks, 2 * each) * size_bytes / ranks
+        return loads
+
     def renewed(self, spec: AnalysisSpec, copies: int) -> Bytes:
         """The state that one step replaces.
 
@@ -196,10 +213,9 @@ def plan(placement: Placement, demand: Demand) -> Budget:
     if not covered.shortfall and covered.credits == MAX_CREDITS:
         return covered
     loads = _Loads(placement, demand, with_cover=False)
-    if not covered.shortfall:
+    if covered.fits:
         return replace(covered, without_cover=_plan(loads, demand, is_tight=covered.is_lean))
-    uncovered = _plan(loads, demand)
-    return replace(uncovered, shortfall=covered.shortfall, fits=not uncovered.shortfall)
+    return replace(_plan(loads, demand), shortfall=covered.shortfall)
 
 
 def _plan(loads: _Loads, demand: Demand, *, is_tight: bool = False) -> Budget:
@@ -209,6 +225,7 @@ def _plan(loads: _Loads, demand: Demand, *, is_tight: bool = False) -> Budget:
     state, tasks = loads.fixed()
     data = np.minimum(loads.data, loads.common - np.minimum(tasks, loads.tasks))
     step, lagged = loads.of_ranks(demand.whole, copies=2), loads.of_ranks(demand.lagged(), copies=2)
+    lagged += (draining := loads.draining())
 
     second, copy_cost, lagging = loads.second_copy(demand.whole), 0.0, []
     is_tight = is_tight or loads.steps_in(data - state - lagged, step).min() < LEAST_SLOTS
@@ -229,7 +246,6 @@ def _plan(loads: _Loads, demand: Demand, *, is_tight: bool = False) -> Budget:
         rooms = np.minimum(rooms, loads.steps_in(beside_tasks - state - lagged, step).clip(LEAST_SLOTS))
     room, tight = max(0.0, float(rooms.min())), int(rooms.argmin())
     cramped = int(np.where(loads.working, loads.tasks - tasks, np.inf).argmin())
-    depth = max((spec.depth for spec in specs), default=0)
 
     def cost_of(pinned: Bytes) -> float:
         first, both = loads.of_ranks(pinned, copies=1), loads.of_ranks(pinned, copies=2)
@@ -242,38 +258,30 @@ def _plan(loads: _Loads, demand: Demand, *, is_tight: bool = False) -> Budget:
         costs={pipeline: cost_of(pinned) for pipeline, pinned in demand.pinned.items()},
         step_bytes=max(1.0, sum(pieces)),
         copy_cost=copy_cost,
+        lag_cost=float(((lagged - draining) / np.maximum(1, step)).max()),
         is_covered=loads.with_cover,
         lagging=frozenset(claim.pipeline for claim in lagging),
         summarised=frozenset(pipeline for pipeline, pinned in demand.pinned.items() if not pinned.any()),
     )
-    shortfall = ""
+    shortfall, beyond_ranks = "", _why_beyond_ranks(demand, slots, rank)
     # A job that has lost its cover would rather go on than be ready for a hang as well.
     if room < (least := _least_room(budget, demand) if loads.with_cover else 1):
         needed_bytes = memory.limit_for((least * step + lagged + state)[tight], tasks[tight])
         for_hang = f"{_mb((least - 1) * step[tight])} in case one analysis hangs, " if least > 1 else ""
+        way_out = "Cancel the unfinished jobs of earlier runs." if draining.any() else WAY_OUT
         shortfall = (
             f"a worker would need a memory limit of {_mb(needed_bytes)} and has {_mb(loads.limits[tight])}: "
             f"a step of {_mb(step[tight])} (with cover for a lost worker), {for_hang}"
             f"{_mb(lagged[tight])} of earlier steps and {_mb(state[tight])} of state "
-            f"must fit in {_mb(data[tight])} of it. {WAY_OUT}"
+            f"must fit in {_mb(data[tight])} of it. {way_out}"
         )
     elif tasks[cramped] > loads.tasks[cramped]:
         shortfall = (
             f"a worker's {len(specs)} executors would need {_mb(tasks[cramped])}, and its memory limit "
             f"of {_mb(loads.limits[cramped])} leaves them {_mb(loads.tasks[cramped])}. {WAY_OUT}"
         )
-    elif depth > MAX_LAG:
-        shortfall = f"it lags by {depth} steps, and the limit is {MAX_LAG}. Use a scan."
-    elif slots < 1:
-        shortfall = (
-            f"rank {rank} would send {_mb(pieces[rank])} a step, and its buffer_bytes is "
-            f"{run.buffer_bytes[rank]}. Raise that, or read less."
-        )
-    elif (passed_bytes := max(*pieces, demand.passed.max())) > COPY_BYTES_PER_S * run.put_timeout_s:
-        shortfall = (
-            f"a rank would copy {_mb(passed_bytes)} a step, which may not fit in its put_timeout of "
-            f"{run.put_timeout_s:g} s. Make that {passed_bytes / COPY_BYTES_PER_S:.3g} s, or read less."
-        )
+    fits = room >= 1 and bool(tasks[cramped] <= loads.tasks[cramped]) and not beyond_ranks
+    budget = replace(budget, shortfall=shortfall or beyond_ranks, fits=fits, fits_ranks=not beyond_ranks)
 
     credits = int(min(LEAST_SLOTS if budget.is_lean else MAX_CREDITS, room - budget.forwarding_room(room)))
     # Lower priorities get only what the top one leaves, so its offers must not take up all of the room.
@@ -284,7 +292,25 @@ def _plan(loads: _Loads, demand: Demand, *, is_tight: bool = False) -> Budget:
     ahead = max(1, min(2, slots, credits), min(slots // 2, plain_slots // 2, (credits + 1) // parts))
     if budget.summarised:  # They need neither slots nor credits.
         ahead = max(2, ahead)
-    return _sharing_slots(replace(budget, credits=credits, ahead=ahead, shortfall=shortfall), demand)
+    return _sharing_slots(replace(budget, credits=credits, ahead=ahead), demand)
+
+
+def _why_beyond_ranks(demand: Demand, slots: int, rank: int) -> str:
+    """Why the analyses are too much for the ranks, of which `rank` has the fewest slots. Empty if not."""
+    run = demand.run
+    if (depth := max((claim.spec.depth for claim in demand.claims), default=0)) > MAX_LAG:
+        return f"it lags by {depth} steps, and the limit is {MAX_LAG}. Use a scan."
+    if slots < 1:
+        return (
+            f"rank {rank} would send {_mb(demand.whole[rank])} a step, and its buffer_bytes is "
+            f"{run.buffer_bytes[rank]}. Raise that, or read less."
+        )
+    if (passed_bytes := max(demand.whole.max(), demand.passed.max())) > COPY_BYTES_PER_S * run.put_timeout_s:
+        return (
+            f"a rank would copy {_mb(passed_bytes)} a step, which may not fit in its put_timeout of "
+            f"{run.put_timeout_s:g} s. Make that {passed_bytes / COPY_BYTES_PER_S:.3g} s, or read less."
+        )
+    return ""
 
 
 def _sharing_slots(budget: Budget, demand: Demand) -> Budget:
@@ -323,8 +349,17 @@ def _lagging_on_ranks(demand: Demand, slots: int) -> list[Claim]:
     return lagging if slots >= LEAST_SLOTS and len({claim.spec.steps for claim in lagging}) == 1 else []
 
 
+def is_light(claims: Sequence[Claim], budget: Budget) -> bool:
+    """Whether these pipelines need no room to speak of. Those of an alert are sent only summaries."""
+    state_bytes = sum(sum(claim.spec.state_bytes.values()) for claim in claims)
+    holds_data = any(claim.spec.shards or claim.pipeline not in budget.summarised for claim in claims)
+    return state_bytes <= LIGHT_STATE_BYTES and not holds_data
+
+
 def why_too_tight(plan: Budget, alone: Budget) -> str:
     """Why `plan` is too little for the jobs of a higher priority, which by themselves would have `alone`."""
+    if alone.costs.keys() <= alone.summarised:
+        return ""
     if plan.slots < min(LEAST_SLOTS, alone.slots):
         room, way_out = f"a rank's buffer_bytes would hold only {plan.slots}", "Raise that, or read less."
     elif plan.credits < min(LEAST_SLOTS, alone.credits):

@@ -35,7 +35,8 @@ class Contender(NamedTuple):
 def demotions(contenders: Sequence[Contender]) -> list[int]:
     """Returns each executor's demotion.
 
-    One that seems to hang goes last whatever its priority, or it would starve all below it.
+    One that seems to hang would starve all below it, but it may only have a long task. So it shares the core
+    evenly with the next lower priority, and goes last if there is none.
     """
     moving = [contender for contender in contenders if contender.stuck_s < HUNG_S]
     cheapest_s: dict[int, float] = {}
@@ -54,7 +55,8 @@ def demotions(contenders: Sequence[Contender]) -> list[int]:
     for upper, lower in pairwise(order):
         gaps_above[lower] = gaps_above[upper] + (1 if upper[0] == lower[0] else LEVEL_GAPS)
     gap = min(COSTLY_DEMOTION, MOST_DEMOTION / max([1, *gaps_above.values()]))
-    return [
-        round(gap * gaps_above[classes[contender]]) if contender in classes else MOST_DEMOTION
+    places = (
+        classes.get(contender) or next((each for each in order if each[0] > -contender.priority), None)
         for contender in contenders
-    ]
+    )
+    return [round(gap * gaps_above[place]) if place else MOST_DEMOTION for place in places]

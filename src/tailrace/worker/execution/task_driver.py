@@ -7,11 +7,11 @@ from bisect import bisect_left
 from collections import Counter
 from collections.abc import Callable, Iterator, Set
 from functools import cache, partial
-from itertools import cycle, islice, zip_longest
+from itertools import zip_longest
 from typing import NamedTuple
 
 from tailrace.protocol.control import clocks
-from tailrace.protocol.control.jobs import ResultStatus, Timestamp
+from tailrace.protocol.control.jobs import COORDINATOR, ResultStatus, Timestamp
 from tailrace.protocol.control.placement import Watermark
 from tailrace.protocol.control.run_state import RunState
 from tailrace.protocol.control.steering import Numbers
@@ -26,7 +26,6 @@ from tailrace.worker.storage.replicas import Item, Replicas
 from tailrace.worker.view import Analysis, View
 
 TRIES = 2
-DROPPED = "the step was still pending when its run ended, and the next run needed its memory"
 
 
 class Services(NamedTuple):
@@ -132,9 +131,7 @@ class TaskDriver:
         for place, step in enumerate(used[done : done + pipeline.at_once], done):
             if step < decided and step not in self._windows:
                 self._windows[step] = used[max(0, place - pipeline.depth) : place][::-1]
-                if step >= cursor.dropped_from:
-                    self._end(step, "lost", DROPPED)
-                elif self.error and self.loaded:
+                if self.error and self.loaded:
                     self._end(step, "failed", self.error)
                 elif step not in self._finished:
                     self._machine.send(self.link, tasks.Begin(step, self._windows[step]))
@@ -280,7 +277,7 @@ class TaskDriver:
 
     def _inputs(self, step: int) -> Iterator[m.Key]:
         layouts, steps = self._view.run_of(self._pipeline).layouts, (step, *self._windows[step])
-        if self._view.me == self._view.placement.root:
+        if self._view.me == self._view.primary(0, self._pipeline):
             yield from (m.Key(m.Kind.TIMESTAMP, each, 0) for each in steps)
         for rank, reads in self._reads.items():
             static = {layouts[read.array].static for read in reads}
@@ -300,8 +297,8 @@ class TaskDriver:
             self.fetching = program is None
             if program is None:
                 return
-            ranks = islice(cycle(view.placement.primaries), view.run_of(self._pipeline).size)
-            primaries = [*ranks, self._pipeline.coordinators[0]]
+            partitions = [*range(view.run_of(self._pipeline).size), COORDINATOR]
+            primaries = [view.primary(partition, self._pipeline) for partition in partitions]
             self._machine.send(
                 self.link, tasks.Load(view.epoch, view.me, primaries, analysis.static_step), program
             )

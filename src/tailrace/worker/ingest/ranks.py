@@ -145,7 +145,7 @@ class Ranks:
         self._control_links.closed(link, ending)
         if self._detach_session(link, rank):  # It may have died, and its pending steps may yet be saved.
             for key in [key for key in self._replicas.items if key.partition == rank]:
-                if not self._view.lacks_verdict(key):
+                if not (self._view.lacks_verdict(key) or self._view.is_draining(key)):
                     self._replicas.share(key)
 
     def take_link_report(self, worker: int, report: m.LinkReport) -> None:

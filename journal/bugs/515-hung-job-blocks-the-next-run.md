@@ -1,0 +1,39 @@
+# 515: A hung or slow job holds the next run back
+
+State: partly fixed. Harm: stops. Known in 0.5.0, and shown by the record tester. This entry also has the design for [516](516-peek-blocks-the-next-run.md).
+
+## How it showed
+
+A job of a low priority that took 8 s a step made the next run wait for 75 s. On lean memory, a hung job got the next run's job refused, though that had a higher priority. A recipe was then refused for the whole run.
+
+## Cause
+
+A run made way only once every unfinished pipeline was stuck in a task. And what the draining jobs held counted against a new job as if it were there for good.
+
+## Fix
+
+- **A run makes way as soon as its ranks have left,** and whatever is unfinished drains beside the next.
+- **A job is admitted as if the draining jobs were gone.** It is offered steps only as far as there really is room, and its skips name the jobs of earlier runs.
+- **A job of summaries alone needs no room,** so it is admitted and gets every step even if the workers are full.
+- A recipe needs its own last state. So its next job waits for its draining job, unless that hangs. Other jobs do not wait for it.
+
+**What remains.** If a hung analysis' steps fill the workers, a job that needs elements skips until the task ends or is cancelled. The case without `slow` is of that kind.
+No rule can mend that. The steps were accepted, so they must stay, and the next run may ask for any job that fits an empty cluster. Only refusing every job that needs over half of the memory would leave room for the same job again.
+
+## Test
+
+`test_the_next_run_does_not_wait_for_an_analysis_that_is_merely_slow` in `tests/simulated/jobs/test_draining.py`, with a fault of each kind, and
+`test_a_recipe_waits_for_its_own_slow_job_of_the_run_before_and_leaves_no_step_out` in `test_campaigns.py`.
+In `tests/simulated/priorities.py` a second run follows at once, and its alert must get every step. What remains is an expected failure of `test_a_hung_analysis_keeps_its_pending_steps_beside_the_next_run`.
+
+## Cost
+
+A slow recipe below a higher priority now skips the next run's steps until it has caught up, where that run used to wait for it.
+A task that is running as the next run opens is run again. A recipe's restored state is loaded even if draining jobs have overdrawn the plan.
+
+## What did not work
+
+- A few seconds' grace before draining was not built. It would be one more timer, and a top alert would skip those seconds.
+- Holding a `submit` back until the draining jobs have gone was not built. A hung one never goes.
+- A new job's first step was first worked out from the plan without the draining jobs. It then got steps that had been promised beyond the real room, and a store overfilled (seed 3000114).
+- Draining became common, and the property test then found [850](850-draining-steps-crowd-few-workers.md).

@@ -1,0 +1,39 @@
+# 521: A lower priority holds a higher one back in three more ways
+
+State: partly fixed. Harm: promise. Known in 0.5.0, and shown by the record tester.
+
+## How it showed
+
+1. On slow links, with jobs at two priorities below it, an alert skipped 16 of 50 steps.
+2. A higher job was refused because a lower one had come first. The property test found that this also hit alerts, in 20 of its first 60 seeds.
+3. A higher job's task that needed 23 s of a shared core took 73 s.
+
+## Cause
+
+1. Only the first priority with elements was held to the ranks' slots.
+2. Admission demanded four steps' room for the higher job, and a reserve for a hang, whichever job came first. It refused the newcomer.
+3. After 20 s a task is taken for hung, and went last on the core.
+
+## Fix
+
+1. See [504](504-hung-low-job-stops-top-alert.md). With fewer than four slots they are always counted. A new lower job does not join steps that were withheld from others, since ranks may have no slot for those.
+2. Those margins now refuse only a job that would hurt a higher one. A job that fits beside its equals and betters is admitted if the lower jobs' states and lags leave it one step, and the lower jobs skip. An alert needs not even that.
+3. Such a task shares the core evenly with the next lower priority. Nothing tells it from an endless loop, so it can have neither all of the core nor none.
+
+**What remains.** A lower job keeps its state and its lags, so a higher job that needs their memory is refused, with the name of the job to cancel.
+On slow links a higher job that needs elements waits behind a lower one's tile that is already on its way. A long task takes up to twice its time.
+
+## Test
+
+`test_two_lower_priorities_on_slow_links_cost_the_summaries_no_step`, `tests/simulated/priorities.py`, and `test_the_core_goes_by_priority_and_then_by_cost`.
+Three tests asserted the refusal. They now demand that the higher job gets its steps: `test_a_higher_job_gets_its_steps_beside_the_lag_of_an_earlier_one`,
+`test_a_higher_job_starts_though_an_earlier_one_leaves_it_few_buffers` and `test_a_higher_job_takes_the_room_of_a_lower_one_where_there_is_room_for_only_one`.
+
+## Cost
+
+A running job may get no more steps once a higher one comes. An endless loop at a high priority takes half of a core from the next one, until it is cancelled.
+
+## What did not work
+
+- Demoting a task only once it is suspended was not built. A job for a few steps never fills its window, so its endless loop would starve all below it for good.
+- Counting slots only once a step is late failed with one slot: two offers were out by then (seed 3000073).
