@@ -1,7 +1,7 @@
 """Runs a recipe on recorded arrays, in this process, with the cluster's own compiler and runner."""
 
 import pickle
-from collections.abc import Callable, Collection, Iterator, Mapping
+from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 from typing import Any
 
 import numpy as np
@@ -148,9 +148,14 @@ def _times(given: Any, steps: int) -> NDArray[np.float64]:
     return times.astype(np.float64)
 
 
-def carry(step: int, partition: int, state: PackedState) -> list[tuple[tasks.Input, Payload]]:
+def carry(
+    step: int, partition: int, state: PackedState, afresh: Sequence[int] = ()
+) -> list[tuple[tasks.Input, Payload]]:
     """The messages, in order, that give a runner the state that a partition starts from."""
-    return [*blobs.messages(state.blobs), (tasks.Carry(step, partition, blobs=[*state.blobs]), state.packed)]
+    return [
+        *blobs.messages(state.blobs),
+        (tasks.Carry(step, partition, blobs=[*state.blobs], afresh=[*afresh]), state.packed),
+    ]
 
 
 def saved_states(emitted: Emitted, before: dict[int, PackedState]) -> dict[int, PackedState]:
@@ -189,11 +194,10 @@ def _results(spec: AnalysisSpec, recording: _Recording) -> Iterator[Result]:
         for arrived, payload in recording.piece(spec, step):
             runner.receive(arrived, payload)
         is_behind = spec.states.follows_clock and clocks.is_behind(watermark, None, time)
-        states = versions[
-            clocks.starting_version(watermark, None, time) if is_behind else watermark.state_version
-        ]
+        version, afresh = clocks.starting_state(watermark, None, spec.states, time)
+        states = versions[version]
         for partition, state in states.items():
-            for message, payload in carry(step, partition, state):
+            for message, payload in carry(step, partition, state, afresh):
                 runner.receive(message, payload)
         emitted = []
         while runner.next_step() is not None:
@@ -204,7 +208,9 @@ def _results(spec: AnalysisSpec, recording: _Recording) -> Iterator[Result]:
         elif outcome.status != "failed":
             versions[step] = saved_states(emitted, states)
             if is_behind:
-                watermark, failure = clocks.after_step_behind(watermark, None, step, time, keep=True)
+                watermark, failure = clocks.after_step_behind(
+                    watermark, None, spec.states, step, time, keep=True
+                )
                 if failure:
                     outcome, value = tasks.Outcome(0, step, "failed", failure), b""
             else:

@@ -26,7 +26,7 @@ def time_average(x: VirtualArray, *, version: int | str | None = None) -> Virtua
 
     It is the integral by the trapezoidal rule divided by the time since the first step, so uneven and skipped
     steps need no care. The first step's mean is that step. A step whose time goes back is `failed`.
-    If the next is behind too, the clock has begun again, and the analysis starts afresh with both steps.
+    If the next is behind too, the clock has begun again, and the average starts afresh.
     `version` is as in `scan`.
     """
     require_numbers("time_average", x)

@@ -103,11 +103,11 @@ class Runner:
                 self._arrive((TIMESTAMP, step, 0), np.float64(time))
             case blobs.Blob():
                 self._incoming.add(message, payload)
-            case Carry(step, partition, again, names):
+            case Carry(step, partition, again, names, afresh):
                 _, emitted = self._last_state.pop(partition, (None, None))
                 packed, given = emitted if again else payload, self._incoming.claim(names)
                 assert packed is not None and given is not None
-                self._arrive((RECALL, step, partition), packing.PackedState(packed, given))
+                self._arrive((RECALL, step, partition), (packing.PackedState(packed, given), afresh))
             case Value(epoch, step):
                 if epoch == self._load.epoch and (running := self._step(step)):
                     running.inbox.append(payload)
@@ -363,10 +363,13 @@ class Runner:
         if task.kind == TIMESTAMP:
             return arrived
         if task.partition not in step.states:
-            packed, parts = arrived
-            step.states[task.partition] = packing.unpack(packed, parts.values()) if packed else {}
-            step.remark += step.states[task.partition].pop(REMARK, "")
-            step.opened[task.partition], self._arrivals[arrival] = arrived, None
+            opened, afresh = arrived
+            slots = packing.unpack(opened.packed, opened.blobs.values()) if opened.packed else {}
+            step.remark += slots.pop(REMARK, "")
+            step.states[task.partition] = (
+                {slot: slots[slot] for slot in slots.keys() - afresh} if afresh else slots
+            )
+            step.opened[task.partition], self._arrivals[arrival] = opened, None
         step.state_uses[task.partition] -= 1
         state = (
             step.states[task.partition]

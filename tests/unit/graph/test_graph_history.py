@@ -239,6 +239,17 @@ def test_a_time_average_leaves_stray_times_out_and_begins_afresh_on_a_new_clock(
     assert [each.step for each in results if "starts afresh" in each.reason] == [8]
 
 
+def test_a_new_clock_leaves_the_other_scans_their_steps_and_gives_them_no_failed_one():
+    def recipe(arrays):
+        x = arrays["x"]
+        return {"both": np.stack([time_average(x), scan(lambda old, new: (old + new,) * 2, 0.0, x)], axis=1)}
+
+    results = evaluate(recipe, {"x": np.arange(8.0)}, [0, 1, 2, 3, 4, 0, 1, 2])["both"]
+    assert results[5].status == "failed"
+    assert [each.value.tolist() for each in results[6:]] == [[6, 16], [6.5, 23]]
+    assert (results[6].since, "other scans go on" in results[6].reason) == (6, True)
+
+
 def test_the_warm_up_of_a_window_does_not_hide_a_new_clock():
     def recipe(arrays):
         return {"mean": time_average(arrays["x"].window(2).max(axis=1))}

@@ -185,8 +185,15 @@ def map_state(graph: Graph, expressions: Sequence[Expression]) -> StateMap:
         if None not in optional:  # A part of them would not fit the initial values of the others.
             slots += filter(None, optional)
     follows_clock = any(scan.follows_clock for scan in scans)
+    timed = [state for scan in scans if scan.follows_clock for state in scan.states]
+    has_others = not all(scan.follows_clock for scan in scans)
     return StateMap(
-        arrays, slots, is_complete, optional=" and ".join(optional_scans), follows_clock=follows_clock
+        arrays,
+        slots,
+        is_complete,
+        optional=" and ".join(optional_scans),
+        follows_clock=follows_clock,
+        clock_slots=[slot.number for each in timed if has_others for slot in _slots(graph, each, "") if slot],
     )
 
 

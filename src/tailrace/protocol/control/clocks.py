@@ -7,6 +7,10 @@ be right. If the next step is behind too, it goes on from the new state, and oth
 That takes memory for one more version of the state. A large state has none, so its new clock counts from the
 second step. It would otherwise need half as much memory again, for the sake of one step.
 
+An analysis may have other scans beside those that follow the clock. They must neither lose their steps nor
+take in the one that failed. So there the second step goes on from the old state, less the slots that follow
+the clock.
+
 The task drivers and the coordinator all ask these functions, so they agree on a step's starting state.
 """
 
@@ -15,10 +19,15 @@ from typing import Any, TypeVar
 
 from msgspec.structs import replace
 
+from tailrace.protocol.control.jobs import StateMap
 from tailrace.protocol.control.placement import RESUMED, NewClock, Watermark
 from tailrace.protocol.state.snapshots import RestoreSource, Times
 
 AFTER_NEW_CLOCK = "starts afresh, since the simulation's time went back and stayed there"
+AVERAGES_AFTER_NEW_CLOCK = (
+    "starts its time averages afresh, since the simulation's time went back and stayed there. "
+    "Its other scans go on"
+)
 
 F = TypeVar("F", bound=Callable[..., Any])
 
@@ -53,17 +62,25 @@ def is_behind(watermark: Watermark, past: RestoreSource | None, time: float | No
     return time is not None and latest is not None and time < latest
 
 
-def starting_version(watermark: Watermark, past: RestoreSource | None, time: float) -> int | None:
-    """The version of the state that a step at this time starts from, or None for the initial state."""
-    if not is_behind(watermark, past, time):
-        return watermark.state_version
-    return watermark.new_clock.state_version if watermark.new_clock else None
+def starting_state(
+    watermark: Watermark, past: RestoreSource | None, states: StateMap, time: float | None
+) -> tuple[int | None, list[int]]:
+    """The state that a step at this time starts from: its version, and the slots to leave out of it.
+
+    The version of the initial state is None.
+    """
+    if not (states.follows_clock and is_behind(watermark, past, time)):
+        return watermark.state_version, []
+    if states.clock_slots:
+        return watermark.state_version, states.clock_slots
+    return watermark.new_clock.state_version if watermark.new_clock else None, []
 
 
 def after_step_behind(
-    watermark: Watermark, past: RestoreSource | None, step: int, time: float, *, keep: bool
+    watermark: Watermark, past: RestoreSource | None, states: StateMap, step: int, time: float, *, keep: bool
 ) -> tuple[Watermark, str]:
     """The watermark once such a step has made its state, and why the step fails all the same, if it does."""
+    keep, remark = (False, AVERAGES_AFTER_NEW_CLOCK) if states.clock_slots else (keep, AFTER_NEW_CLOCK)
     if (first := watermark.new_clock) is None:
         latest = _latest_time(watermark, past)
         assert latest is not None
@@ -71,9 +88,7 @@ def after_step_behind(
         return replace(watermark, new_clock=NewClock(time, step if keep else None)), failure
     since, first_time = (step, time) if first.state_version is None else (first.state_version, first.time)
     times = Times(first_time, time)
-    return replace(
-        watermark, state_version=step, since=since, remark=AFTER_NEW_CLOCK, times=times, new_clock=None
-    ), ""
+    return replace(watermark, state_version=step, since=since, remark=remark, times=times, new_clock=None), ""
 
 
 def after_refusal(watermark: Watermark, state_time: float) -> Watermark:

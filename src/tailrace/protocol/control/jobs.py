@@ -164,6 +164,8 @@ class StateMap(Struct, frozen=True):
     """In words, what those scans hold that may start afresh while the others go on."""
     follows_clock: bool = False
     """Whether a scan needs times that do not go back, so that a new clock needs a new state."""
+    clock_slots: list[int] = []
+    """The numbers of those scans' slots, if the analysis has other scans too."""
 
     @property
     def coverage(self) -> str:

@@ -52,6 +52,8 @@ class Carry(Message):
     """In place of the payload: it is the one that this executor emitted for the latest step."""
     blobs: list[BlobId] = []
     """All of them have been sent. They are read-only, and valid until `Retain` drops the step."""
+    afresh: list[int] = []
+    """The numbers of the slots that are to start from their initial values all the same."""
 
 
 class Retain(Message):

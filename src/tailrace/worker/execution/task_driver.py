@@ -330,16 +330,13 @@ class TaskDriver:
             self._starts_from = cursor.watermark
         return min((step for step in self._windows if step >= self._starts_from.step), default=None)
 
-    def _starting_version(self, step: int) -> int | None:
-        watermark, timestamp = self._starts_from, self._timestamps.get(step)
-        if not (self.analysis.spec.states.follows_clock and timestamp):
-            return watermark.state_version
-        return clocks.starting_version(
-            watermark, self._view.pipelines[self._pipeline.id].past, timestamp.time
-        )
+    def _starting_state(self, step: int) -> tuple[int | None, list[int]]:
+        timestamp, past = self._timestamps.get(step), self._view.pipelines[self._pipeline.id].past
+        time = timestamp.time if timestamp else None
+        return clocks.starting_state(self._starts_from, past, self.analysis.spec.states, time)
 
     def _states(self, step: int) -> list[m.Key]:
-        state_version = self._starting_version(step)
+        state_version, _ = self._starting_state(step)
         return (
             []
             if state_version is None
@@ -357,7 +354,8 @@ class TaskDriver:
         if self.analysis.spec.states.follows_clock and step not in self._timestamps:
             return
         if all(map(self._can_build_on, keys := self._states(step))):
-            unchanged = self._unchanged if self._carried == self._starting_version(step) else set()
+            version, afresh = self._starting_state(step)
+            unchanged = self._unchanged if self._carried == version else set()
             self._carried, self._unchanged = step, set()
             self._in_use[step] = [*map(self._replicas.get, keys)]
             for partition, item in zip_longest(self._state_partitions, self._in_use[step]):
@@ -365,7 +363,7 @@ class TaskDriver:
                 for message, blob in blobs.messages(parts):
                     self._machine.send(self.link, message, blob)
                 packed = item.payload if item and not again else b""
-                self._machine.send(self.link, tasks.Carry(step, partition, again, [*parts]), packed)
+                self._machine.send(self.link, tasks.Carry(step, partition, again, [*parts], afresh), packed)
 
     def _can_build_on(self, key: m.Key) -> bool:
         """Whether a step may start from this state.

@@ -43,6 +43,7 @@ class Coordinator:
             self._steers = ""
         self._state_partitions = set(analysis.spec.state_bytes)
         self._has_scans = bool(self._state_partitions and analysis.spec.states.slots)
+        self._states = analysis.spec.states
         self._follows_clock = self._has_scans and analysis.spec.states.follows_clock
         self._state_workers = sorted(
             {view.primary(partition, self._pipeline) for partition in self._state_partitions}
@@ -160,7 +161,9 @@ class Coordinator:
         elif self._follows_clock and state_version == step and clocks.is_behind(watermark, self._past, time):
             assert time is not None
             keep = clocks.keeps_second_state(self._view.pipelines[self._pipeline.id].at_once)
-            watermark, failure = clocks.after_step_behind(watermark, self._past, step, time, keep=keep)
+            watermark, failure = clocks.after_step_behind(
+                watermark, self._past, self._states, step, time, keep=keep
+            )
             if failure:
                 ended, payload = m.Ended(self._pipeline.id, step, "failed", failure), b""
         else:
