@@ -8,6 +8,7 @@ import signal
 import subprocess
 import sys
 from pathlib import Path
+from types import SimpleNamespace
 
 import filelock  # noqa: F401  # It tries `flock` as it is imported.
 import pytest
@@ -15,6 +16,7 @@ import pytest
 from tailrace import storage
 from tailrace.campaign import files
 from tailrace.protocol.state.snapshots import History
+from tailrace.recording.captures import CaptureSaver
 
 STATES = Path(__file__).parents[1] / "samples" / "states-1"
 HOLDER = """import sys, pathlib
@@ -135,3 +137,18 @@ def test_a_state_is_copied_to_the_disk_and_not_only_to_its_cache(tmp_path, monke
     )
     files.copy_state(source, copy := tmp_path / "copy")
     assert synced == {str(copy), *(str(copy / each.name) for each in source.iterdir())}
+
+
+def test_a_capture_waits_for_the_disk_however_long_it_is_full(tmp_path, monkeypatch):
+    pauses, saved = [], []
+    monkeypatch.setattr(storage, "time", SimpleNamespace(sleep=pauses.append, monotonic=lambda: sum(pauses)))
+
+    def save(path):
+        if sum(pauses) < 3600:
+            raise OSError(errno.ENOSPC, "No space left on device")
+        saved.append(path.name)
+
+    held = {"event": [SimpleNamespace(step=3, nbytes=8, save=save)]}
+    job = SimpleNamespace(run="a", captures=lambda: held, results=lambda analysis: iter(()))
+    CaptureSaver(tmp_path, 100).follow(job)
+    assert saved == ["step-3-a.zarr"]
