@@ -54,7 +54,7 @@ class RunJob(Job):
 
     @cached_property
     def spec(self) -> JobSpec:
-        return loops.call(self._directory.fetch(self._entry.document, JobSpec))
+        return loops.call(self._directory.fetch(self._entry.outline, JobSpec))
 
     def labels(self, analysis: str) -> dict[str, Labels]:
         return self.spec.by_name()[self._known(analysis)].labels

@@ -4,12 +4,16 @@ import random
 from itertools import pairwise
 from unittest import mock
 
+import numpy as np
 import pytest
 
+from tailrace.graph import compile_job, source
+from tailrace.protocol.arrays import declaration
+from tailrace.protocol.control.jobs import JobSpec
 from tailrace.protocol.state_machine import TICK_S
 from tailrace.protocol.timeouts import TIMEOUTS
+from tailrace.protocol.wire import documents, tasks
 from tailrace.protocol.wire import messages as m
-from tailrace.protocol.wire import tasks
 from tailrace.scheduler.flow.credit import SUSPENDED
 from tests.checker.judge import USED
 from tests.simulated import users
@@ -176,3 +180,25 @@ def test_ten_jobs_on_three_levels_cost_the_scheduler_16_messages_a_step_at_most(
     world.run(10)
     assert cluster.scheduler.messages <= 16 * 10
     assert all(node.machine.outbox.totals["skipped"] == 0 for node in simulation.nodes)
+
+
+def test_no_process_keeps_the_programs_of_a_job_that_is_over():
+    def most_bytes():
+        held = [node.machine._documents for node in story.cluster.workers]
+        held.append(story.cluster.scheduler.machine.registry.documents)
+        return max(sum(map(len, each.values())) for each in held)
+
+    story, table = Story(), np.random.default_rng(0).random(100_000)
+    x = source("", declaration.assemble(users.declarations(SIZE))["x"])
+    looked_up = x.sum(axis=1).apply(lambda total: table[total % len(table)], shape=(), dtype=float)
+    submitter = users.Submitter(story.world, 200, compile_job("", {"entry": looked_up}, None))
+    story.world.start("submitter200", submitter)
+    assert story.world.run(20, lambda: submitter.done)
+    assert most_bytes() > table.nbytes / 2
+    story.cancel(200)
+    assert most_bytes() < table.nbytes / 10
+    story.world.kill(story.cluster.scheduler)
+    story.cluster.restart_scheduler()
+    assert story.finish() == []
+    outline = story.cluster.scheduler.machine.registry.documents["200"]
+    assert [each.name for each in documents.unpack(outline, JobSpec).analyses] == ["entry"]

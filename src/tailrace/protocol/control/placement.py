@@ -191,6 +191,9 @@ class JobEntry(Struct, frozen=True):
     due_from: int | None = None
     """For a recipe that came before its run's first put: that step. Those that it misses are `skipped`."""
 
+    has_outline: bool = False
+    """Whether its document is large, and so is kept only until the job is over. See `documents.outline`."""
+
     def by_name(self) -> dict[str, Pipeline]:
         """Each analysis' pipeline, under the analysis' own name."""
         found = {
@@ -209,6 +212,12 @@ class JobEntry(Struct, frozen=True):
 
     @property
     def document(self) -> str:
+        """The name of its `JobSpec`, programs and all."""
+        return f"{self.id}-whole" if self.has_outline else self.outline
+
+    @property
+    def outline(self) -> str:
+        """The name of a `JobSpec` that may lack the programs, and that outlives the job."""
         return str(self.id)
 
     @property
@@ -333,7 +342,8 @@ class Placement(Struct, frozen=True):
         return {pipeline.id: pipeline for job in self.jobs for pipeline in job.pipelines}
 
     def documents(self) -> set[str]:
-        named = {self.run, *(name for job in self.jobs for name in (job.run, job.document))}
+        named = {self.run, *(name for job in self.jobs for name in (job.run, job.outline))}
+        named.update(job.document for job in self.jobs if not job.is_over)
         return (named - {""}) | {each.document for each in self.campaigns if each.is_active}
 
     def snapshots(self) -> list[Snapshot]:

@@ -8,11 +8,11 @@ import numpy as np
 from msgspec import Struct, msgpack
 from msgspec.structs import replace
 
-from tailrace.protocol.arrays import boxes
+from tailrace.protocol.arrays import boxes, index_lists
 from tailrace.protocol.arrays.declaration import Layout
 from tailrace.protocol.arrays.index_lists import Digests
 from tailrace.protocol.arrays.summaries import SUMMARY, SummarySpec
-from tailrace.protocol.control.jobs import AnalysisSpec, JobSpec, Read
+from tailrace.protocol.control.jobs import AnalysisSpec, JobSpec, Program, Read
 from tailrace.protocol.state_machine import Payload
 
 MOST_STEPS = 64
@@ -66,6 +66,26 @@ def pack(document: Run | JobSpec) -> bytes:
 
 def unpack(packed: Payload, kind: type[Document]) -> Document:
     return msgpack.decode(zlib.decompress(packed), type=kind)
+
+
+def outline(job: JobSpec) -> JobSpec:
+    """What is still read of a job once it is over: no program, and only the last index of each list."""
+    analyses = [
+        replace(
+            each,
+            program=Program({}, {}, {}),
+            index_lists={
+                name: packed[-index_lists.DTYPE.itemsize :] for name, packed in each.index_lists.items()
+            },
+        )
+        for each in job.analyses
+    ]
+    return replace(job, analyses=analyses)
+
+
+def inline_bytes(analysis: AnalysisSpec) -> int:
+    """The size of the program and the index lists that the analysis has in its job's document."""
+    return analysis.program.nbytes + sum(map(len, analysis.index_lists.values()))
 
 
 def union(reads: Iterable[Read]) -> list[Read]:

@@ -30,6 +30,8 @@ from tailrace.scheduler.placement import assignment, memory_plan, quotas
 from tailrace.scheduler.placement.demand import Bytes, Claim, Demand
 
 RETAINED_JOBS = 32
+RETAINED_PROGRAM_BYTES = 128 << 10
+"""A job that is over keeps programs of up to this size, which saves sending a second document."""
 RETAINED_FENCES = 16
 WORTHWHILE_BYTES = 4 << 20
 WORTHWHILE_SHARE = 0.2
@@ -134,7 +136,9 @@ class JobRegistry:
             names = ", ".join(repr(each.name) for each in hung)
             return f"the steps that a hung analysis holds would leave no room for another. Cancel {names}."
         self._apply(job, spec, plan)
-        self.documents[str(request.job)] = packed
+        self.documents[job.document] = packed
+        if job.has_outline:
+            self.documents[job.outline] = documents.pack(documents.outline(spec))
         return ""
 
     def _validate(self, request: Submit, packed: Payload) -> JobSpec | str:
@@ -225,6 +229,7 @@ class JobRegistry:
             request.priority,
             order=spec.order,
             campaign=campaign,
+            has_outline=sum(map(documents.inline_bytes, spec.analyses)) > RETAINED_PROGRAM_BYTES,
         )
 
     def _apply(self, job: JobEntry, spec: JobSpec, plan: _Plan) -> None:

@@ -18,6 +18,7 @@ import numpy as np
 from tailrace.protocol.control import clocks, memory
 from tailrace.protocol.control.jobs import COORDINATOR, AnalysisSpec
 from tailrace.protocol.control.placement import Member, Placement
+from tailrace.protocol.wire import documents
 from tailrace.protocol.wire.documents import COPY_BYTES_PER_S, LEAST_SLOTS, MOST_STEPS, buffer_slots
 from tailrace.scheduler.placement.demand import Bytes, Claim, Demand
 
@@ -183,6 +184,8 @@ class _Loads:
             # An executor keeps what it renews, and has two more versions of the state that it is updating.
             tasks += memory.EXECUTOR_BASE_BYTES + 2 * max(spec.state_bytes.values(), default=0)
             tasks += self.renewed(spec, copies=1)
+            # Every worker has the job's document, both packed and opened.
+            state += 2 * round(documents.inline_bytes(spec), -6)
             if spec.manifest:
                 # The coordinators hold the whole program, and each executor unpacks its own share.
                 state += self.of_partitions({COORDINATOR: round(spec.manifest.nbytes, -6)}, copies=2)

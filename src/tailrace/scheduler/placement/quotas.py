@@ -38,8 +38,8 @@ class Quotas:
             del known[forgotten]
         for job in jobs:
             if any(pipeline.room and pipeline.id not in known for pipeline in job.pipelines):
-                spec = documents.unpack(packed[job.document], JobSpec)
-                known |= {job.id + n: (job.document, each.shards) for n, each in enumerate(spec.analyses)}
+                spec = documents.unpack(packed[job.outline], JobSpec)
+                known |= {job.id + n: (job.outline, each.shards) for n, each in enumerate(spec.analyses)}
             for pipeline in job.pipelines:
                 if pipeline.room and (shards := known[pipeline.id][1]):
                     steps = _captured_steps(pipeline) if job.is_over else _most_steps(shards, pipeline.room)
