@@ -55,9 +55,9 @@ class End:
 
     @property
     def is_probed(self):
-        """Workers watch the machines of all their ranks, and the scheduler that of a waiting rank 0."""
+        """Workers watch the machines of their ranks, and the scheduler those of the waiting ones."""
         if isinstance(self.node.machine, Scheduler):
-            return isinstance(peer := self.other.node.machine, Rank) and peer.join.rank == 0
+            return isinstance(self.other.node.machine, Rank)
         return self.use is Use.CONTROL_LINK
 
 

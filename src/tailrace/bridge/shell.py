@@ -17,10 +17,10 @@ from tailrace.bridge.arrays.buffers import Reservation
 from tailrace.bridge.arrays.cutting import Arrays, Orders
 from tailrace.bridge.state_machine import Rank
 from tailrace.bridge.timing import StarvationDetector
-from tailrace.net import loops
+from tailrace.net import logs, loops
 from tailrace.net.connection import Connection
 from tailrace.net.shell import Shell
-from tailrace.net.waiting import Waiting
+from tailrace.net.waiting import Waiting, logger
 from tailrace.protocol.state_machine import TICK_S, Ending, Link, Message, Payload
 from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire.messages import Beat, Route, TileCopy
@@ -71,7 +71,7 @@ class RankShell(Shell[Rank]):
         self._last_put = (0, -inf)
         """The latest step that had something to send, and when its put began."""
         self._catch_ups_asked = self._catch_ups_done = 0
-        self._waiting = Waiting("Tailrace's bridge")
+        self._waiting = Waiting("Tailrace's bridge", logs.in_background(logger))
 
     @property
     def waiting_for(self) -> str:

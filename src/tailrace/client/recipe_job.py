@@ -194,9 +194,7 @@ class RecipeJob(Job):
         began, waiting = time.monotonic(), Waiting()
         while True:
             campaign = self.campaign()
-            runs = [attempt.run for attempt in campaign.attempts]
-            later = campaign.attempts[runs.index(after.run) + 1 if after and after.run in runs else 0 :]
-            if later:
+            if later := _attempts_after(campaign, after):
                 return later[0]
             if not wait or not campaign.is_active:
                 return None
@@ -285,7 +283,8 @@ class RecipeResults(Results):
             if self._job.job_of(self._attempt):
                 raise
             self._current = None
-            self._raise_missed([self._attempt.run], self._next_step)
+            if all(job.run != self._attempt.run for job in self._job.runs()):
+                self._raise_missed([self._attempt.run], self._next_step)
             return None
         self._next_step = result.step + 1 if result else self._next_step
         return result
@@ -329,6 +328,16 @@ class RecipeResults(Results):
             first, end = min(each.first_step for each in segments), max(each.end for each in segments)
             if steps := asked.between(max(first, start), end):
                 raise ResultsMissed(self._analysis, steps)
+
+
+def _attempts_after(campaign: Campaign, after: Attempt | None) -> list[Attempt]:
+    """A job that never started may be withdrawn, and compiled again for the same run under another id."""
+    jobs = [attempt.job for attempt in campaign.attempts]
+    if after and after.job in jobs:
+        return campaign.attempts[jobs.index(after.job) + 1 :]
+    runs = [segment.run for segment in campaign.history.segments]
+    earlier = runs[: runs.index(after.run)] if after and after.run in runs else []
+    return [attempt for attempt in campaign.attempts if attempt.run not in earlier]
 
 
 def _warn_of_gaps(job: JobEntry) -> None:

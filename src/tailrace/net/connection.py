@@ -145,6 +145,9 @@ class Connection(asyncio.BufferedProtocol):
         """Gives the socket a control link's options, once the accepting side knows the link's use."""
         sockets.make_control_link(self._socket)
 
+    def limit_retries(self) -> None:
+        sockets.limit_retries(self._socket)
+
     def keep_probing(self) -> None:
         sockets.keep_probing(self._socket)
 

@@ -18,6 +18,7 @@ from tailrace.net.frames import Parser
 GREETING = struct.Struct("<8s24s16s")
 MAGIC = b"tailrace"
 PROOF_BYTES = 32
+OTHER_VERSION = "the peer runs Tailrace"
 
 
 def shake(token: bytes, write: Callable[[bytes], None], names: Sequence[str], *, dialled: bool) -> Parser:
@@ -33,7 +34,7 @@ def shake(token: bytes, write: Callable[[bytes], None], names: Sequence[str], *,
         raise ClusterError("the peer is not a Tailrace process")
     if version != GREETING.unpack(mine)[1]:
         named = version.rstrip(b"\0").decode(errors="replace")
-        raise ClusterError(f"the peer runs Tailrace {named!r}, and this process {__version__!r}")
+        raise ClusterError(f"{OTHER_VERSION} {named!r}, and this process {__version__!r}")
     # The dialler goes first, so that a stranger who connects gets nothing to test guesses against.
     my_role, their_role = (b"dial", b"take") if dialled else (b"take", b"dial")
     own, expected = my_role + mine + theirs, their_role + theirs + mine

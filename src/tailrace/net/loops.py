@@ -15,6 +15,7 @@ from typing import Any, TypeVar
 import uvloop
 
 from tailrace.errors import ClusterError
+from tailrace.net import logs
 
 BACKLOG = 4096
 WARNING_SIGNALS = (signal.SIGUSR1, signal.SIGUSR2, signal.SIGXCPU, signal.SIGALRM)
@@ -62,6 +63,7 @@ def serve(main: Callable[[asyncio.Event], Coroutine[Any, Any, None]]) -> None:
         error = context.get("exception")
         logging.getLogger("tailrace").error(context["message"], exc_info=error)
         if error and not isinstance(error, OSError):
+            log.wait()
             os._exit(1)  # The cluster survives a crash, but not a machine with a broken invariant.
 
     async def run() -> None:
@@ -73,7 +75,11 @@ def serve(main: Callable[[asyncio.Event], Coroutine[Any, Any, None]]) -> None:
 
     resource.setrlimit(resource.RLIMIT_CORE, (0, 0))  # A core file would put simulation data on a disk.
     ignore_warnings()
-    uvloop.run(run())
+    log = logs.move_to_background()
+    try:
+        uvloop.run(run())
+    finally:
+        log.wait()
 
 
 def ignore_warnings() -> None:

@@ -15,8 +15,8 @@ class Waiting:
     It logs a warning, so that the line reaches standard error even in a program that has not set up logging.
     """
 
-    def __init__(self, who: str = "Tailrace") -> None:
-        self._who = who
+    def __init__(self, who: str = "Tailrace", log: logging.Logger = logger) -> None:
+        self._who, self._log = who, log
         self._reason = self._said = ""
         self._since = 0.0
 
@@ -26,4 +26,4 @@ class Waiting:
             self._reason, self._since = reason, time.monotonic()
         elif reason not in ("", self._said) and time.monotonic() - self._since >= GRACE_S:
             self._said = reason
-            logger.warning("%s is waiting for %s", self._who, reason)
+            self._log.warning("%s is waiting for %s", self._who, reason)

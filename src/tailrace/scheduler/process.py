@@ -94,8 +94,8 @@ class _SchedulerShell(Shell[Scheduler]):
                 self._say(reason)
                 self.machine.send(link, Wait(reason, fatal=True))
                 return
-            if message.rank == 0:
-                self.watch_peers_machine(link)
+            self.watch_peers_machine(link)
+            self.connections[link].limit_retries()  # Keepalive never runs while a reminder is unanswered.
         self._audit.received(link, message, payload)
         super().received(link, message, payload)
 

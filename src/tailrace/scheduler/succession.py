@@ -16,6 +16,7 @@ from tailrace.errors import ClusterError
 from tailrace.net import contact
 from tailrace.net.calls import Caller, RefusedError
 from tailrace.net.contact import TOKEN_VARIABLE, Contact
+from tailrace.net.handshake import OTHER_VERSION
 from tailrace.net.locator import WATCH_S, Locator
 from tailrace.protocol.state_machine import SCHEDULER
 from tailrace.protocol.wire.messages import Count, Counted
@@ -45,8 +46,9 @@ async def find_predecessor(contact_file: Path) -> Predecessor:
             await caller.ask(SCHEDULER, Count(), Counted)
     except RefusedError:
         return Predecessor.ENDED
-    except ClusterError:
-        return Predecessor.SILENT
+    except ClusterError as error:
+        if OTHER_VERSION not in str(error):
+            return Predecessor.SILENT
     raise ClusterError(
         f"the scheduler of {contact_file} is still running: stop it, or choose another contact file"
     )

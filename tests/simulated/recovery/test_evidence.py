@@ -165,3 +165,15 @@ def test_all_ranks_leave_two_workers_that_were_given_up_but_still_answer_them():
     assert world.run(
         25, lambda: all(gone.isdisjoint(node.machine.session.links.holders) for node in simulation.nodes)
     )
+
+
+def test_a_waiting_rank_whose_machine_has_lost_power_does_not_clash_with_the_next_simulation():
+    world = World(random.Random(0))
+    Cluster(world, 2)
+    ghost, never_started = Simulation(world, 2, 0.2, name="ghost").nodes
+    world.kill(never_started)
+    world.run(2)
+    world.kill(ghost, silently=True)
+    world.run(5)
+    following = Simulation(world, 2, 0.2, name="next")
+    assert world.run(5, lambda: all(node.machine.connected for node in following.nodes))

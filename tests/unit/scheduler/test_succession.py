@@ -17,6 +17,7 @@ from tailrace.scheduler.recovery import epochs
 from tailrace.scheduler.recovery.reports import age
 from tailrace.scheduler.recovery.takeover import Predecessor
 from tailrace.scheduler.state_machine import Scheduler
+from tests.cluster.cli.test_startup import peer_of_version
 from tests.unit.machines import RANK_TIMEOUT_TICKS, Driver, member
 
 marks = st.integers(0, (1 << epochs.MARK_BITS) - 1)
@@ -57,6 +58,13 @@ def test_a_port_that_takes_a_connection_and_says_nothing_is_no_sign_of_an_end(tm
             port.listen()
         contact.write(path := tmp_path / "contact.json", contact.Contact(*port.getsockname(), "token"))
         assert asyncio.run(succession.find_predecessor(path)) is fate
+
+
+def test_a_living_scheduler_of_another_version_keeps_its_file(tmp_path):
+    with peer_of_version("0.5.0") as port:
+        contact.write(path := tmp_path / "contact.json", contact.Contact("127.0.0.1", port, "token"))
+        with pytest.raises(ClusterError, match="still running"):
+            asyncio.run(succession.find_predecessor(path))
 
 
 def test_only_a_file_that_no_scheduler_wrote_begins_a_new_cluster(tmp_path):

@@ -358,7 +358,8 @@ class Campaigns:
         assert first_step is not None
         known = restore_sources.with_saved(self._with_live_states(campaign, 0), offer.compiled.saved)
         history = lineage.with_run(known, _segment(run, first_step))
-        digest = hashlib.sha256(f"{campaign.id} {run.id}".encode()).digest()
+        # Compiling again may give another program, which a worker that was away must not take for the first.
+        digest = hashlib.sha256(f"{campaign.id} {placement.epoch} {self._table.revision}".encode()).digest()
         job_id, kept = (int.from_bytes(digest[:8]) >> 4) + 1, campaign.history.snapshots
         error = offer.compiled.error
         pasts = [] if error else self._restore_sources(campaign, job_id, offer.packed, history)

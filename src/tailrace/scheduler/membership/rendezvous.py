@@ -21,8 +21,9 @@ class Rendezvous:
         self.joins: dict[Link, Join] = {}
         self.state = Wait("a simulation")
         self._waiting: list[Run] = []
-        """The whole simulations that are waiting, and whose first rank's machine still answers."""
+        """The whole simulations that are waiting."""
         self._unanswered: set[Link] = set()
+        """The ranks whose machines have stopped answering. They may be dead, so no run is formed of them."""
         self._directed: dict[Link, Join] = {}
         """The ranks that have been told where their workers are."""
         self._machine = machine
@@ -45,7 +46,7 @@ class Rendezvous:
         return {join.epoch for join in self.joins.values() if run and is_rank_of(run, join)}
 
     def machines(self) -> set[str]:
-        return {join.machine for join in self.joins.values()}
+        return {join.machine for link, join in self.joins.items() if link not in self._unanswered}
 
     def note_unanswered(self, link: Link, is_unanswered: bool) -> None:
         (self._unanswered.add if is_unanswered else self._unanswered.discard)(link)
@@ -68,7 +69,8 @@ class Rendezvous:
         """Forms a run if one is complete and there is no obstacle. Tells the others why they wait."""
         cohorts: dict[tuple[str, str], list[Link]] = defaultdict(list)
         for link, join in self.joins.items():
-            cohorts[join.cohort, join.simulation].append(link)
+            if link not in self._unanswered:
+                cohorts[join.cohort, join.simulation].append(link)
         judged, self._judged = self._judged, {}
         self.state, self._waiting = Wait("a simulation"), []
         # Ranks that come from a run go first. Of new simulations, the one that has waited longest does.
@@ -79,7 +81,7 @@ class Rendezvous:
             self._judged[cohort] = (links, verdict)
             if isinstance(verdict, Run) and not obstacle:
                 return verdict
-            if isinstance(verdict, Run) and self._unanswered.isdisjoint(links):
+            if isinstance(verdict, Run):
                 self._waiting.append(verdict)
             self.state = Wait(obstacle) if isinstance(verdict, Run) else verdict
             if isinstance(verdict, Wait) and any(other[1] != cohort[1] for other in cohorts):
