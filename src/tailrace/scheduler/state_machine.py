@@ -204,8 +204,9 @@ class Scheduler(Machine):
                     self.membership.blocklist.detour(self.placement, machine, primary, witness, self.ticks)
             case m.Unfit(pipeline, error), Running():
                 self._handle_unfit(worker, pipeline, error)
-            case m.Drained(self._epoch), Running():
+            case m.Drained() as drained, _:
                 self.absences.drained(name)
+                self.send(worker.link, drained)
             case m.Stalled(self._epoch), Running() as running:
                 running.stalled.add(worker.link)
                 if any(each.id == name for each in self._awaited()):  # A new epoch dials the links again.

@@ -11,7 +11,7 @@ from collections.abc import Set
 from msgspec.structs import replace
 
 from tailrace.protocol.control.jobs import JobSpec, Timestamp
-from tailrace.protocol.control.placement import Member, Placement
+from tailrace.protocol.control.placement import Member, Placement, Watermark
 from tailrace.protocol.control.progress_report import ContractSummary, ProgressReport
 from tailrace.protocol.control.run_state import RunState
 from tailrace.protocol.control.step_timings import StepTiming, TimingSummary
@@ -66,8 +66,6 @@ class Store(Machine):
         self._timestamps = Timestamps()
         self._peers = Peers(self)
         self._reconnection = Reconnection(self)
-        self._is_released = False
-        """Whether the scheduler has said that the serving workers hold everything without this one."""
         self._replicas = Replicas(
             self, self._peers, self.view, added=self._added, replicated=self._replicated
         )
@@ -97,7 +95,7 @@ class Store(Machine):
     @property
     def is_drained(self) -> bool:
         """Whether it is on the bench, and others have taken over everything that it held."""
-        return self._is_released or not (self.view.serving or self._replicas.items or self._replicas.results)
+        return not (self.view.serving or self._replicas.items or self._replicas.results)
 
     @property
     def leaving(self) -> bool:
@@ -106,7 +104,7 @@ class Store(Machine):
     @property
     def may_leave(self) -> bool:
         """Whether everything has been handed over, or there is nobody to take it."""
-        return self.is_drained or bool(self.refusal) or self.departure.is_pointless_to_wait(self.view)
+        return bool(self.refusal) or self.departure.may_go(self.view, self.is_drained)
 
     def leave(self) -> None:
         self.departure.is_wanted = True
@@ -158,11 +156,13 @@ class Store(Machine):
 
     def watch(self, heard: Set[Link]) -> None:
         self._dirty = True
-        self._scheduler_link.watch(self.running)
+        self._scheduler_link.watch(self.running, owes_run_state=bool(self._unannounced_commits()))
         if self._scheduler_link.is_dead:
             self._drop_scheduler_link()
         self._downloads.watch(heard)
-        self.departure.watch(self.view, self._scheduler_link.is_answered)
+        self.departure.watch(
+            self.view, has_scheduler=self._scheduler_link.is_answered, is_empty=self.is_drained
+        )
         self._reconnection.watch()
         for link in self._peers.watch(heard):
             self.hangup(link)
@@ -191,13 +191,16 @@ class Store(Machine):
         self._dirty = False
         if self._relay:
             self._relay.pass_up(self._progress(), self._scheduler_link.link)
+            # A scheduler seals when it loses a worker, so no further run state can come in this epoch.
+            if not self._scheduler_link.is_answered and (watermarks := self._unannounced_commits()):
+                self._commit(m.Committed(self.view.committed | watermarks))
         if self._relay and (suspects := self.suspects):
             self._scheduler_link.tell_once(m.Accuse(self.view.epoch, suspects))
         elif self.leaving and self.suspects:
             self._scheduler_link.tell_once(m.Stalled(self.view.epoch))
         for unfit in self.pipelines.unfit():
             self._scheduler_link.tell_once(unfit)
-        if self.running and self.is_drained:
+        if self.view.epoch and self.is_drained:
             self._scheduler_link.tell_once(m.Drained(self.view.epoch))
         if self.running and self._reconnection.has_healed:
             self._scheduler_link.tell_once(m.Healed(self.view.epoch))
@@ -231,7 +234,7 @@ class Store(Machine):
             case m.Wait():  # It applies again on a new link.
                 self._drop_scheduler_link()
             case m.Drained() if message.epoch == self.view.epoch:
-                self._is_released = True
+                self.departure.is_released = True
             case m.Fetch():
                 self._scheduler_link.tell(m.Fetched(message.name), self._documents.get(message.name, b""))
             case m.Fetched():
@@ -286,6 +289,8 @@ class Store(Machine):
                 self._ranks.take_link_report(worker, message)
             case RunState() if self._relay:
                 self._follow(message)
+            case m.Committed() if self._relay:
+                self._commit(message)
             case ProgressReport() if self._relay:
                 self._relay.hear(worker, message)
             case Timestamp() if self._relay:
@@ -387,7 +392,7 @@ class Store(Machine):
         self._timestamps.clear(new_run=placement.run != before.placement.run)
         self._peers.install(view, before)
         self._reconnection.install(view)
-        self._is_released = False
+        self.departure.is_released = False
         self._relay = Relay(self, self._peers, view) if view.serving else None
         self._replicas.install(view, fencing.rule(before, view))
         self._results.install(view)
@@ -434,6 +439,25 @@ class Store(Machine):
         self.pipelines.follow_run_state()
         self._replicas.collect()
         self._timestamps.drop_expired(run_state.schedule)
+
+    def _unannounced_commits(self) -> dict[int, Watermark]:
+        """On the root: the watermarks that it has heard of, and that have yet to go down the tree."""
+        view, merged = self.view, self._relay and self._relay.merged
+        if not merged or view.me != view.placement.root:
+            return {}
+        return {
+            pipeline: watermark
+            for pipeline, watermark in merged.pipelines.watermarks.items()
+            if (cursor := view.cursor(pipeline)) and cursor.watermark.step < watermark.step
+        }
+
+    def _commit(self, committed: m.Committed) -> None:
+        """Drops the states that are left behind, which makes room for the next admitted steps."""
+        assert self._relay
+        self.view.commit(committed.watermarks)
+        self._relay.pass_down(committed)
+        self.pipelines.follow_run_state()
+        self._replicas.collect()
 
     def _timestamp(self, timestamp: Timestamp) -> None:
         assert self._relay

@@ -1,14 +1,16 @@
 """One worker's picture of the cluster during an epoch.
 
-All of a store's parts read it. Only the store itself changes it, by `follow`, `amend` and `seal`.
+All of a store's parts read it. Only the store itself changes it, by `follow`, `commit`, `amend` and `seal`.
 """
 
 from collections.abc import Mapping
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from tailrace.protocol.control.jobs import AnalysisSpec, JobSpec
-from tailrace.protocol.control.placement import RESUMED, Pipeline, Placement
-from tailrace.protocol.control.run_state import RunState
+from tailrace.protocol.control.placement import RESUMED, Pipeline, Placement, Watermark
+from tailrace.protocol.control.run_state import Cursor, RunState
 from tailrace.protocol.wire.documents import Run, bytes_by_rank
 from tailrace.protocol.wire.messages import Key, Kind
 
@@ -42,10 +44,22 @@ class View:
         self.ranks = [rank for rank, primary in enumerate(placement.primaries) if primary == self.me]
         self.is_sealed = not self.epoch
         """Whether the epoch is over, or there has been none. A sealed worker starts no work."""
+        self.committed: dict[int, Watermark] = {}
+        """By pipeline: the commits that the root has announced since it lost the scheduler."""
         self.amend(placement, specs)
 
     def follow(self, run_state: RunState) -> None:
         self.run_state = run_state
+
+    def commit(self, watermarks: dict[int, Watermark]) -> None:
+        self.committed = watermarks
+
+    def cursor(self, pipeline: int) -> Cursor | None:
+        """The pipeline's cursor, with its latest known watermark."""
+        cursor, committed = self.run_state.cursors.get(pipeline), self.committed.get(pipeline)
+        if cursor and committed and committed.step > cursor.watermark.step:
+            return replace(cursor, watermark=committed)
+        return cursor
 
     def seal(self) -> None:
         self.is_sealed = True
@@ -165,7 +179,7 @@ class View:
             case Kind.STATE if (key.pipeline, key.step) in self._snapshots:
                 return False
             case Kind.STATE if key.pipeline in self.analyses or key.pipeline in self._holding_pipelines:
-                cursor = self.run_state.cursors.get(key.pipeline)
+                cursor = self.cursor(key.pipeline)
                 if (
                     cursor is None
                     or key.step >= cursor.watermark.step
@@ -200,7 +214,7 @@ class View:
             return pipeline.resume.capture_index is not None and pipeline.resume.capture_index.has_captured(
                 step
             )
-        cursor = self.run_state.cursors.get(pipeline.id)
+        cursor = self.cursor(pipeline.id)
         if cursor is None or step >= cursor.watermark.step:
             return True
         capture_index = cursor.watermark.capture_index

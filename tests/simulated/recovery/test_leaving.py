@@ -1,9 +1,12 @@
 """A worker that is told to stop stays while another could take its data, and no longer."""
 
+from unittest import mock
+
 import pytest
 
 from tailrace.protocol.state_machine import TICK_S
 from tailrace.protocol.timeouts import TIMEOUTS
+from tailrace.protocol.wire import messages as m
 from tests.simulated.scenario import LONG_S
 from tests.simulated.story import Story
 from tests.simulated.world import both_ways
@@ -107,3 +110,24 @@ def test_it_stops_without_a_machine_that_was_lost():
     story.world.run(5)
     story.world.kill(story.cluster.scheduler)
     assert story.world.run(TIMEOUTS.rejoin * TICK_S + 1, retire(story, others))
+
+
+def test_its_silent_standby_is_not_waited_for_though_its_handover_ends_during_a_seal():
+    story = Story(workers=5)
+    world, placement = story.world, story.scheduler.placement
+    leaving, standby = (world.nodes[placement.members[w].address] for w in placement.pair(0))
+    tell = leaving.machine._scheduler_link.tell
+
+    def seal_first(message, payload=b""):
+        if isinstance(message, m.Drained):
+            story.scheduler.seal()
+            world.flush_soon(story.cluster.scheduler)
+        tell(message, payload)
+
+    assert not {leaving, standby} >= {*coordinators(story)}
+    standby.paused = True
+    with mock.patch.object(leaving.machine._scheduler_link, "tell", seal_first):
+        assert world.run(20, retire(story, [leaving]))
+    world.run(5)
+    assert story.scheduler.waiting_for == ""
+    assert story.finish() == []

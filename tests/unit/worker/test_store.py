@@ -269,7 +269,9 @@ def test_a_benched_store_may_leave_only_once_it_has_handed_everything_over(store
     store.next_epoch(members=[member("b")], benched=[member("a")], standbys=[0])
     assert not store.machine.may_leave
     assert piece(0, 1) in store.confirm()
-    assert (store.machine.may_leave, store.take(SCHEDULER, m.Drained)) == (True, [m.Drained(2)])
+    assert (store.machine.may_leave, store.take(SCHEDULER, m.Drained)) == (False, [m.Drained(2)])
+    store.hear(SCHEDULER, m.Drained(2))
+    assert store.machine.may_leave
 
 
 def test_a_lone_worker_secures_a_piece_by_itself_but_not_while_another_may_be_joining(store):

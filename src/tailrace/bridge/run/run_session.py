@@ -49,7 +49,7 @@ class RunSession:
         self._votes: dict[int, Collection[int]] = {}
         """The steps that it has voted for, each with the pipelines that the offer withheld it from."""
         self._admitted_before = frozenset[int]()
-        """The steps that an earlier epoch admitted, for as long as this one may take them for mere offers."""
+        """The steps that an earlier epoch admitted, or that it put before their recall, while on offer."""
         self._adopted = (NO_REVISION, 0)
         """The latest revision whose contract it has taken up in this epoch, and from which step."""
         self._static_pieces: dict[int, tuple[m.Copy, Payload]] = {}
@@ -72,8 +72,9 @@ class RunSession:
     def hear(self, schedule: Schedule, position: int) -> None:
         if schedule.version <= self.schedule.version:
             return
+        put = (step for step in schedule.recalled if step < position and step in self.schedule.admitted)
+        self._admitted_before = self._admitted_before.union(put).intersection(schedule.offers)
         self.schedule = schedule
-        self._admitted_before = self._admitted_before.intersection(schedule.offers)
         self._outbox.judge(schedule)
         for step in self._votes.keys() - schedule.offers - set(schedule.admitted):
             if not position <= step < schedule.unknown_before:
@@ -247,6 +248,7 @@ class RunSession:
             solver.stall_s,
             self._admitted_before,
             frozenset(self._outbox.in_slots() if schedule.guarded_slots else ()),
+            released=schedule.open_recalls - self._admitted_before,
         )
         is_early = clock_s - self._told_at < (QUIET_S if self._rank else FIRST_RANK_QUIET_S)
         self.owes_report = is_early and told is not None and status.only_skips_after(told)

@@ -52,14 +52,24 @@ class Votes(Struct, frozen=True, array_like=True):
     """The offers that every rank voted for. None where there is no rank."""
     no: frozenset[int] = frozenset()
     admitted: frozenset[int] = frozenset()
-    """The offers that an earlier scheduler is known to have admitted."""
+    """The offers that are known to have been admitted, by an earlier scheduler or before their recall."""
+    released: frozenset[int] | None = None
+    """The recalled offers that no rank had put as admitted. None where there is no rank."""
 
     def merge(self, other: "Votes") -> "Votes":
-        return Votes(in_both(self.yes, other.yes), self.no | other.no, self.admitted | other.admitted)
+        return Votes(
+            in_both(self.yes, other.yes),
+            self.no | other.no,
+            self.admitted | other.admitted,
+            in_both(self.released, other.released),
+        )
 
     def adds_to(self, sent: "Votes") -> bool:
         new_yes = (self.yes or frozenset()) - (sent.yes or frozenset())
-        return bool(new_yes or self.no - sent.no) or self.admitted != sent.admitted
+        return bool(new_yes or self.no - sent.no) or (self.admitted, self.released) != (
+            sent.admitted,
+            sent.released,
+        )
 
 
 class ContractSummary(Struct, frozen=True, array_like=True):

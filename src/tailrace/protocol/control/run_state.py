@@ -103,10 +103,17 @@ class Schedule(Message):
 
     A rank without a free slot cannot vote. So on slow links, elements are then offered only for free slots.
     """
+    recalled: list[int] = []
+    """The future steps that were promised for a cancelled job alone. None is offered to another job."""
 
     @property
     def version(self) -> tuple[int, int]:
         return (self.epoch, self.serial)
+
+    @property
+    def open_recalls(self) -> frozenset[int]:
+        """The offers that had been admitted, and that each rank should release unless it has put them."""
+        return frozenset(self.recalled).intersection(self.offers)
 
     @property
     def decided(self) -> int:
@@ -216,7 +223,8 @@ class RunState(Message):
     def watermark_of(self, pipeline: Pipeline) -> Watermark:
         """How far the pipeline is known to have committed."""
         cursor = self.cursors.get(pipeline.id)
-        return cursor.watermark if cursor and not pipeline.ended else pipeline.resume
+        is_current = cursor and not pipeline.ended and cursor.watermark.step >= pipeline.resume.step
+        return cursor.watermark if cursor and is_current else pipeline.resume
 
     def end_of(self, pipeline: Pipeline) -> int:
         """The step at which the pipeline's results end, as far as that is known."""

@@ -289,6 +289,7 @@ class RankStatus(Message):
     stall_s: float = 0.0
     admitted: frozenset[int] = frozenset()
     in_slots: frozenset[int] = frozenset()
+    released: frozenset[int] = frozenset()
 
     def is_news_after(self, told: "RankStatus") -> bool:
         """Whether this status is worth sending after `told`.
@@ -299,7 +300,7 @@ class RankStatus(Message):
             return True
         return any(
             getattr(self, name) != getattr(told, name)
-            for name in ("position", "low", "adopted", "phase", "in_slots")
+            for name in ("position", "low", "adopted", "phase", "in_slots", "released")
         )
 
     def only_skips_after(self, told: "RankStatus") -> bool:
@@ -398,6 +399,12 @@ class NextState(Message):
 
     pipeline: int
     watermark: Watermark
+
+
+class Committed(Message):
+    """Down the relay tree, from a root that has lost the scheduler: how far each pipeline has committed."""
+
+    watermarks: dict[int, Watermark]
 
 
 # A worker and the scheduler.
@@ -532,7 +539,7 @@ class Unfit(Message):
 class Drained(Message):
     """Others hold everything that a benched worker held.
 
-    The worker says so, or the scheduler tells one whose handover has stalled.
+    The worker says so and the scheduler repeats it, or the scheduler tells one whose handover has stalled.
     """
 
     epoch: int
@@ -753,7 +760,8 @@ Wire: TypeAlias = (
     AnyCopy | Have | Want | Lack | Got | Beat
     | Join | Directions | Wait
     | Attach | Detach | Ping | Route | Assignment | Complaint | RankStatus | Schedule | Replicate | Replicated
-    | Hello | LinkReport | Alive | Padding | Routed | Saved | Ended | NextState | RunState | ProgressReport
+    | Hello | LinkReport | Alive | Padding | Routed | Saved | Ended | NextState | Committed
+    | RunState | ProgressReport
     | Register | Seal | Report | Install | Redirect | Pull | Amend | Fetch | Fetched
     | Accuse | Unreachable | Unfit | Drained | Healed | Stalled | CheckEpoch | EpochChecked | CheckedRanks
     | Describe | Overview | Count | Counted | Submit | Cancel | Hold | Steer | GiveUp | Answer

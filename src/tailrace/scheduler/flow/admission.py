@@ -14,7 +14,7 @@ from tailrace.protocol.control.progress_report import ProgressReport, RankSummar
 from tailrace.protocol.control.run_state import LATE_OFFER, GivenUp, RunState, Skip
 from tailrace.protocol.control.steering import Numbers
 from tailrace.protocol.wire.documents import LEAST_SLOTS
-from tailrace.scheduler.flow import leases, steering
+from tailrace.scheduler.flow import leases, recalls, steering
 from tailrace.scheduler.flow.credit import Cause, Credit, Grant, Refusal
 from tailrace.scheduler.flow.rate import Pace
 from tailrace.scheduler.placement.memory_plan import MAX_CREDITS, Budget
@@ -155,7 +155,12 @@ class Admission:
         self._budgets = {step: self._budgets.get(step, self.budget) for step in cut if self._running}
         self._jobs, self._running, self._planned = placement.jobs, placement.fed(), budget
         self._run_state = leases.end_cancelled(self.run_state, self._jobs)
+        if (run_state := self._with_recalls(self.run_state)) is not self.run_state:
+            self._run_state = leases.summarise(run_state, self._running, budget, heard=0)
         self._use(budget)
+
+    def _with_recalls(self, run_state: RunState) -> RunState:
+        return recalls.recall(run_state, self._running, self._inherited_offers)
 
     def _use(self, budget: Budget) -> None:
         self.budget = budget
@@ -203,14 +208,15 @@ class Admission:
         """Applies a progress report: admits the offers that all ranks voted for, and moves the leases on."""
         before, old, ranks = self.run_state, self.run_state.schedule, progress.ranks
         reached = old.reached if before.has_ended else max(old.reached, progress.reached)
-        agreed = (progress.votes.yes or frozenset()) | (progress.votes.admitted & self._inherited_offers)
-        agreed |= self._delivered_offers
+        recalled, (readmitted, released) = old.open_recalls, recalls.verdicts(old, progress)
+        agreed = (progress.votes.yes or frozenset()) - recalled | readmitted
+        agreed |= (progress.votes.admitted & self._inherited_offers) | self._delivered_offers
         won = [step for step in old.offers if step in agreed]
-        late = [step for step in old.offers if step in progress.votes.no and step not in won]
-        undecided = [step for step in old.offers if step not in won and step not in late]
+        late = [step for step in old.offers if step in progress.votes.no - recalled and step not in won]
+        undecided = [step for step in old.offers if step not in (*won, *late, *released)]
         # A rank that is leaving has the offers withdrawn. Those that an earlier scheduler may have admitted
         # first wait until every rank that is still there has said what it knows of them.
-        inherited = [step for step in undecided if step in self._inherited_offers]
+        inherited = [step for step in undecided if step in self._inherited_offers | recalled]
         offers = undecided if not ranks.left else [] if progress.present else inherited
         unknown_before = old.unknown_before
         if self.verdicts_unknown:
@@ -256,7 +262,7 @@ class Admission:
             leases.renew(self.run_state, self._jobs, progress, won), self._jobs, progress
         )
         self._run_state = leases.summarise(
-            run_state, self._running, self.budget, min(progress.low, passed.stop)
+            self._with_recalls(run_state), self._running, self.budget, min(progress.low, passed.stop)
         )
 
     def give_up_ranks(self, ranks_given_up: GivenUp) -> None:
@@ -271,12 +277,10 @@ class Admission:
 
     def hold_states(self, pipelines: Iterable[int]) -> None:
         """Has the workers keep these pipelines' present states, even once the pipelines move on."""
-        cursors = dict(self.run_state.cursors)
-        for pipeline in cursors.keys() & pipelines:
-            cursors[pipeline] = replace(
-                cursors[pipeline],
-                held=sorted({*cursors[pipeline].held, *cursors[pipeline].watermark.state_versions}),
-            )
+        cursors, wanted = dict(self.run_state.cursors), self.run_state.cursors.keys() & pipelines
+        for pipeline in (each for job in self._jobs for each in job.pipelines if each.id in wanted):
+            versions = {*cursors[pipeline.id].held, *self.run_state.watermark_of(pipeline).state_versions}
+            cursors[pipeline.id] = replace(cursors[pipeline.id], held=sorted(versions))
         self._run_state = replace(self.run_state, cursors=cursors)
 
     def release_states(self, *, keep: Set[int]) -> None:
@@ -294,7 +298,9 @@ class Admission:
     def publish(self, now: float) -> RunState | None:
         """Makes offers. Returns the run state if it should go out: rarely, while verdicts are far ahead."""
         is_first_skip = self.run_state.bottleneck and not self._sent.bottleneck  # The status should say so.
-        is_flooded = self._is_flooded and not is_first_skip
+        # A recall has to reach the ranks before `cancel` returns.
+        is_pressing = is_first_skip or self.run_state.schedule.open_recalls - self._sent.schedule.open_recalls
+        is_flooded = self._is_flooded and not is_pressing
         if is_flooded and now - self._sent_at < FLOODED_BATCH_S:
             return None
         self._admit_copies()  # They free the ranks' buffers for the offers.
@@ -310,7 +316,7 @@ class Admission:
             return None
         rate = self._pace.steps_per_s(now)
         runway_s = (self._sent.schedule.decided - self.run_state.schedule.reached) / rate if rate else 0.0
-        is_urgent = is_first_skip or self._urgent(self.run_state) != self._urgent(self._sent)
+        is_urgent = is_pressing or self._urgent(self.run_state) != self._urgent(self._sent)
         if not is_urgent and now - self._sent_at < min(runway_s / 4, BATCH_S):
             return None
         schedule = replace(self.run_state.schedule, serial=self.serial + 1)
@@ -360,7 +366,10 @@ class Admission:
             return
         if self._first_offer_at is None:
             self._first_offer_at = now
-        listed, rate = {*schedule.offers, *schedule.admitted}, self._pace.steps_per_s(now) or 0
+        listed, rate = (
+            {*schedule.offers, *schedule.admitted, *schedule.recalled},
+            self._pace.steps_per_s(now) or 0,
+        )
         ahead = min(self.budget.ahead, max(MIN_AHEAD, int(rate * AHEAD_S)))
         # An unbroken row of offers is simply extended. Only a new row has to lead the ranks.
         unbroken = schedule.reached in listed and schedule.reached + 1 in listed

@@ -1,4 +1,4 @@
-"""When a worker that has been told to stop may go without having handed its data over.
+"""When a worker that has been told to stop may go.
 
 It stays while another worker could take the data, which is any worker that is neither dead nor leaving too.
 The scheduler normally knows whether there is one. Without a scheduler nothing can be handed over, so the
@@ -15,6 +15,8 @@ from tailrace.worker.view import View
 class Departure:
     def __init__(self, machine: Machine) -> None:
         self.is_wanted = False
+        self.is_released = False
+        """Whether the scheduler has said in this epoch that it counts on this worker for nothing."""
         self._machine = machine
         self._probes: dict[Link, str] = {}
         self._ruled_out: set[str] = set()
@@ -23,17 +25,23 @@ class Departure:
         """The peer that last answered that it stays."""
         self._unanswered_ticks = 0
         """For how long no scheduler has answered."""
+        self._empty_ticks = 0
+        """For how long the worker has been on the bench with nothing."""
         self._lonely_ticks = 0
         """For how long the worker has asked its peers, and none has answered that it stays."""
         self._has_scheduler_ended = False
 
     def has_takers(self, view: View) -> bool:
-        """Whether the cluster has data, and a known worker may be there to take it."""
-        return bool(view.placement.jobs and not view.placement.closing and self._takers(view))
+        """Whether the cluster may need this worker's data, and a known worker may be there to take it."""
+        is_needed = view.placement.jobs and not (view.placement.closing or self.is_released)
+        return bool(is_needed and self._takers(view))
 
-    def is_pointless_to_wait(self, view: View) -> bool:
-        if view.placement.closing:
+    def may_go(self, view: View, is_empty: bool) -> bool:
+        if self.is_released or view.placement.closing or not view.epoch:
             return True
+        # A scheduler that has not heard of the handover would go on waiting for this worker's silent standby.
+        if is_empty:
+            return bool(self._unanswered_ticks) or self._empty_ticks > TIMEOUTS.failover
         if self._unanswered_ticks <= TIMEOUTS.failover:
             return False
         # One fault cannot both end the scheduler and silence a peer. This is how a batch job that has lost a
@@ -44,7 +52,8 @@ class Departure:
     def scheduler_closed(self, ending: Ending) -> None:
         self._has_scheduler_ended = self._has_scheduler_ended or ending is not Ending.UNKNOWN
 
-    def watch(self, view: View, has_scheduler: bool) -> None:
+    def watch(self, view: View, *, has_scheduler: bool, is_empty: bool) -> None:
+        self._empty_ticks = self._empty_ticks + 1 if is_empty else 0
         if has_scheduler:
             self._unanswered_ticks = self._lonely_ticks = 0
             self._has_scheduler_ended = False

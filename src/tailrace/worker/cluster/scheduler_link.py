@@ -16,6 +16,8 @@ class SchedulerLink:
         self._told: list[Message] = []
         self._ignored_ticks = 0
         """The ticks since it accused a peer or asked to leave, which a scheduler answers with a seal."""
+        self._unheard_ticks = 0
+        """The ticks for which the scheduler has owed a run state, and has sent nothing."""
 
     def dial_if_due(self, register: Register) -> None:
         if self.link is None and self._machine.ticks >= self._dial_at:
@@ -23,7 +25,7 @@ class SchedulerLink:
             self.tell(register)
 
     def heard(self) -> None:
-        self._answered = True
+        self._answered, self._unheard_ticks = True, 0
 
     def closed(self) -> None:
         self.link, self._answered, self._told = None, False, []
@@ -45,9 +47,10 @@ class SchedulerLink:
     @property
     def is_dead(self) -> bool:
         """Whether the scheduler may have gone with its machine, which closes no link."""
-        return self._answered and self._ignored_ticks > TIMEOUTS.stall
+        return self._answered and max(self._ignored_ticks, self._unheard_ticks) > TIMEOUTS.stall
 
-    def watch(self, running: bool) -> None:
+    def watch(self, running: bool, *, owes_run_state: bool) -> None:
+        self._unheard_ticks = self._unheard_ticks + 1 if owes_run_state else 0
         self.stale_ticks = 0 if running and self._answered else self.stale_ticks + 1
         expects_seal = any(isinstance(message, Accuse | Register) for message in self._told)
         self._ignored_ticks = self._ignored_ticks + 1 if expects_seal and self._answered else 0

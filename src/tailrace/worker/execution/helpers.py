@@ -291,7 +291,7 @@ class HelperManager:
 
     def _unseeded(self, analysis: Analysis) -> list[int]:
         view, pipeline = self._view, analysis.pipeline
-        cursor = view.run_state.cursors.get(pipeline.id)
+        cursor = view.cursor(pipeline.id)
         if pipeline.resume.state_version != RESUMED or (cursor and cursor.watermark.state_version != RESUMED):
             return []
         own = (

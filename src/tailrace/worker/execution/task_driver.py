@@ -108,7 +108,7 @@ class TaskDriver:
     def follow_run_state(self) -> None:
         """Tells the executor which steps it may drop, and begins those that the run state has admitted."""
         run_state, pipeline = self._run_state, self._pipeline
-        if self.fetching or (cursor := run_state.cursors.get(pipeline.id)) is None:
+        if self.fetching or (cursor := self._view.cursor(pipeline.id)) is None:
             return
         if self._first is None:
             self._first = cursor.first
@@ -323,9 +323,9 @@ class TaskDriver:
     def _due(self) -> int | None:
         """Returns the next step whose starting state is known.
 
-        That news comes from the run state or from the coordinator's `NextState`, whichever arrives first.
+        That news comes down the relay tree or in the coordinator's `NextState`, whichever arrives first.
         """
-        cursor = self._run_state.cursors.get(self._pipeline.id)
+        cursor = self._view.cursor(self._pipeline.id)
         if cursor and cursor.watermark.step > self._starts_from.step:
             self._starts_from = cursor.watermark
         return min((step for step in self._windows if step >= self._starts_from.step), default=None)
@@ -408,8 +408,8 @@ class PeekDriver(TaskDriver):
 
     def _due(self) -> int | None:
         """Returns the step that may start now, and ends the steps whose starting state is gone."""
-        lender, run_state = self.state_pipeline, self._view.run_state
-        if (cursor := run_state.cursors.get(lender)) and cursor.watermark.step > self._starts_from.step:
+        lender = self.state_pipeline
+        if (cursor := self._view.cursor(lender)) and cursor.watermark.step > self._starts_from.step:
             self._starts_from = cursor.watermark
         for step in sorted(self._windows.keys() - self._finished) if self._state_partitions else ():
             if self._carried is not None and step <= self._carried:

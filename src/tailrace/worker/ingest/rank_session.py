@@ -13,6 +13,7 @@ from tailrace.protocol.control.progress_report import (
     in_both,
     some_ranks,
 )
+from tailrace.protocol.control.run_state import Schedule
 from tailrace.protocol.state_machine import Link
 from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire import messages as m
@@ -63,6 +64,12 @@ class RankSession:
         """The steps that it is known to have left pending. A rank that died may have had any accepted."""
         return self.end_marker.undelivered if self.end_marker else frozenset()
 
+    def releases(self, recalled: frozenset[int]) -> frozenset[int]:
+        """Those of the recalled steps that the rank is known not to have put as admitted."""
+        end = self.end_marker.key.step if self.end_marker else FOREVER
+        released = self.status.released if self.status else frozenset()
+        return frozenset(step for step in recalled if step in released or step >= end)
+
     def cannot_supply(self, step: int) -> bool:
         status = self.status
         return self.has_left or bool(status and 0 <= step < status.position and step not in status.holding)
@@ -86,13 +93,14 @@ def is_news(sessions: Mapping[int, RankSession], before: m.RankStatus | None, st
 
 
 def count_votes(
-    sessions: Mapping[int, RankSession], offers: frozenset[int], admitted: frozenset[int]
+    sessions: Mapping[int, RankSession], schedule: Schedule, admitted: frozenset[int]
 ) -> ProgressReport:
     """Merges the ranks' statuses into this worker's progress report.
 
     A worker without ranks votes too, so that every worker knows of each step that may be admitted. `admitted`
     has the steps that the worker itself knows an earlier scheduler to have admitted.
     """
+    offers, released = frozenset(schedule.offers), schedule.open_recalls
     yes, no, in_slots = offers, frozenset[int](), frozenset[int]()
     reached, low, since, stall_s, answered, adopted = 0, FOREVER, 0, 0.0, FOREVER, FOREVER
     putting = active = left = False
@@ -101,6 +109,7 @@ def count_votes(
     for session in sessions.values():
         status, reached = session.status, max(reached, session.reached)
         undelivered = in_both(undelivered, session.undelivered)
+        released = session.releases(released)
         if status:
             reached, stall_s = max(reached, status.position), max(stall_s, status.stall_s)
             failure, admitted = failure or status.failure, admitted | status.admitted
@@ -130,7 +139,7 @@ def count_votes(
     return ProgressReport(
         reached=reached,
         low=low,
-        votes=Votes(yes, no & offers, admitted & offers),
+        votes=Votes(yes, no & offers, admitted & offers, released),
         contracts=ContractSummary(answered, adopted, since),
         ranks=RankSummary(putting, active, left, disconnected, gone, failure, undelivered),
         stall_s=stall_s,

@@ -1,0 +1,73 @@
+"""A step that was promised for a cancelled job alone is not accepted, unless a rank had already put it."""
+
+import random
+
+import pytest
+
+from tests.checker.judge import USED
+from tests.simulated.story import SIZE, Story
+
+
+def behind_an_alert(seed=0, **options):
+    """Job 100 is too slow to get any further step, and job 200 gets all."""
+    story = Story(workers=3, **options)
+    story.world.rng.seed(seed)
+    story.submit(200, "corner", priority=1)
+    story.world.hung.add(100)
+    admission = story.scheduler.registry.admission
+    assert story.world.run(19, lambda: story.simulation.position in admission.run_state.schedule.withheld)
+    return story
+
+
+def verdicts(story):
+    """By step: what the ranks were told."""
+    rows = zip(*story.simulation.receipts, strict=True)
+    return [{receipt.status for receipt, _ in row} for row in rows]
+
+
+def finish(story):
+    story.world.run(3)
+    story.world.hung.clear()
+    story.simulation.last_step = story.simulation.position + 10
+    assert story.world.run(90, lambda: story.reader.done and all(story.simulation.closed))
+    assert all(told in ({"accepted"}, {"skipped"}) for told in verdicts(story))
+    return {got.step for got in story.results if got.status in USED}
+
+
+@pytest.mark.parametrize("waits", [False, True])
+def test_no_step_is_accepted_for_its_sake_once_cancel_has_returned(waits):
+    story = behind_an_alert(waits=waits, period_s=0.1)
+    story.cancel(200)
+    position = story.simulation.position
+    used = finish(story)
+    accepted = {step for step, told in enumerate(verdicts(story)) if told == {"accepted"}}
+    assert {step for step in accepted if step >= position} == {step for step in used if step >= position}
+    assert max(used) > position
+
+
+def test_a_step_that_one_rank_has_put_unseen_stays_accepted_on_all():
+    story = behind_an_alert(period_s=0.1)
+    simulation, ahead = story.simulation, story.simulation.nodes[3]
+    assert story.world.run(5, lambda: {*map(len, simulation.receipts)} == {simulation.position})
+    simulation.halted, ahead.paused, step = {0, 1, 2}, True, simulation.position
+    assert story.world.run(1, lambda: simulation.position > step)
+    simulation.halted.add(3)
+    story.cancel(200)
+    story.world.resume(ahead)
+    story.world.run(0.1)
+    simulation.go_on()
+    finish(story)
+    assert verdicts(story)[step : step + 2] == [{"accepted"}, {"skipped"}]
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_all_ranks_get_one_verdict_though_the_schedulers_machine_is_lost_meanwhile(seed):
+    rng = random.Random(seed)
+    story = behind_an_alert(seed, period_s=0.1, holds_gil=seed % 3 == 0, waits=seed % 2 == 0)
+    story.cluster.cancel(200)
+    story.world.run(rng.uniform(0, 0.03))
+    for node in (story.cluster.scheduler, story.primary(rng.randrange(SIZE))):
+        story.world.kill(node)
+    story.cluster.restart_scheduler()
+    story.world.run(10)
+    finish(story)
