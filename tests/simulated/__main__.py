@@ -1,17 +1,19 @@
 """Runs many seeds, or replays one: `python -m tests.simulated 0 20000`, `python -m tests.simulated 17`.
 
 Seeds from `crowds.FIRST_SEED` on run jobs that compete for credits and memory, and those from
-`priorities.FIRST_SEED` on run jobs below an alert.
+`priorities.FIRST_SEED` on run jobs below an alert. Those in `maintenance.SEEDS` replace workers amid faults.
 """
 
 import argparse
 import multiprocessing
 import traceback
 
-from tests.simulated import crowds, priorities, scenario
+from tests.simulated import crowds, maintenance, priorities, scenario
 
 
 def run(seed, trace=None):
+    if seed in maintenance.SEEDS:
+        return maintenance.run(seed, trace)
     if seed >= priorities.FIRST_SEED:
         return priorities.run(seed, trace)
     return (crowds if seed >= crowds.FIRST_SEED else scenario).run(seed, trace)

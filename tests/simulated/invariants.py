@@ -8,10 +8,11 @@ from tailrace.protocol.wire.messages import Kind
 from tailrace.scheduler.state_machine import Scheduler
 from tailrace.worker.state_machine import Store
 from tests.checker.judge import Violation
+from tests.simulated.last_copies import LastCopies
 
 
 class Invariants:
-    def __init__(self, cluster, simulation, storm, is_memory_least=False):
+    def __init__(self, cluster, simulation, storm, is_memory_least=False, checks_memory=True):
         """`is_memory_least` says that the workers may have no more than `submit` demands."""
         self.violations = []
         self.left_behind = [set() for _ in range(simulation.size)]
@@ -19,8 +20,10 @@ class Invariants:
         self._in_run = {}
         self._is_memory_least, self._workers_at_offer = is_memory_least, {}
         self._cluster, self._simulation, self._storm = cluster, simulation, storm
+        self._checks_memory = checks_memory and not storm
+        self.last_copies = LastCopies(cluster, self._require)
         self._holders = defaultdict(set)
-        """By step and rank: the workers that have ever held a tile of it, twice if one had no standby."""
+        """By kind, step and rank: the workers that have ever held such a copy, twice if one was alone."""
         self._committed = {}
         """By pipeline: the furthest that any coordinator has committed."""
         self._judged = [0] * simulation.size
@@ -29,7 +32,8 @@ class Invariants:
         cluster.world.check = self._check
 
     def _check(self, node):
-        if check := self._checks.get(type(node.machine)):
+        is_of_next_run = isinstance(node.machine, Rank) and node not in self._simulation.nodes
+        if not is_of_next_run and (check := self._checks.get(type(node.machine))):
             check(node.machine)
 
     def _require(self, holds, promise, step, what):
@@ -63,10 +67,15 @@ class Invariants:
                 break
             self._judged[rank] += 1
             if receipt.status == "accepted" and receipt.nbytes:
-                self._check_accepted(receipt.step, rank)
+                self._check_accepted(Kind.PIECE, receipt.step, rank)
+            if receipt.status == "accepted" and not (rank and receipt.nbytes):
+                self._check_accepted(Kind.EMPTY if rank else Kind.TIMESTAMP, receipt.step, rank)
 
-    def _check_accepted(self, step, rank):
-        """It no longer needs its rank: two workers have had it, or the lasting job has committed it."""
+    def _check_accepted(self, kind, step, rank):
+        """It no longer needs its rank: two workers have had it, or the lasting job has committed it.
+
+        Every pipeline needs rank 0's timestamp, and the evidence that a rank without bytes has put the step.
+        """
         pipelines = self._cluster.scheduler.machine.placement.pipelines()
         waiting = [
             pipeline
@@ -76,7 +85,8 @@ class Invariants:
             and pipeline not in self._cancelled
             and pipeline not in self._withheld.get(step, ())
             and watermark <= step
-            if step in pipelines[pipeline].steps and rank in reads and len(self._holders[step, rank]) < 2
+            if step in pipelines[pipeline].steps and (rank in reads or kind is not Kind.PIECE)
+            if len(self._holders[kind, step, rank]) < 2
         ]
         self._require(
             self._storm or not waiting,
@@ -92,14 +102,16 @@ class Invariants:
                 # The plan of memory leaves summaries out, as it does the items' own bookkeeping.
                 size_bytes += len(item.payload) * any(not part.summary for part in item.copy.parts)
                 steps.add(key.step)
-                self._holders[key.step, key.partition].add(store.member.id)
+            if key.kind in (Kind.PIECE, Kind.TIMESTAMP, Kind.EMPTY):
+                self._holders[key.kind, key.step, key.partition].add(store.member.id)
                 if view.serving and view.placement.standbys[view.me] == view.me:
-                    self._holders[key.step, key.partition].add("alone")
+                    self._holders[key.kind, key.step, key.partition].add("alone")
+        self.last_copies.check(store)
         for pipeline, coordinator in store.pipelines.coordinators.items():
             if coordinator.committed and pipeline in view.analyses:
                 watermark = max(coordinator.committed.step, self._committed.get(pipeline, (0,))[0])
                 self._committed[pipeline] = (watermark, view.analyses[pipeline].spec.reads)
-        if store.running and view.serving and view.run_state.complete and not self._storm:
+        if store.running and view.serving and view.run_state.complete and self._checks_memory:
             room_bytes = memory.divide(view.workers[view.me].memory_limit_bytes).data_bytes
             if self._is_memory_least:
                 room_bytes *= max(1, self._lost_since_offers(steps, len(view.placement.members)))
@@ -118,6 +130,7 @@ class Invariants:
     def _check_scheduler(self, scheduler):
         run_state = scheduler.registry.admission.run_state
         schedule = run_state.schedule
+        self.last_copies.follow(scheduler)
         self._withheld |= {step: schedule.withheld.get(step, ()) for step in schedule.offers}
         for step in schedule.offers:
             self._workers_at_offer.setdefault(step, len(scheduler.placement.members))

@@ -1,0 +1,102 @@
+"""Checks after every event that no worker drops, or leaves with, the last copy of something that is needed.
+
+What is needed is taken from the schedulers and the coordinators, and never from the worker that drops it.
+"""
+
+from tailrace.bridge.state_machine import Rank
+from tailrace.protocol.wire.messages import Kind
+from tailrace.scheduler.state_machine import Running
+
+
+class LastCopies:
+    def __init__(self, cluster, require):
+        self._cluster, self._require = cluster, require
+        self._stores, self._retired = {}, set()
+        """By store: its run and the keys that it held, after its latest event."""
+        self._scheduler, self._cursors, self._jobs = None, None, None
+        self._leases, self._ended = set(), set()
+        """Pairs of a pipeline and a step: those that are leased, and those whose leases have ended."""
+        self._committed = {}
+        """By pipeline: the furthest watermark of any coordinator."""
+        cluster.check_exit = self._check_exit
+
+    def follow(self, scheduler):
+        """Takes the leases from the scheduler that acted last."""
+        cursors, jobs = scheduler.registry.admission.run_state.cursors, scheduler.placement.jobs
+        if not isinstance(scheduler.phase, Running) or (cursors is self._cursors and jobs is self._jobs):
+            return
+        running = {each.id for job in scheduler.placement.running() for each in job.pipelines}
+        leases = {(each, step) for each in running & cursors.keys() for step in cursors[each].leased}
+        if scheduler is self._scheduler:
+            self._ended |= self._leases - leases
+        self._scheduler, self._cursors, self._jobs = scheduler, cursors, jobs
+        self._leases = leases - self._ended
+
+    def check(self, store):
+        for pipeline, coordinator in store.pipelines.coordinators.items():
+            known, watermark = self._committed.get(pipeline), coordinator.committed
+            if watermark and (known is None or watermark.step > known.step):
+                self._committed[pipeline] = watermark
+        run, before = self._stores.get(store, ("", set()))
+        self._stores[store] = (store.view.placement.run, held := set(store._replicas.items))
+        self._check_gone(store, run, before - held, "dropped")
+
+    def check_machines(self):
+        """Call it when the status does not say `recovering`: no machine has both copies of anything."""
+        stores = [node.machine for node in self._cluster.live_workers() if node.machine.view.serving]
+        for store in stores if len({each.member.machine for each in stores}) > 1 else ():
+            elsewhere = [each._replicas for each in stores if each.member.machine != store.member.machine]
+            for key in filter(store._replicas.is_replicated, store._replicas.items):
+                if (
+                    self._is_needed(key, store.view.placement.run)
+                    and store.view.holders(key)[0] == store.view.me
+                ):
+                    is_apart = any(replicas.get(key) for replicas in elsewhere)
+                    self._require(is_apart, "saved", key.step, f"only {store.member.machine} has {key}")
+
+    def _check_exit(self, store):
+        self._retired.add(store)
+        if any(not node.machine.leaving for node in self._cluster.live_workers()):
+            self._check_gone(store, *self._stores.get(store, ("", set())), "left with")
+
+    def _check_gone(self, store, run, keys, verb):
+        for key in sorted(keys) if self._scheduler else ():
+            if self._is_needed(key, run) and not self._is_elsewhere(key, run, store):
+                self._require(False, "saved", key.step, f"{store.member.id} {verb} the last copy of {key}")
+
+    def _is_needed(self, key, run):
+        jobs = self._scheduler.placement.running()
+        match key.kind:
+            case Kind.PIECE:
+                return any((pipeline, key.step) in self._leases for pipeline in key.readers)
+            case Kind.TIMESTAMP:
+                return any(
+                    (each.id, key.step) in self._leases and key.step not in _carried_timestamps(each)
+                    for job in jobs
+                    for each in job.pipelines
+                    if job.run == run
+                )
+            case Kind.STATE if key.step >= 0 and key.pipeline in self._committed:
+                is_running = any(each.id == key.pipeline for job in jobs for each in job.pipelines)
+                return is_running and key.step in self._committed[key.pipeline].state_versions
+        return False
+
+    def _is_elsewhere(self, key, run, store):
+        """A worker that has crashed in this epoch counts, since it may have confirmed its copy before."""
+        for node in self._cluster.world.nodes.values():
+            other = node.machine
+            if isinstance(other, Rank):
+                entry = other.outbox.entries.get(key.step) or other.outbox.parked.get(key.step)
+                if node.alive and entry and key in (entry.copies or ()):
+                    return True
+            elif other in self._stores and other is not store and other not in self._retired:
+                is_same_run = key.kind is not Kind.TIMESTAMP or other.view.placement.run == run
+                counts = node.alive or other.view.epoch >= store.view.epoch
+                if counts and is_same_run and key in other._replicas.items:
+                    return True
+        return False
+
+
+def _carried_timestamps(pipeline):
+    """The steps whose timestamps a draining pipeline has taken along in the placement."""
+    return {timestamp.step for timestamp in pipeline.draining.timestamps} if pipeline.draining else set()
