@@ -7,6 +7,7 @@ import dask
 import numpy as np
 import pytest
 
+from tailrace import evaluate
 from tests.unit.harness import Simulation
 
 DATA = np.arange(64.0).reshape(1, 8, 8)
@@ -57,6 +58,16 @@ def test_every_kind_of_callable_keeps_its_variables(call, callable_):
         analyses.append(CALLS[call](SIM["x"], eval(callable_, script)))
     assert_each_has_its_level(analyses)
     assert (script["Counter"]()(DATA) == (LEVELS[-1] < DATA)).all()
+
+
+def test_evaluate_leaves_a_class_able_to_see_its_variables_change():
+    script = {"__name__": "__main__"}
+    exec(SCRIPT, script)
+    for script["level"] in LEVELS:
+        results = evaluate(
+            lambda arrays: {"x": CALLS["apply"](arrays["x"], script["Counter"]())}, {"x": DATA}
+        )
+        np.testing.assert_array_equal(results["x"][0].value, script["level"] < DATA[0])
 
 
 def test_only_a_name_that_is_yet_to_be_defined_is_looked_up_later():

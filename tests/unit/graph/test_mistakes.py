@@ -136,3 +136,16 @@ MATRIX = np.stack([0.1 * COUNTS, 0.3 * COUNTS, np.sin(COUNTS)], 1)
 def test_numpy_calls_inside_map_give_numpys_answer(step, f):
     sim = Simulation({"x": step[None]}, (2,))
     np.testing.assert_allclose(sim.values(sim["x"].map(f))[0], f(step), atol=1e-12)
+
+
+@pytest.mark.xfail(strict=True, reason="bug 873")
+def test_an_integer_and_a_list_with_a_slice_between_them_index_as_in_numpy_inside_map():
+    step = np.arange(24.0).reshape(2, 3, 4)
+    sim = Simulation({"x": step[None]})
+    np.testing.assert_array_equal(sim.values(sim["x"].map(lambda a: a[1, :, [3, 0]]))[0], step[1, :, [3, 0]])
+
+
+@pytest.mark.xfail(strict=True, reason="bug 874")
+def test_a_derivative_takes_no_slope_against_a_stray_time():
+    sim = Simulation({"x": np.arange(6.0)[:, None]}, times=[0, 1, 2, 0, 4, 5])
+    assert {each.value[0] for each in sim.run(derivative(sim["x"])) if each.status == "ok"} == {1}
