@@ -28,7 +28,7 @@ asserted that a large lag is not saved, and now asserts that only where no scan 
 ## Cost
 
 Such an analysis keeps one more copy of the field for each step of its lag, on two workers and in each saved state. That holds for
-a sketched POD of a derivative too. The time was not measured.
+a sketched POD of a derivative too. The state of `time_average(derivative(x))` on a rank's 4 MiB grew from 12 to 16 MiB. The time was not measured.
 
 ## What did not work
 

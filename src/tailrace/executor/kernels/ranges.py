@@ -1,6 +1,7 @@
 """Arithmetic that rounds as float32 does, but has the range of float64."""
 
 from collections.abc import Callable, Sequence
+from contextlib import suppress
 from typing import Any
 
 import numpy as np
@@ -8,7 +9,13 @@ import numpy as np
 
 def in_range(function: Callable[..., Any], types: Sequence[np.dtype[Any] | None], *operands: Any) -> Any:
     """One operation on float64 arrays that stand for narrower `types`. A plain number has None."""
-    given = [x if dtype is None else x.astype(dtype) for x, dtype in zip(operands, types, strict=True)]
+    with suppress(FloatingPointError), np.errstate(over="raise", under="raise"):
+        narrow = np.asarray(function(*_narrowed(operands, types)))
+        if not any(
+            _is_tiny(x, narrow.dtype) for x, dtype in zip(operands, types, strict=True) if dtype is None
+        ):
+            return narrow.astype(np.result_type(narrow.dtype, np.float64))
+    given = _narrowed(operands, types)
     narrow, wide = np.asarray(function(*given)), function(*operands)
     are_in_range = np.True_
     for x, rounded, dtype in zip(operands, given, types, strict=True):
@@ -16,6 +23,10 @@ def in_range(function: Callable[..., Any], types: Sequence[np.dtype[Any] | None]
     # An operand that has underflowed may make no difference, as in a sum.
     is_same = narrow == np.asarray(wide).astype(narrow.dtype)
     return np.where(are_in_range | is_same, unless_out_of_range(narrow, wide), wide)
+
+
+def _narrowed(operands: Sequence[Any], types: Sequence[np.dtype[Any] | None]) -> list[Any]:
+    return [x if dtype is None else x.astype(dtype) for x, dtype in zip(operands, types, strict=True)]
 
 
 def unless_out_of_range(narrow: Any, wide: Any) -> Any:
