@@ -20,6 +20,8 @@ from tests.simulated.users import Simulation
 from tests.simulated.world import World
 
 FIRST_SEED = 2_000_000
+ON_TWO_MACHINES = 2_500_000
+"""From this seed on, the workers share two machines."""
 SIZE = 8
 ANALYSES = ("total", "chunked", "change", "rare", "corner")
 HANG_S = 30
@@ -32,15 +34,15 @@ def run(seed, trace=None):
     # With even blocks, the loss of a worker raises what a step takes on the others.
     blocks = users.rows_by_rank(4) if rng.random() < 0.6 else nullcontext()
     with blocks, mock.patch.object(memory, "DATA_SHARE", 40 / MACHINE_BYTES):
-        return _Crowd(rng, trace).run()
+        return _Crowd(rng, trace, 2 if seed >= ON_TWO_MACHINES else None).run()
 
 
 class _Crowd:
-    def __init__(self, rng, trace):
+    def __init__(self, rng, trace, machines):
         self.rng, self.note = rng, trace or (lambda *_: None)
         self.world = World(rng, rng.choice([0.0005, 0.005]), rng.choice([0.001, 0.01]))
         self.world.trace = trace
-        self.cluster = Cluster(self.world, rng.randint(3, 6))
+        self.cluster = Cluster(self.world, rng.randint(3, 6), machines)
         self.simulation = Simulation(
             self.world,
             SIZE,

@@ -5,6 +5,6 @@ import pytest
 from tests.simulated import crowds
 
 
-@pytest.mark.parametrize("number", [*range(6), 41, 67, 300_316])
+@pytest.mark.parametrize("number", [*range(6), 41, 67, 300_316, 500_000, 500_001])
 def test_the_promises_hold(number):
     assert crowds.run(crowds.FIRST_SEED + number) == []

@@ -59,6 +59,37 @@ def test_admitted_steps_fit_with_their_second_copies_after_a_worker_is_lost(work
     assert 0.7 * room_bytes < credits * most * 2 * MB <= room_bytes
 
 
+@pytest.mark.parametrize("machines", ["aabbbb", "aaabbb", "aabbcc", "aaabbbc", "aaaabbbbc"])
+def test_admitted_steps_fit_with_their_second_copies_after_a_machine_is_lost(machines):
+    credits = plan(limits=[1000 * MB] * len(machines), machines=machines).credits
+    for lost in set(machines):
+        left = machines.replace(lost, "")
+        survivors, _ = placed(limits=[1000 * MB] * len(left), machines=left)
+        most = max(sum(w in survivors.holders(rank) for rank in range(RANKS)) for w in range(len(left)))
+        assert 0 < credits * most * 2 * MB <= backlog_bytes(1000 * MB)
+
+
+def test_each_job_is_charged_for_its_own_copy_of_a_static_array():
+    def shortfall(jobs):
+        claims = [Claim(pipeline, 0, reading(10 * MB), job) for pipeline, job in enumerate(jobs)]
+        return memory_plan.plan(placement, Demand(run, claims)).shortfall
+
+    placement, demand = placed()
+    run = replace(demand.run, layouts={"x": replace(demand.run.layouts["x"], static=True)})
+    assert not shortfall([1] * 6) and not shortfall([1, 2])
+    assert "static arrays" in shortfall([1, 2, 3, 4, 5, 6])
+
+
+def test_a_recipe_has_room_for_a_restored_state_beside_the_whole_of_its_next():
+    def room(**changes):
+        state = {"state_bytes": dict.fromkeys(range(RANKS), 5 * MB), "snapshots": 1}
+        return plan([reading(**state, **changes)]).room
+
+    assert room(renewed_bytes=dict.fromkeys(range(RANKS), 1)) == room(
+        renewed_bytes=dict.fromkeys(range(RANKS), MB)
+    )
+
+
 @pytest.mark.parametrize(("limit", "ranks"), [(110 * MB, range(1)), (250 * MB, range(1, 6))])
 def test_a_small_worker_takes_what_it_can_hold_and_no_second_copies(limit, ranks):
     placement, demand = placed(limits=[limit, *[2000 * MB] * 3])

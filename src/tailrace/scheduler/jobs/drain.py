@@ -16,7 +16,7 @@ from tailrace.scheduler.placement.demand import Demand
 
 def start_draining(job: JobEntry, run_state: RunState, demand: Demand) -> tuple[JobEntry, dict[int, Cursor]]:
     """The job and its cursors, with all that they need to know of a run that is about to be forgotten."""
-    states = {pipeline: sum(spec.state_bytes.values()) for pipeline, _, spec in demand.claims}
+    states = {pipeline: sum(spec.state_bytes.values()) for pipeline, _, spec, _ in demand.claims}
     pipelines, cursors = [], {}
     for pipeline in job.pipelines:
         cursor = run_state.cursors[pipeline.id]
@@ -25,6 +25,8 @@ def start_draining(job: JobEntry, run_state: RunState, demand: Demand) -> tuple[
         is_finished = cursor.watermark.step >= run_state.end_of(pipeline)
         versions = 2 if not is_finished else 0 if job.campaign else 1
         size_bytes = int(copies / 2 * demand.pinned[pipeline.id].sum() + versions * states[pipeline.id])
+        if pipeline is job.pipelines[0]:
+            size_bytes += int(demand.static[job.id].sum())
         draining = Draining(run_state.end_of(pipeline), run_state.schedule.unknown_before, size_bytes)
         pipelines.append(replace(pipeline, phase=draining))
         cursors[pipeline.id] = replace(cursor, skips=[*run_state.skips, *cursor.skips], is_draining=True)

@@ -161,11 +161,11 @@ class JobRegistry:
         """Finds room and a first step for a job, or returns why there is none. It changes no job."""
         assert self.run
         claims = [
-            Claim(pipeline, request.priority, each)
+            Claim(pipeline, request.priority, each, request.job)
             for pipeline, each in enumerate(spec.analyses, request.job)
         ]
         rooms, plan, emptied = self._make_room(claims, placement)
-        is_light = memory_plan.is_light(claims, plan)
+        is_light = memory_plan.is_light(request.job, self._demand(claims), plan)
 
         def plan_from(priority: int) -> memory_plan.Budget:
             return self._plan_from(priority, claims, placement, emptied)
@@ -481,7 +481,7 @@ class JobRegistry:
         """
         assert self.run
         claims = [
-            Claim(pipeline.id, self.jobs[job_id].priority, analysis)
+            Claim(pipeline.id, self.jobs[job_id].priority, analysis, job_id)
             for job_id, spec in self._specs.items()
             for pipeline, analysis in zip(self.jobs[job_id].pipelines, spec.analyses, strict=True)
         ]

@@ -6,6 +6,7 @@ from itertools import pairwise
 from typing import NamedTuple, Self, TypeAlias
 
 import numpy as np
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from tailrace.protocol.arrays.boxes import Box
@@ -20,6 +21,7 @@ class Claim(NamedTuple):
     pipeline: int
     priority: int
     spec: AnalysisSpec
+    job: int = 0
 
 
 class Demand:
@@ -32,7 +34,7 @@ class Demand:
         """What the jobs of earlier runs still hold, by the number of ranks that it came from."""
         known = earlier._kinds if earlier and earlier.run is run else {}
         self._kinds: dict[int, list[int]] = {
-            id(spec): known.get(id(spec)) or _kinds_of_rank(spec, run) for _, _, spec in claims
+            id(spec): known.get(id(spec)) or _kinds_of_rank(spec, run) for _, _, spec, _ in claims
         }
         # Most ranks are like many others, so sizes are worked out for one rank of each kind.
         kinds = np.array([[0] * run.size, *self._kinds.values()])
@@ -43,7 +45,20 @@ class Demand:
             found = documents.bytes_by_rank(specs, run.layouts, samples, as_read=as_read)
             return np.array(found, np.float64)[kind_of.ravel()]
 
-        sent = pushdown.planned(claims, run.layouts, samples)
+        def part(spec: AnalysisSpec, *, static: bool) -> AnalysisSpec:
+            reads = {
+                rank: [read for read in spec.reads.get(rank, ()) if run.layouts[read.array].static == static]
+                for rank in samples
+            }
+            return replace(spec, reads=reads)
+
+        self.static: dict[int, Bytes] = {
+            job: sizes([part(claim.spec, static=True) for claim in claims if claim.job == job])
+            for job in {claim.job for claim in claims}
+        }
+        """By job: its own copy of the static arrays that it reads, which it keeps until it is over."""
+        changing = [(pipeline, priority, part(spec, static=False)) for pipeline, priority, spec, _ in claims]
+        sent = pushdown.planned(changing, run.layouts, samples)
         self._read = {claim.pipeline: sizes([spec]) for claim, spec in zip(claims, sent, strict=True)}
         self.passed: Bytes = sizes([claim.spec for claim in claims], as_read=True)
         """What each rank's `put` reads, which may be far more than it sends."""
@@ -54,7 +69,7 @@ class Demand:
         self.pinned: dict[int, Bytes] = {}
         """By pipeline: the tiles of a step that stay alive while that pipeline alone leases it."""
         largest = np.max([np.zeros(run.size), *self._read.values()], axis=0)
-        for pipeline, priority, spec in claims:
+        for pipeline, priority, spec, _ in claims:
             own = self._read[pipeline]
             apart = own <= tiles.own_copy_share(spec.depth) * largest
             self.pinned[pipeline] = np.where(apart, own, self.piece_from(priority))
@@ -71,7 +86,7 @@ class Demand:
         return other
 
     def is_of(self, claims: Sequence[Claim]) -> bool:
-        return [(n, p, id(spec)) for n, p, spec in claims] == [(n, p, id(spec)) for n, p, spec in self.claims]
+        return [(n, p, id(s)) for n, p, s, _ in claims] == [(n, p, id(s)) for n, p, s, _ in self.claims]
 
     def by_rank(self, by_partition: Mapping[int, int]) -> Bytes:
         """Turns sizes by partition into an array by rank, leaving out the coordinator's."""

@@ -1,13 +1,14 @@
 """How many steps the workers and the ranks have room for.
 
 Each worker has its own memory. A step's cost is the largest share that it takes of any worker's room, now or
-after the loss of another worker.
+after the loss of another worker, or of another machine with all its workers.
 
 Where memory is ample, each step has room for its second copy from the start. Otherwise the budget is lean:
 the steps of the highest priority are charged for one copy, since the ranks hold the other, and a second copy
 on the workers is admitted like a step, when there is room for it.
 """
 
+from collections import defaultdict
 from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass, field, replace
 from math import ceil
@@ -66,7 +67,7 @@ class Budget:
     lagging: frozenset[int] = frozenset()
     """The pipelines whose latest lagged step has no room reserved for its second copy."""
     is_covered: bool = True
-    """Whether all of this would still fit after the loss of a worker."""
+    """Whether all of this would still fit after the loss of a worker, or of a machine."""
     fits: bool = True
     """Whether the analyses can run on the present workers, with cover or without."""
     fits_ranks: bool = True
@@ -105,6 +106,19 @@ class Budget:
         return min(1.0, sum(self.costs.get(pipeline, 0.0) for pipeline in pipelines))
 
 
+def _shares_after_loss(weights: Bytes, machines: Sequence[str]) -> tuple[Bytes, Bytes]:
+    """By worker: the most that it holds of all ranks' bytes after one loss, in one copy and in two."""
+    totals: dict[str, float] = defaultdict(float)
+    for machine, weight in zip(machines, weights.tolist(), strict=True):
+        totals[machine] += weight
+    heaviest = sorted(totals, key=totals.__getitem__, reverse=True)[:3]
+    others = np.array([[*(totals[each] for each in heaviest if each != own), 0, 0][:2] for own in machines])
+    survivors = np.maximum(weights.sum() - np.maximum(others[:, 0], weights.max()), weights.max())
+    # Second copies go to another machine, so all but the heaviest that is left hold everything between them.
+    beside_heaviest = np.maximum(weights.sum() - others.sum(axis=1), weights.max())
+    return weights / survivors, weights * np.maximum(2 / survivors, 1 / beside_heaviest)
+
+
 class _Loads:
     """Turns bytes by partition into bytes by worker."""
 
@@ -121,6 +135,11 @@ class _Loads:
         self.tasks: Bytes = np.array([share.task_bytes for share in shares], np.float64)
         self.common: Bytes = np.array([share.common_bytes for share in shares], np.float64)
         self.working = (self._weights > 0) | self._stands_by
+        machines = [member.machine for member in placement.members]
+        self._after_loss = _shares_after_loss(self._weights, machines)
+        is_shared = 1 < len(set(machines)) < count
+        self.covered = "machine" if is_shared else "worker"
+        """What the cover is for, in a word."""
 
     def of_ranks(self, sizes: Bytes, copies: int) -> Bytes:
         """The most that each worker holds now and, with cover, after the loss of another."""
@@ -128,9 +147,9 @@ class _Loads:
         now = np.bincount(self._primaries, sizes, count)
         if copies > 1:
             now = now + np.bincount(self._standbys, sizes, count)
-        survivors = max(weights.sum() - weights.max(), weights.max())
-        after_loss = (sizes.sum() * weights / survivors + sizes.max()) * (weights > 0) * self.with_cover
-        after_loss *= np.where(self._stands_by, copies, 1)
+        held = np.where(self._stands_by, copies, 1)
+        shares = np.where(held > 1, self._after_loss[1], self._after_loss[0])
+        after_loss = (sizes.sum() * shares + held * sizes.max()) * (weights > 0) * self.with_cover
         loads: Bytes = np.minimum(sizes.sum(), np.maximum(now, after_loss))
         return loads
 
@@ -146,8 +165,8 @@ class _Loads:
             if ranks == self._demand.run.size:
                 loads += self.of_ranks(np.full(ranks, size_bytes / ranks), copies=2)
             else:
-                each = ceil(ranks / max(1, workers - self.with_cover))
-                loads += min(ranks, 2 * each) * size_bytes / ranks
+                share = self._after_loss[1].max() if self.with_cover else 2 / workers
+                loads += min(ranks, 2 * ceil(round(ranks * share / 2, 6))) * size_bytes / ranks
         return loads
 
     def renewed(self, spec: AnalysisSpec, copies: int) -> Bytes:
@@ -176,11 +195,14 @@ class _Loads:
     def fixed(self) -> tuple[Bytes, Bytes]:
         """What the analyses take whatever their backlog: as state in the store, and in the executors."""
         state, tasks, scratch = (np.zeros(self._count) for _ in range(3))
-        for _, _, spec in self._demand.claims:
+        state += self.of_ranks(sum(self._demand.static.values(), np.zeros(len(self._primaries))), copies=2)
+        for _, _, spec, _ in self._demand.claims:
             at_once = self.steps_at_once(spec)
             for_new_clock = spec.states.follows_clock and clocks.keeps_second_state(at_once)
             state += (1 + spec.snapshots + for_new_clock) * self.of_partitions(spec.state_bytes, copies=2)
-            state += at_once * self.renewed(spec, copies=2)
+            # The first step after a restart replaces all of the restored state, which has one copy.
+            restored = self.of_partitions(spec.state_bytes, copies=1) * bool(spec.snapshots)
+            state += np.maximum(at_once * self.renewed(spec, copies=2), restored)
             # An executor keeps what it renews, and has two more versions of the state that it is updating.
             tasks += memory.EXECUTOR_BASE_BYTES + 2 * max(spec.state_bytes.values(), default=0)
             tasks += self.renewed(spec, copies=1)
@@ -203,7 +225,7 @@ class _Loads:
 def steps_at_once(placement: Placement, demand: Demand) -> dict[int, int]:
     """By pipeline: how many steps its executors may have under way."""
     loads = _Loads(placement, demand)
-    return {pipeline: loads.steps_at_once(spec) for pipeline, _, spec in demand.claims}
+    return {pipeline: loads.steps_at_once(spec) for pipeline, _, spec, _ in demand.claims}
 
 
 def plan(placement: Placement, demand: Demand) -> Budget:
@@ -274,9 +296,9 @@ def _plan(loads: _Loads, demand: Demand, *, is_tight: bool = False) -> Budget:
         way_out = "Cancel the unfinished jobs of earlier runs." if draining.any() else WAY_OUT
         shortfall = (
             f"a worker would need a memory limit of {_mb(needed_bytes)} and has {_mb(loads.limits[tight])}: "
-            f"a step of {_mb(step[tight])} (with cover for a lost worker), {for_hang}"
+            f"a step of {_mb(step[tight])} (with cover for a lost {loads.covered}), {for_hang}"
             f"{_mb(lagged[tight])} of earlier steps and {_mb(state[tight])} of state "
-            f"must fit in {_mb(data[tight])} of it. {way_out}"
+            f"and static arrays must fit in {_mb(data[tight])} of it. {way_out}"
         )
     elif tasks[cramped] > loads.tasks[cramped]:
         shortfall = (
@@ -352,11 +374,12 @@ def _lagging_on_ranks(demand: Demand, slots: int) -> list[Claim]:
     return lagging if slots >= LEAST_SLOTS and len({claim.spec.steps for claim in lagging}) == 1 else []
 
 
-def is_light(claims: Sequence[Claim], budget: Budget) -> bool:
-    """Whether these pipelines need no room to speak of. Those of an alert are sent only summaries."""
-    state_bytes = sum(sum(claim.spec.state_bytes.values()) for claim in claims)
+def is_light(job: int, demand: Demand, budget: Budget) -> bool:
+    """Whether the job needs no room to speak of. An alert is sent only summaries."""
+    claims = [claim for claim in demand.claims if claim.job == job]
+    state_bytes = demand.static[job].sum() + sum(sum(claim.spec.state_bytes.values()) for claim in claims)
     holds_data = any(claim.spec.shards or claim.pipeline not in budget.summarised for claim in claims)
-    return state_bytes <= LIGHT_STATE_BYTES and not holds_data
+    return bool(state_bytes <= LIGHT_STATE_BYTES) and not holds_data
 
 
 def why_too_tight(plan: Budget, alone: Budget) -> str:

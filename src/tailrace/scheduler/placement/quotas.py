@@ -51,7 +51,7 @@ def grant(
     claims: Sequence[Claim], run: Run, plan_with: Callable[[Bytes], Budget]
 ) -> tuple[dict[int, Room], Budget]:
     """The room of each new pipeline that captures, and the budget that is left beside more bytes by rank."""
-    wanted = {pipeline: spec.shards for pipeline, _, spec in claims if spec.shards}
+    wanted = {pipeline: spec.shards for pipeline, _, spec, _ in claims if spec.shards}
 
     def attempt(captures: int) -> tuple[dict[int, Room], Budget]:
         rooms = {pipeline: _room(shards, captures, run) for pipeline, shards in wanted.items()}
