@@ -1,7 +1,7 @@
 """`tailrace watch`."""
 
 import time
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 
 from tailrace.cli.json_lines import print_json
 from tailrace.cli.on_alert import AlertCommand
@@ -11,7 +11,8 @@ from tailrace.client.recipe_job import RecipeJob
 from tailrace.client.streams import merged, with_gaps
 from tailrace.dashboard.views.figures import latest_jobs
 from tailrace.dashboard.views.values import summary
-from tailrace.errors import ClusterError, ResultsMissed
+from tailrace.errors import ClusterError, JobRefused, ResultsMissed
+from tailrace.net.waiting import Waiting
 from tailrace.protocol.control.jobs import FOREVER
 from tailrace.protocol.control.status import JobStatus
 
@@ -34,7 +35,7 @@ def print_results(
         note(f"Waiting for results of {_listed(reading)}")
     history = _published(job, status) if was_there and start is None else {}
     command = AlertCommand(on_alert, reading, history) if on_alert else None
-    for analysis, result in merged({each: with_gaps(job.results(each, start=start)) for each in reading}):
+    for analysis, result in merged({each: _past_refusals(job, each, start) for each in reading}):
         if isinstance(result, ResultsMissed):
             note(f"{analysis}: steps {result.steps[0]} to {result.steps[-1]} are no longer retained")
             continue
@@ -48,6 +49,17 @@ def print_results(
     if command and (failures := command.finish()):
         raise ChildProcessError(f"the --on-alert command failed for {failures} of the alerts")
     fail_if_aborted(job)
+
+
+def _past_refusals(job: Job, analysis: str, start: int | None) -> Iterator[Result | ResultsMissed]:
+    """A recipe that is refused for one run may serve the next."""
+    results = job.results(analysis, start=start)
+    while True:
+        try:
+            yield from with_gaps(results)
+            return
+        except JobRefused as refusal:
+            note(f"{analysis}: {refusal}")
 
 
 def fail_if_aborted(job: Job) -> None:
@@ -71,13 +83,19 @@ def _line(analysis: str, result: Result) -> str:
 
 def _await_job(client: Client, name: str) -> tuple[JobStatus, bool]:
     """The job, and whether it was there from the start."""
-    told = None
-    while name not in (known := latest_jobs(client.status())):
-        if known.keys() != told:
+    told, waiting = None, Waiting()
+    while True:
+        status = client.status()
+        job = (known := latest_jobs(status)).get(name)
+        # A cluster that is recovering may not know its jobs yet, or how far they have come.
+        if job and (job.state != "starting" or status.state != "recovering"):
+            return job, told is None
+        if job is None and status.epoch and known.keys() != told:
             note(f"Waiting for a job named {name!r}; the cluster has {_listed(known) or 'none'}")
             told = known.keys()
+        elif not status.epoch:
+            waiting.note(status.waiting_for)
         time.sleep(POLL_S)
-    return known[name], told is None
 
 
 def _listed(names: Iterable[str]) -> str:

@@ -108,6 +108,18 @@ def _leaves(
             yield from _leaves(part, (*path, key), None)
     elif value is not None:
         yield path, dims, value[()] if isinstance(value, np.ndarray) else value
+        for name, labels in _own_labels(value).items():
+            yield (*path, name), None, np.asarray(labels)[()]
+
+
+def _own_labels(value: Any) -> Mapping[Any, Any]:
+    """The labels of a pandas or xarray object. They may change from step to step, so they are fields too."""
+    if hasattr(value, "coords") and hasattr(value, "variable"):
+        return dict(value.coords)
+    if hasattr(value, "axes") and hasattr(value, "iloc"):
+        axes = zip(("index", "columns"), value.axes, strict=False)
+        return {name: axis for name, axis in axes if list(axis) != list(range(len(axis)))}
+    return {}
 
 
 def _has_parts(value: Any) -> bool:

@@ -64,6 +64,9 @@ class _FencedStore(WrapperStore[LocalStore]):
         self._lock, self._path = lock, path
 
     async def set(self, key: str, value: Buffer) -> None:
+        self.set_sync(key, value)
+
+    def set_sync(self, key: str, value: Buffer) -> None:
         for folder in reversed(Path(key).parents[:-1]):  # A store that is gone is not made again.
             self._lock.make_folder(self._path / folder)
         self._lock.replace_file(self._path / key, value.to_bytes())
@@ -73,6 +76,9 @@ class _FencedStore(WrapperStore[LocalStore]):
             await self.set(key, value)
 
     async def delete(self, key: str) -> None:
+        self.delete_sync(key)
+
+    def delete_sync(self, key: str) -> None:
         self._lock.remove(self._path / key)
 
     async def delete_dir(self, prefix: str) -> None:

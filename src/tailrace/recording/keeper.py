@@ -20,6 +20,7 @@ from tailrace.net import loops
 from tailrace.protocol.control.jobs import Steps
 from tailrace.protocol.control.placement import Campaign, JobEntry, Pipeline, Placement
 from tailrace.protocol.control.run_state import RunState
+from tailrace.protocol.state.snapshots import Segment
 from tailrace.recording import Until
 from tailrace.recording.captures import CaptureSaver
 from tailrace.recording.recorder import Reading, Recorder
@@ -76,6 +77,8 @@ class _Occasion(NamedTuple):
     run: str
     is_served: bool
     checkpoint: int | None
+    ahead: frozenset[tuple[str, int]]
+    """The runs and steps of later checkpoints, whose states a faster analysis is about to let go of."""
     finished: frozenset[int]
     """The pipelines that have reached the end of that run, or of their job."""
 
@@ -110,12 +113,13 @@ class Keeper:
         self._saver = _Saver()
         self._checkpoint: int | None = None
         """The present run's latest checkpoint that every state has passed."""
-        self._awaited: int | None = None
-        """The checkpoint that they are to pass next."""
+        self._awaited: set[int] = set()
+        """Its later checkpoints."""
+        self._aborted: set[str] = set()
         self._said: set[str] = set()
 
-    def run(self) -> Job | None:
-        """Returns once the command is to end, with the job of the run that ends it."""
+    def run(self) -> None:
+        """Returns once the command is to end."""
         try:
             while True:
                 self._look()
@@ -123,11 +127,11 @@ class Keeper:
                 occasion = self._occasion()
                 self._saver.advance(occasion, self._save if self._campaign.is_active else None)
                 self._announce()
-                is_ending, outcome = self._outcome()
+                is_ending, error = self._outcome()
                 if is_ending and self._is_noted() and self._saver.has_finished(occasion):
-                    if isinstance(outcome, ClusterError):
-                        raise outcome
-                    return outcome
+                    if error:
+                        raise error
+                    return
                 time.sleep(POLL_S)
         finally:
             self._stopped.set()
@@ -154,10 +158,12 @@ class Keeper:
         self._placement = placement
         self._find_recipes(placement)
         if placement.run != before.run:
-            self._run_state, self._checkpoint, self._awaited = RunState(), None, None
+            self._run_state, self._checkpoint, self._awaited = RunState(), None, set()
         if stats and stats.version == placement.version:
             self._run_state = stats.run_state
             self._pass_checkpoints(stats.checkpoint)
+            if stats.run_state.schedule.aborted:
+                self._aborted.add(placement.run)
 
     def _find_recipes(self, placement: Placement) -> None:
         """Goes on to each recipe that has replaced the followed one, and so has taken over its directory."""
@@ -246,36 +252,34 @@ class Keeper:
         return is_current and not (self._noting and self._noting.is_alive())
 
     def _pass_checkpoints(self, latest: int | None) -> None:
-        """It awaits one checkpoint at a time, since the states may never catch up with the latest."""
         run_state, jobs = self._run_state, self._jobs(self._placement.run)
         cursors = [run_state.cursors.get(each.id) for job in jobs for each in job.pipelines if each.past]
         open_steps = [step for each in cursors if each and not each.suspended for step in each.uncommitted()]
         settled = min([run_state.schedule.reached, run_state.schedule.decided, *open_steps])
-        if self._awaited is None and latest != self._checkpoint:
-            self._awaited = latest
-        if self._awaited is not None and self._awaited < settled:
-            self._checkpoint = latest if latest is not None and latest < settled else self._awaited
-            self._awaited = None
+        if latest is not None and latest != self._checkpoint:
+            self._awaited.add(latest)
+        if passed := {step for step in self._awaited if step < settled}:
+            self._checkpoint, self._awaited = max(passed), self._awaited - passed
 
     def _occasion(self) -> _Occasion:
-        campaign, run_state = self._campaign, self._run_state
-        run, is_served = next(
-            ((s.run, not s.unserved) for s in reversed(campaign.history.segments)), ("", False)
-        )
-        finished = frozenset(
-            each.id
-            for job in self._placement.jobs
-            if job.campaign in self._recipes
-            for each in job.pipelines
-            if job.is_over
-            or (
-                each.past
-                and run_state.has_ended
-                and run_state.watermark_of(each).step >= run_state.end_of(each)
-            )
-        )
+        campaign, run_state, present = self._campaign, self._run_state, self._placement.run
+        latest = campaign.history.segments[-1] if campaign.history.segments else Segment("", 0, 0)
+        passed = -1 if self._checkpoint is None else self._checkpoint
+        ahead, finished = set(), set()
+        for job in (each for each in self._placement.jobs if each.campaign in self._recipes):
+            for pipeline in job.pipelines:
+                watermark = run_state.watermark_of(pipeline)
+                if job.is_over or (pipeline.past and watermark.step >= run_state.end_of(pipeline)):
+                    finished.add(pipeline.id)
+                elif job.run == present:
+                    ahead |= {
+                        (job.run, each.step) for each in watermark.checkpoints[:1] if each.step > passed + 1
+                    }
+                else:
+                    ahead |= {(job.run, each.step) for each in watermark.checkpoints}
+        checkpoint = self._checkpoint if latest.run == present else None
         return _Occasion(
-            campaign.id, run, is_served, self._checkpoint if run == self._placement.run else None, finished
+            campaign.id, latest.run, not latest.unserved, checkpoint, frozenset(ahead), frozenset(finished)
         )
 
     def _save(self) -> None:
@@ -303,8 +307,8 @@ class Keeper:
                 return False
         return True
 
-    def _outcome(self) -> tuple[bool, Job | ClusterError | None]:
-        """Whether the command has nothing more to record, and what ends it."""
+    def _outcome(self) -> tuple[bool, ClusterError | None]:
+        """Whether the command has nothing more to record, and the error that it ends with."""
         campaign, until = self._campaign, self._until
         attempts = {
             a.run: a for each in self._campaigns() if each.id not in self._earlier for a in each.attempts
@@ -316,21 +320,27 @@ class Keeper:
                 if not jobs and run not in self._over and until != "cancelled":
                     return self._is_recorded(run), refusal
                 self._say(f"{refusal}. The recording goes on.")
-            followed = [each.job for each in self._followers if each.job.run == run]
-            if run in self._over or until == "cancelled" or not followed:
+            if run in self._over or until == "cancelled" or not jobs or not self._has_ended(run):
                 continue
+            is_aborted = run in self._aborted or any(job.aborted for job in jobs)
             if not all(job.is_over for job in jobs):
                 self._name_stalled(run)
-            elif until != "closed" or not any(job.aborted for job in jobs):
-                return self._is_recorded(run), None if until == "stopped" else followed[-1]
-            else:
+            elif is_aborted and until == "closed":
                 self._say(f"Run {run} was aborted. Waiting for the simulation to restart.", logging.INFO)
+            else:
+                error = ClusterError(
+                    f"the results of job {campaign.name!r} stop short, because its run was aborted"
+                )
+                return self._is_recorded(run), error if is_aborted and until == "ended" else None
         if campaign.is_active:
             return False, None
         error = ClusterError(
             f"job {campaign.name!r} was replaced by one that is not kept in {self._recorder.directory}"
         )
         return self._is_recorded(None), error if campaign.state == "replaced" else None
+
+    def _has_ended(self, run: str) -> bool:
+        return run != self._placement.run or self._run_state.has_ended
 
     def _is_recorded(self, last_run: str | None) -> bool:
         """Whether all results and captures are on disk, up to the end of that run."""
@@ -345,7 +355,7 @@ class Keeper:
         )
 
     def _name_stalled(self, run: str) -> None:
-        if run != self._placement.run or self._run_state.has_ended:
+        if self._has_ended(run):
             for each in self._followers:
                 if each.job.run == run and each.is_stalled and not each.is_done:
                     self._say(

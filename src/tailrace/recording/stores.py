@@ -14,7 +14,7 @@ from urllib.parse import unquote
 
 from tailrace import storage
 from tailrace.protocol.state.formats import DamagedError
-from tailrace.recording.manifest import DEFINITION
+from tailrace.recording.manifest import DEFINITION, SUPERSEDED
 
 ENDING = ".zarr"
 METADATA = "zarr.json"
@@ -55,14 +55,19 @@ def paths(directory: Path) -> list[Path]:
 
 
 def by_analysis(directory: Path) -> dict[str, Path]:
-    return {_analysis(path): path for path in paths(directory)}
-
-
-def _analysis(path: Path) -> str:
-    name = unquote(path.name.removesuffix(ENDING))
-    with suppress(DamagedError):  # Whoever opens the store says so.
-        name = read_commit(path).attributes.get(storage.TRUE_NAME, name)
-    return name
+    """The recording's own stores. A user's store in the directory is none, nor is a copy of one of these."""
+    found = {}
+    for path in paths(directory):
+        name = None
+        with suppress(NotADirectoryError):
+            if storage.exists(path / SUPERSEDED):
+                with suppress(DamagedError):  # Whoever opens the store says so.
+                    name = read_commit(path).attributes.get(storage.TRUE_NAME)
+                if name is None:  # Format 1 has only the file's name.
+                    found[unquote(path.name.removesuffix(ENDING))] = path
+                elif path == new_path(directory, name):
+                    found[name] = path
+    return found
 
 
 def new_path(directory: Path, analysis: str) -> Path:

@@ -216,3 +216,57 @@ def test_no_capture_is_dropped_while_the_recorder_is_away(cluster, keeping, tmp_
             bridge.close()
             assert command.wait() == 0
     assert len(list(tmp_path.glob("kept/captures/high/*.zarr"))) == 18
+
+
+def test_every_checkpoint_is_saved_however_far_one_analysis_is_behind(cluster, keeping, tmp_path):
+    held_back = f"""import os, time
+def held_back(x):
+    while not os.path.exists(f"{tmp_path}/gate{{int(x) // 2}}"):
+        time.sleep(0.05)
+    return x
+"""
+    slow = "tailrace.scan(add, 0.0, u[:, 1].apply(held_back, shape=(), dtype=float))"
+
+    def is_saved(analysis, step):
+        states = files.read_history(tmp_path / "kept/states").snapshots
+        return any(
+            (each.analysis, each.step, each.is_checkpoint) == (analysis, step, True) for each in states
+        )
+
+    with (
+        keeping(recipe=held_back + RECIPE.replace("u[:, 0] > 100", slow)),
+        bridge_at(cluster.address, 0) as bridge,
+    ):
+        for stop in range(2, 10, 2):
+            put(bridge, range(stop - 2, stop))
+            eventually(lambda stop=stop: stop == 2 or is_saved("sum", stop - 2))
+        for stop in range(2, 10, 2):
+            (tmp_path / f"gate{stop // 2 - 1}").touch()
+            eventually(lambda stop=stop: is_saved("high", stop))
+
+
+def test_the_command_waits_for_the_run_and_not_only_for_the_last_step_that_is_analysed(
+    cluster, keeping, tmp_path
+):
+    with keeping(recipe=RECIPE.replace("u[:, 0]", "u[:4, 0]")) as command:
+        bridge = bridge_at(cluster.address, 0)
+        put(bridge, range(4), base=1000)
+        command.line("Saved the states after step 3")
+        bridge.close(failure="it blew up")
+        command.line("Waiting for the simulation to restart")
+        with bridge_at(cluster.address, 0) as bridge:
+            put(bridge, range(4))
+        assert command.wait() == 0
+    assert values(tmp_path / "kept") == sums(4)
+
+
+def test_watch_goes_past_a_run_for_which_the_recipe_was_refused(cluster, client):
+    job = client.submit(lambda arrays: {"x": arrays["u"][:, 0]}, name="edge")
+    other = {"v": tailrace.Block((2,), (0,), (2,), "float64")}
+    with tailrace.Bridge(cluster.address, rank=0, size=1, arrays=other):
+        eventually(lambda: job.campaign().attempts)
+    simulate(cluster.address, range(2))
+    with Command("watch", cluster.address, "edge", "--json") as watch:
+        watch.line("is refused")
+        job.cancel()
+        assert (watch.wait(), len(watch.out)) == (0, 2)

@@ -121,3 +121,13 @@ def test_the_results_of_a_simulation_that_fails_are_kept_and_one_that_finishes_e
     assert "ExitCode=7:0" in slurm.run("scontrol", "show", "job", failing)
     assert (folder / f"analysis-{failing}.out").read_text() == "inf\n"
     assert not list(folder.glob("tailrace-*"))
+
+
+def test_of_two_jobs_that_start_together_one_carries_the_campaign_on(slurm, folder):
+    slurm.run("scontrol", "update", "PartitionName=all", "State=DOWN")
+    for _ in range(2):
+        start_chain(slurm, folder)
+    slurm.run("scontrol", "update", "PartitionName=all", "State=UP")
+    eventually(lambda: "FAILED" in slurm.jobs().values(), "a job that gives way")
+    wait_for_recorded_steps(folder)
+    assert sorted(slurm.jobs().values()) == ["FAILED", "RUNNING"]

@@ -9,9 +9,11 @@ from itertools import count, product
 from pathlib import Path
 
 import numpy as np
+import pandas as pd
 import pytest
 import xarray as xr
 from numpy.testing import assert_array_equal
+from zarr.buffer.cpu import Buffer
 
 import tailrace
 from tailrace import Result, ResultsMissed, storage
@@ -516,3 +518,39 @@ def test_a_masked_element_is_no_number_in_a_table_or_a_summary():
     value = np.ma.masked_array([1.0, -999], [False, True])
     assert_array_equal(to_xarray(ok([value])).value, [[1, np.nan]])
     assert summary(value) == "2 float64, 1 not finite, from 1 to 1"
+
+
+def test_a_users_own_store_and_a_copy_in_the_directory_are_left_alone(tmp_path):
+    def contents():
+        return {path: path.read_bytes() for path in tmp_path.glob("x_*.zarr/**/*") if path.is_file()}
+
+    record(tmp_path, Job("a", {"x": ok([0.0, 1.0])}))
+    shutil.copytree(tmp_path / "x.zarr", tmp_path / "x_backup.zarr")
+    xr.Dataset({"growth": ("t", [1.0])}).to_zarr(tmp_path / "x_summary.zarr", consolidated=False)
+    before = contents()
+    record(tmp_path, Job("b", {"x": ok([2.0], 1)}), first_step=1)
+    assert {name: list(data.value) for name, data in tailrace.open_results(tmp_path).items()} == {"x": [0, 2]}
+    assert contents() == before
+
+
+def test_the_labels_of_a_series_a_frame_and_a_data_array_are_fields(tmp_path):
+    def value(names):
+        series = pd.Series([7, 1], names)
+        return {"s": series, "f": series.to_frame().T, "a": xr.DataArray([7, 1], {"regime": names})}
+
+    results = ok([value(["cold", "hot"]), value(["hot", "cold"])])
+    record(tmp_path, Job("a", {"x": results}))
+    for data in tailrace.open_results(tmp_path)["x"], to_xarray(results):
+        assert set(data) == {"s", "s.index", "f", "f.columns", "a", "a.regime"}
+        for name in "s.index", "f.columns", "a.regime":
+            assert data[name].values.tolist() == [["cold", "hot"], ["hot", "cold"]]
+
+
+@pytest.mark.parametrize("change", ["set_sync", "delete_sync"])
+def test_zarrs_synchronous_writes_are_fenced_too(tmp_path, change):
+    (file := tmp_path / "chunk").write_bytes(b"committed")
+    with storage.WriterLock(tmp_path / LOCK, wait=False) as lock:
+        store = archive._FencedStore(lock, tmp_path)
+    with pytest.raises(OSError):
+        getattr(store, change)("chunk", *[Buffer.from_bytes(b"stale")] * (change == "set_sync"))
+    assert file.read_bytes() == b"committed"
