@@ -219,13 +219,16 @@ def test_no_capture_is_dropped_while_the_recorder_is_away(cluster, keeping, tmp_
 
 
 def test_every_checkpoint_is_saved_however_far_one_analysis_is_behind(cluster, keeping, tmp_path):
-    held_back = f"""import os, time
-def held_back(x):
+    held_back = f"""import dask, os, time
+@dask.delayed
+def wait(total, x):
     while not os.path.exists(f"{tmp_path}/gate{{int(x) // 2}}"):
         time.sleep(0.05)
-    return x
+    return total + x
+def held_back(state, x):
+    return [total := wait(state[0], x)], total
 """
-    slow = "tailrace.scan(add, 0.0, u[:, 1].apply(held_back, shape=(), dtype=float))"
+    slow = "tailrace.scan(held_back, [dask.delayed(0.0)], u[:, 1])"
 
     def is_saved(analysis, step):
         states = files.read_history(tmp_path / "kept/states").snapshots
