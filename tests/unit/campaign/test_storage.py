@@ -152,3 +152,14 @@ def test_a_capture_waits_for_the_disk_however_long_it_is_full(tmp_path, monkeypa
     job = SimpleNamespace(run="a", captures=lambda: held, results=lambda analysis: iter(()))
     CaptureSaver(tmp_path, 100).follow(job)
     assert saved == ["step-3-a.zarr"]
+
+
+def test_a_file_system_that_cannot_sync_a_folder_takes_states(tmp_path, monkeypatch):
+    def fsync(descriptor):
+        if os.path.isdir(descriptor):
+            raise OSError(errno.EINVAL, "Invalid argument")
+
+    monkeypatch.setattr(os, "fsync", fsync)
+    with storage.WriterLock(tmp_path / "lease", wait=False) as lock:
+        files.write_history(lock, History())
+    assert files.has_history(tmp_path)
