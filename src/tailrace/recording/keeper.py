@@ -18,7 +18,7 @@ from tailrace.client.recipe_job import POLL_S, RecipeJob
 from tailrace.errors import ClusterError
 from tailrace.net import loops
 from tailrace.protocol.control.jobs import Steps
-from tailrace.protocol.control.placement import Campaign, JobEntry, Pipeline, Placement
+from tailrace.protocol.control.placement import Attempt, Campaign, JobEntry, Pipeline, Placement
 from tailrace.protocol.control.run_state import RunState
 from tailrace.protocol.state.snapshots import Segment
 from tailrace.recording import Until
@@ -115,6 +115,7 @@ class Keeper:
         """The present run's latest checkpoint that every state has passed."""
         self._awaited: set[int] = set()
         """Its later checkpoints."""
+        self._refused_at: dict[Attempt, float] = {}
         self._aborted: set[str] = set()
         self._said: set[str] = set()
 
@@ -173,7 +174,8 @@ class Keeper:
             if is_heir and campaign.id not in self._recipes and campaign.revision >= self._campaign.revision:
                 logger.info("Job %r was replaced, and the recording goes on with the new one.", campaign.name)
                 self._recipes[campaign.id] = RecipeJob(self._directory, campaign)
-        if (latest := listed.get(next(reversed(self._recipes)))) is None:
+        active = next((each for each in self._campaigns() if each.is_active), None)
+        if (latest := active or listed.get(next(reversed(self._recipes)))) is None:
             raise ClusterError(f"the cluster no longer retains job {self._campaign.name!r}")
         self._campaign = latest
 
@@ -317,9 +319,9 @@ class Keeper:
             jobs = self._jobs(run)
             if attempt.error:
                 refusal = self._recipes[campaign.id].refusal(attempt)
-                if not jobs and run not in self._over and until != "cancelled":
+                if not jobs and run not in self._over and until != "cancelled" and self._is_final(attempt):
                     return self._is_recorded(run), refusal
-                self._say(f"{refusal}. The recording goes on.")
+                self._say(f"{refusal}. The command goes on.")
             if run in self._over or until == "cancelled" or not jobs or not self._has_ended(run):
                 continue
             is_aborted = run in self._aborted or any(job.aborted for job in jobs)
@@ -332,12 +334,20 @@ class Keeper:
                     f"the results of job {campaign.name!r} stop short, because its run was aborted"
                 )
                 return self._is_recorded(run), error if is_aborted and until == "ended" else None
-        if campaign.is_active:
+        if campaign.is_active or campaign.may_return:
             return False, None
         error = ClusterError(
             f"job {campaign.name!r} was replaced by one that is not kept in {self._recorder.directory}"
         )
         return self._is_recorded(None), error if campaign.state == "replaced" else None
+
+    def _is_final(self, refused: Attempt) -> bool:
+        """A lack of room is final only once further workers have had the command's timeout to join."""
+        waited_s = time.monotonic() - self._refused_at.setdefault(refused, time.monotonic())
+        may_change = (
+            refused.refused_at_bytes and self._campaign.is_active and not self._has_ended(refused.run)
+        )
+        return not may_change or (not refused.is_due and waited_s >= self._directory.timeout_s)
 
     def _has_ended(self, run: str) -> bool:
         return run != self._placement.run or self._run_state.has_ended

@@ -1,6 +1,7 @@
 """`tailrace submit --keep` from one batch job to the next, amid replacements, refusals and mistakes."""
 
 import shutil
+import sys
 from contextlib import contextmanager
 
 import numpy as np
@@ -273,3 +274,33 @@ def test_watch_goes_past_a_run_for_which_the_recipe_was_refused(cluster, client)
         watch.line("is refused")
         job.cancel()
         assert (watch.wait(), len(watch.out)) == (0, 2)
+
+
+@pytest.mark.parametrize("kind", ["raises", "does not load", "is a dict that does not load"])
+def test_a_refused_replacement_leaves_the_recipe_whole(cluster, client, keeping, tmp_path, monkeypatch, kind):
+    (tmp_path / "only_here.py").write_text("def double(x):\n    return 2 * x\n")
+    monkeypatch.syspath_prepend(tmp_path)
+    monkeypatch.delitem(sys.modules, "only_here", raising=False)
+
+    class Unloadable:
+        def __call__(self, x):
+            return x
+
+        def __reduce__(self):
+            return int, ("no number",)
+
+    def unloadable(arrays):
+        return {"x": arrays["u"].apply(Unloadable(), shape=(2,), dtype=float)}
+
+    with keeping("--until", "cancelled"):
+        with bridge_at(cluster.address, 0) as bridge:
+            put(bridge, range(2))
+            if kind == "is a dict that does not load":
+                new = {"x": client.array("u").apply(__import__("only_here").double, shape=(2,), dtype=float)}
+            else:
+                new = unloadable if kind == "does not load" else lambda arrays: arrays["U"]
+            with pytest.raises(tailrace.JobRefused):
+                client.submit(new, name="edge", replace=True)
+            put(bridge, range(2, 4))
+        simulate(cluster.address, range(2, 6))
+        eventually(lambda: values(tmp_path / "kept") == sums(6))

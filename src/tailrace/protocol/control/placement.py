@@ -235,6 +235,10 @@ class Attempt(Struct, frozen=True):
     """Why there is no such job."""
     compiler: str = ""
     """The worker that compiled it, and so has its large programs until their coordinators do."""
+    refused_at_bytes: int = 0
+    """If there was no room for the job: the memory that all workers had together."""
+    is_due: bool = False
+    """The workers have more by now, so it is to be made again."""
 
 
 class Campaign(Struct, frozen=True):
@@ -259,6 +263,8 @@ class Campaign(Struct, frozen=True):
     """Whether `saved` is a recorder's directory."""
     first_run: str = ""
     """The run of its first attempt, which may no longer be listed."""
+    may_return: bool = False
+    """Its replacement has yet to start. If that is refused, this recipe is active again."""
 
     @property
     def document(self) -> str:
@@ -271,7 +277,7 @@ class Campaign(Struct, frozen=True):
 
     def awaits(self, run: str) -> bool:
         """Whether it has yet to be compiled for the run."""
-        return self.is_active and all(attempt.run != run for attempt in self.attempts)
+        return self.is_active and all(attempt.run != run or attempt.is_due for attempt in self.attempts)
 
 
 class Placement(Struct, frozen=True):
@@ -344,7 +350,9 @@ class Placement(Struct, frozen=True):
     def documents(self) -> set[str]:
         named = {self.run, *(name for job in self.jobs for name in (job.run, job.outline))}
         named.update(job.document for job in self.jobs if not job.is_over)
-        return (named - {""}) | {each.document for each in self.campaigns if each.is_active}
+        return (named - {""}) | {
+            each.document for each in self.campaigns if each.is_active or each.may_return
+        }
 
     def snapshots(self) -> list[Snapshot]:
         """The states of earlier jobs that stay in memory, for a later run or for a job that resumes them."""

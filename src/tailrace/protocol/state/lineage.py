@@ -8,11 +8,13 @@ There are two exceptions, for runs that began at the wrong step. A run drops out
 And a run that counted from 0 may have forgotten its first step, so the runs before it remain candidates.
 """
 
-from collections.abc import Iterator, Sequence
+import hashlib
+from collections.abc import Iterator, Mapping, Sequence
 from operator import attrgetter
 
 from msgspec.structs import replace
 
+from tailrace.protocol.arrays.declaration import Layout
 from tailrace.protocol.state.snapshots import (
     KEPT_CHECKPOINTS,
     Clock,
@@ -28,6 +30,13 @@ from tailrace.protocol.state.snapshots import (
 RECENT_SEGMENTS = 256
 TIME_STEP_SLACK = 4
 """How many times longer than its average a time step may be, where one run's clock goes on from another's."""
+
+
+def new_segment(run: str, first_step: int, layouts: Mapping[str, Layout]) -> Segment:
+    """A run as it forms."""
+    arrays = sorted((name, layout.shape, layout.dtype) for name, layout in layouts.items())
+    digest = hashlib.sha256(repr(arrays).encode()).hexdigest()[:16]
+    return Segment(run, first_step, first_step, arrays=digest, unserved=True)
 
 
 def with_run(history: History, new: Segment) -> History:

@@ -21,11 +21,10 @@ from tailrace.protocol.control.placement import (
     Watermark,
 )
 from tailrace.protocol.state import lineage
-from tailrace.protocol.state.snapshots import Clock, History, RestoreSource, Segment
+from tailrace.protocol.state.snapshots import Clock, History, RestoreSource
 from tailrace.protocol.state_machine import Payload
 from tailrace.protocol.wire import documents
 from tailrace.protocol.wire.campaign_messages import Compiled, Pin, Pinned, Propose
-from tailrace.protocol.wire.documents import Run
 from tailrace.protocol.wire.messages import Submit
 from tailrace.scheduler.jobs import restore_sources
 from tailrace.scheduler.jobs.registry import JobRegistry
@@ -66,10 +65,8 @@ def _carries_on(old: Campaign, request: Propose, is_mid_run: bool) -> bool:
     )
 
 
-def _segment(run: Run, first_step: int) -> Segment:
-    arrays = sorted((name, layout.shape, layout.dtype) for name, layout in run.layouts.items())
-    digest = hashlib.sha256(repr(arrays).encode()).hexdigest()[:16]
-    return Segment(run.id, first_step, first_step, arrays=digest, unserved=True)
+def _memory_bytes(placement: Placement) -> int:
+    return sum(member.memory_limit_bytes or 0 for member in placement.members)
 
 
 class Campaigns:
@@ -131,6 +128,41 @@ class Campaigns:
         if campaign := self._table.campaigns.get(job.campaign):
             attempts = [replace(a, error=reason) if a.job == job.id else a for a in campaign.attempts]
             self._table.put_campaign(replace(campaign, attempts=attempts))
+        self._undo_replacement(job.name, job.campaign)
+
+    def _undo_replacement(self, name: str, refused: int) -> None:
+        """Brings back the recipe that a refused job was to replace. `refused` is that job's recipe, if any.
+
+        A recipe that is refused for this run itself stays replaced by another recipe.
+        """
+        table, run = self._table, self._registry.run
+        old = next((c for c in [*table.campaigns.values()][::-1] if c.name == name and c.may_return), None)
+        new = table.active_campaign(name)
+        if old is None or run is None or (new.id if new else 0) != refused:
+            return
+        if new and any(attempt.run == run.id and attempt.error for attempt in old.attempts):
+            return
+        if new:
+            table.retire_campaign(name, "replaced")
+            table.let_go(new.id)
+        history = new.history if new and new.cluster == old.cluster else old.history
+        table.put_campaign(replace(old, state="active", may_return=False, history=history))
+
+    def _settle_replacements(self) -> None:
+        """Lets go of each replaced recipe whose replacement can no longer be refused for this run."""
+        registry, run = self._registry, self._registry.open_run
+        for old in [each for each in self._table.campaigns.values() if each.may_return]:
+            new = self._table.active_campaign(old.name)
+            is_compiling = run and new and new.awaits(run.id)
+            if not is_compiling and all(map(registry.has_started, registry.running(old.name))):
+                self._table.let_go(old.id)
+
+    def _retry_refused(self, run: str, placement: Placement) -> None:
+        """A run may form before all workers have joined, so a lack of room is not final."""
+        for campaign in [each for each in self._table.campaigns.values() if each.is_active and each.attempts]:
+            *earlier, last = campaign.attempts
+            if last.run == run and 0 < last.refused_at_bytes < _memory_bytes(placement):
+                self._table.put_campaign(replace(campaign, attempts=[*earlier, replace(last, is_due=True)]))
 
     def note_unreadable(self, pipeline_id: int, error: str) -> None:
         """Has a pipeline start afresh, because its saved state is damaged and its job cannot start."""
@@ -186,6 +218,8 @@ class Campaigns:
                 self._start(campaign, offer, placement)
             del self._offers[offer.compiled.campaign]
         self._note_run()
+        if registry.open_run:
+            self._retry_refused(run, placement)
         self._drop_orphans(placement)
         self._held_until = {pipeline: until for pipeline, until in self._held_until.items() if ticks < until}
         admission.release_states(keep=self._held_until.keys())
@@ -200,13 +234,16 @@ class Campaigns:
             c for c in self._table.campaigns.values() if c.awaits(run.id) and c.joined != run.id
         ]:
             if all(segment.run != run.id for segment in campaign.history.segments):
-                history = lineage.with_run(self._with_live_states(campaign, 0), _segment(run, first_step))
+                history = lineage.with_run(
+                    self._with_live_states(campaign, 0), lineage.new_segment(run.id, first_step, run.layouts)
+                )
                 history = History(lineage.recent(history.segments), campaign.history.snapshots)
                 self._table.put_campaign(replace(campaign, history=history))
 
     def _review(self) -> None:
         """Takes the states of the jobs that have ended into their campaign's history, and prunes that."""
         registry = self._registry
+        self._settle_replacements()
         for job in [job for job in registry.jobs.values() if job.campaign]:
             for pipeline in job.pipelines:
                 self._settle_origin(job.id, pipeline)
@@ -357,7 +394,7 @@ class Campaigns:
         assert run
         assert first_step is not None
         known = restore_sources.with_saved(self._with_live_states(campaign, 0), offer.compiled.saved)
-        history = lineage.with_run(known, _segment(run, first_step))
+        history = lineage.with_run(known, lineage.new_segment(run.id, first_step, run.layouts))
         # Compiling again may give another program, which a worker that was away must not take for the first.
         digest = hashlib.sha256(f"{campaign.id} {placement.epoch} {self._table.revision}".encode()).digest()
         job_id, kept = (int.from_bytes(digest[:8]) >> 4) + 1, campaign.history.snapshots
@@ -382,11 +419,15 @@ class Campaigns:
             # The simulation has shown that it can restart here, and it may have to again.
             origins = [past.origin for past in pasts if past and past.origin and past.origin.run != run.id]
             kept = kept + [replace(s, step=min(s.step, first_step), is_checkpoint=True) for s in origins]
-        attempts = [*campaign.attempts, Attempt(run.id, job_id, error, offer.worker)][-RETAINED_ATTEMPTS:]
+        refused_at_bytes = _memory_bytes(placement) if error and not offer.compiled.error else 0
+        attempt = Attempt(run.id, job_id, error, offer.worker, refused_at_bytes)
+        attempts = [*(each for each in campaign.attempts if each.run != run.id), attempt][-RETAINED_ATTEMPTS:]
         first_run = campaign.first_run or run.id
         self._table.put_campaign(
             replace(campaign, attempts=attempts, history=History(segments, kept), first_run=first_run)
         )
+        if error:
+            self._undo_replacement(campaign.name, campaign.id)
 
     def _restore_sources(
         self, campaign: Campaign, job_id: int, packed: Payload, history: History

@@ -67,7 +67,14 @@ class JobTable:
     def retire_campaign(self, name: str, state: Literal["replaced", "cancelled"]) -> None:
         """The recipe of that name serves no more runs. Its running job is left as it is."""
         if old := self.active_campaign(name):
-            self.put_campaign(replace(old, state=state, history=History(old.history.segments)))
+            self.put_campaign(replace(old, state=state, may_return=True))
+            if state == "cancelled":
+                self.let_go(old.id)
+
+    def let_go(self, campaign_id: int) -> None:
+        """A retired recipe will not return, so its states need not stay in memory."""
+        old = self._campaigns[campaign_id]
+        self.put_campaign(replace(old, may_return=False, history=History(old.history.segments)))
 
     def remove_campaign(self, campaign_id: int) -> None:
         del self._campaigns[campaign_id]
