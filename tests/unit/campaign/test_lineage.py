@@ -137,3 +137,9 @@ def test_a_restart_passes_over_a_mistaken_run_that_gave_no_times():
     """Without `time=`, a step's time is its number, so a mistake looks just like a new start."""
     runs = [timed(run, 0, range(12), checkpoints=(10,)) for run in "ab"]
     assert restarted(History(runs), 10).segments[-1].follows == "a"
+
+
+def test_runs_that_only_the_directory_has_stay_the_latest():
+    held = [Segment("a", 0, 20), Segment("b", 20, 40, "a", Clock((30, 40)))]
+    saved = History([*held, Segment("d", 20, 60, "a", Clock((50, 60)))])
+    assert restarted(History(lineage.merged_segments(saved, held)), 40).segments[-1].follows == "d"

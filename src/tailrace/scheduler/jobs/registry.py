@@ -375,8 +375,9 @@ class JobRegistry:
     def _with_jobs(self, placement: Placement, moved: Sequence[int | None]) -> Placement:
         """Gives each pipeline its coordinators. `moved` has each earlier worker's new place."""
         placement = replace(placement, jobs=self.unfinished(), campaigns=[*self.table.campaigns.values()])
-        over = [job.id for job in self.jobs.values() if job.is_over and not job.is_peek][:-RETAINED_JOBS]
-        for job_id in set(over) - {snapshot.job for snapshot in placement.snapshots()}:
+        for job_id in self.table.surplus_jobs(RETAINED_JOBS) - {
+            snapshot.job for snapshot in placement.snapshots()
+        }:
             if not self.jobs[job_id].holds_states:
                 self.table.remove(job_id)
         pipelines = [pipeline for job in self.jobs.values() for pipeline in job.pipelines]

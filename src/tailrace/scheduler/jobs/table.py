@@ -1,5 +1,6 @@
 """The jobs and the recipes that the placement lists."""
 
+from collections import defaultdict
 from collections.abc import Mapping
 from typing import Literal
 
@@ -36,6 +37,15 @@ class JobTable:
 
     def active_campaign(self, name: str) -> Campaign | None:
         return next((c for c in self._campaigns.values() if c.name == name and c.is_active), None)
+
+    def surplus_jobs(self, most: int) -> set[int]:
+        """The stopped jobs before the last few. Each line of recipes that is active has its own few."""
+        living = {each.cluster for each in self._campaigns.values() if each.is_active or each.may_return}
+        by_owner: dict[int, list[int]] = defaultdict(list)
+        for job in (each for each in self._jobs.values() if each.is_over and not each.is_peek):
+            campaign = self._campaigns.get(job.campaign)
+            by_owner[campaign.cluster if campaign and campaign.cluster in living else 0].append(job.id)
+        return {job_id for own in by_owner.values() for job_id in own[:-most]}
 
     def put(self, job: JobEntry, is_new: bool = False) -> None:
         """Adds or changes a job. One that is new, or has another state, is marked with the new revision.
