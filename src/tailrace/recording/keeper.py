@@ -119,7 +119,7 @@ class Keeper:
         self._aborted: set[str] = set()
         self._said: set[str] = set()
 
-    def run(self) -> None:
+    def run(self) -> Job | None:
         """Returns once the command is to end."""
         try:
             while True:
@@ -132,7 +132,7 @@ class Keeper:
                 if is_ending and self._is_noted() and self._saver.has_finished(occasion):
                     if error:
                         raise error
-                    return
+                    return None
                 time.sleep(POLL_S)
         finally:
             self._stopped.set()
