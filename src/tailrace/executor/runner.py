@@ -51,6 +51,11 @@ from tailrace.protocol.wire.tasks import (
 BATCH_TASKS = 128
 BATCH_BYTES = 4 << 20
 """One call of `work` stops at either limit, so that its caller soon hears of earlier steps' inputs."""
+UNPLANNED_BYTES = 4 << 20
+"""Later steps wait while uncommitted ones have emitted this much that no plan has made room for.
+
+That is their results, and what their values for other workers take beyond the compiler's estimates.
+"""
 
 Emitted: TypeAlias = list[tuple[Output, Payload]]
 _Arrival: TypeAlias = tuple[int, int, int]
@@ -83,6 +88,8 @@ class _Step:
     inbox: list[Payload] = field(default_factory=list)
     received: set[int] = field(default_factory=set)
     outbox: dict[int, dict[int, Any]] = field(default_factory=dict)
+    estimates: dict[int, int] = field(default_factory=dict)
+    """By worker: the estimated size of the values in `outbox`."""
     states: dict[int, dict[int, Any]] = field(default_factory=dict)
     opened: dict[int, packing.PackedState] = field(default_factory=dict)
     """By partition: the packed state that it started from, until the new state is packed."""
@@ -126,7 +133,10 @@ class Runner:
 
     def next_step(self) -> int | None:
         """The step that `work` would run tasks of."""
-        return min(self._runnable, default=None)
+        step = min(self._runnable, default=None)
+        if step is not None and self._unplanned_bytes > UNPLANNED_BYTES and step > min(self._unplanned):
+            return None
+        return step
 
     def work(self, out_of_time: Callable[[], bool] = lambda: False) -> Emitted:
         """Runs a small batch of one step's tasks, and returns what to emit.
@@ -172,6 +182,9 @@ class Runner:
         self._steps: dict[int, _Step] = {}
         self._runnable: set[int] = set()
         self._finished: set[int] = set()
+        self._unplanned: dict[int, int] = {}
+        """For each step that is not known to be committed: its part of `UNPLANNED_BYTES`."""
+        self._unplanned_bytes = 0
         self._arrivals: dict[_Arrival, Any] = {}
         self._tiles: dict[_Arrival, dict[int, tuple[list[Part], Payload]]] = {}
         """By number, the tiles of each piece that is not whole yet."""
@@ -230,6 +243,8 @@ class Runner:
         self._retained = Retain(first, lagged)
         self._steps = {number: step for number, step in self._steps.items() if number >= first}
         self._runnable &= self._steps.keys()
+        self._unplanned = {number: size for number, size in self._unplanned.items() if number >= first}
+        self._unplanned_bytes = sum(self._unplanned.values())
         self._finished = {number for number in self._finished if number >= first}
         self._arrivals = {key: value for key, value in self._arrivals.items() if self._is_kept(key)}
         self._tiles = {key: tiles for key, tiles in self._tiles.items() if self._is_kept(key)}
@@ -317,6 +332,12 @@ class Runner:
             for worker in list(step.outbox):
                 values = packing.pack(step.outbox.pop(worker), "a value that goes to another worker")
                 self._emit(Value(self._load.epoch, step.number, worker), values)
+                self._charge(step, len(values) - step.estimates.pop(worker))
+
+    def _charge(self, step: _Step, size_bytes: int) -> None:
+        if size_bytes > 0:
+            self._unplanned[step.number] = self._unplanned.get(step.number, 0) + size_bytes
+            self._unplanned_bytes += size_bytes
 
     def _run(self, step: _Step, task: _Task) -> None:
         inputs = []
@@ -337,6 +358,7 @@ class Runner:
             value = nested.apply(_as_if_sent, value)
             for worker in task.workers:
                 step.outbox.setdefault(worker, {})[task.number] = value
+                step.estimates[worker] = step.estimates.get(worker, 0) + task.nbytes
         self._provide(step, task.number, value)
         step.unfinished -= 1
 
@@ -404,6 +426,7 @@ class Runner:
             self._emit(Outcome(self._load.epoch, step.number, "warmup", step.remark))
             return
         payload = outcomes.pickled(value)
+        self._charge(step, len(payload))
         numbers = steering.encode(value) if as_numbers else None
         self._emit(Outcome(self._load.epoch, step.number, "ok", numbers=numbers), payload)
 

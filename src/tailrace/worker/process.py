@@ -27,7 +27,7 @@ from tailrace.protocol.state_machine import EXECUTOR, TICK_S, Ending, Link, Mess
 from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire import tasks
 from tailrace.protocol.wire.blobs import Blob
-from tailrace.protocol.wire.campaign_messages import HELPER
+from tailrace.protocol.wire.campaign_messages import HELPER, Order
 from tailrace.protocol.wire.messages import (
     Assignment,
     Attach,
@@ -41,7 +41,7 @@ from tailrace.protocol.wire.messages import (
     Wait,
     WorkerStats,
 )
-from tailrace.worker.execution import cpu_shares, executors
+from tailrace.worker.execution import cpu_shares, executors, memory_shares
 from tailrace.worker.execution.batches import Batches
 from tailrace.worker.execution.executors import Executor
 from tailrace.worker.ingest.intake import LARGE_BYTES, Intake
@@ -150,6 +150,8 @@ class _StoreShell(Shell[Store]):
         self._batches = Batches()
         self._cpu_s: dict[Link, float] = {}
         self._executors: dict[Link, Executor] = {}
+        self._priorities: dict[Link, int] = {}
+        """The priority of each executor and helper process."""
         self._obstacle = ""
         """Why the scheduler last could not take this worker on."""
         self._executor_bytes = 0
@@ -254,6 +256,8 @@ class _StoreShell(Shell[Store]):
         self.spawn(executor.start())
 
     def send(self, link: Link, to: Connection, message: Message, payload: Payload) -> None:
+        if isinstance(message, Order):
+            self._priorities[link] = memory_shares.priority_of(message, self.machine.view.placement)
         if isinstance(message, tasks.Arrived) and isinstance(payload, memoryview):
             to.send(message, payload, self._arena.offset(payload))
             if (executor := self._executors.get(link)) and executor.is_demoted:
@@ -315,14 +319,21 @@ class _StoreShell(Shell[Store]):
         self._arena.close()
 
     def _check_memory(self) -> None:
-        """Kills the largest executor if the worker is over its limit, and the executors are to blame."""
-        sizes = {executor: executor.own_bytes() for executor in self._executors.values()}
-        self._executor_bytes, shares = sum(sizes.values()), self._shares
+        """Kills some executors if the worker is over its limit, and they take more than their share."""
+        drivers = self.machine.pipelines.drivers.values()
+        self._priorities = {link: self._priorities.get(link, 0) for link in self._executors}
+        self._priorities |= {driver.link: driver.analysis.priority for driver in drivers}
+        usages = {
+            executor: memory_shares.Usage(self._priorities[link], executor.own_bytes())
+            for link, executor in self._executors.items()
+        }
+        self._executor_bytes, shares = sum(usage.size_bytes for usage in usages.values()), self._shares
         data_bytes = min(shares.data_bytes, self._arena.resident_bytes - self._arena.idle_bytes)
-        room_bytes = min(shares.task_bytes, shares.common_bytes - data_bytes)
-        if self._executor_bytes > room_bytes and self._memory_bytes() > self._limit_bytes:
-            largest = max(sizes, key=sizes.__getitem__)
-            largest.kill(f"ran out of memory at {sizes[largest] >> 20} MiB")
+        share_bytes = min(shares.task_bytes, shares.common_bytes - data_bytes)
+        if self._executor_bytes > share_bytes:
+            left_bytes = self._limit_bytes - (self._memory_bytes() - self._executor_bytes)
+            for executor in memory_shares.victims(usages, max(share_bytes, left_bytes)):
+                executor.kill(f"ran out of memory at {usages[executor].size_bytes >> 20} MiB")
 
     def _reap(self, link: Link) -> None:
         death = self._executors.pop(link).death()

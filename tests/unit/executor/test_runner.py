@@ -71,6 +71,28 @@ def test_a_later_step_does_not_wait_for_an_earlier_one_and_the_earliest_runs_fir
     assert pickle.loads(driver.payloads[0]) == DATA[0].sum()
 
 
+def test_later_steps_wait_for_the_commit_of_a_large_result_but_earlier_ones_do_not():
+    driver = Driver(X.map(dask.delayed(lambda x: np.zeros(1 << 20))))
+    for step in (1, 2, 3):
+        driver.pieces(step)
+    assert driver.tell(*(Begin(step, []) for step in range(4))) == done(1)
+    driver.pieces(0)
+    assert driver.tell() == done(0)
+    assert driver.tell(Retain(1, [])) == []
+    assert driver.tell(Retain(2, [])) == done(2)
+
+
+def test_later_steps_wait_too_after_a_value_for_another_worker_that_is_far_above_its_estimate():
+    large = (
+        X[:, :1].apply(lambda x: x, shape=(1,), dtype=float).map(dask.delayed(lambda x: np.zeros(1 << 20)))
+    )
+    driver = Driver(large, primaries=(0, 0, 1))
+    for step in (0, 1):
+        driver.pieces(step, ranks=[0])
+    assert driver.tell(Begin(0, []), Begin(1, [])) == [Value(7, 0, 1), Finished(7, 0)]
+    assert driver.tell(Retain(1, [])) == [Value(7, 1, 1), Finished(7, 1)]
+
+
 def test_a_finished_or_settled_step_does_not_run_again():
     driver = Driver(X.sum(1))
     driver.pieces(0)
