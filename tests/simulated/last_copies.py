@@ -42,21 +42,20 @@ class LastCopies:
         self._check_gone(store, run, before - held, "dropped")
 
     def check_machines(self):
-        """Call it when the status does not say `recovering`: no machine has both copies of anything."""
+        """Call it once the cluster has recovered: no machine alone has something that is needed."""
         stores = [node.machine for node in self._cluster.live_workers() if node.machine.view.serving]
         for store in stores if len({each.member.machine for each in stores}) > 1 else ():
             elsewhere = [each._replicas for each in stores if each.member.machine != store.member.machine]
-            for key in filter(store._replicas.is_replicated, store._replicas.items):
-                if (
-                    self._is_needed(key, store.view.placement.run)
-                    and store.view.holders(key)[0] == store.view.me
-                ):
-                    is_apart = any(replicas.get(key) for replicas in elsewhere)
-                    self._require(is_apart, "saved", key.step, f"only {store.member.machine} has {key}")
+            for key, item in store._replicas.items.items():
+                if item.waiting or not self._is_needed(key, store.view.placement.run):
+                    continue
+                is_safe = self._is_on_a_rank(key) or any(replicas.get(key) for replicas in elsewhere)
+                self._require(is_safe, "saved", key.step, f"only {store.member.machine} has {key}")
 
     def _check_exit(self, store):
         self._retired.add(store)
-        if any(not node.machine.leaving for node in self._cluster.live_workers()):
+        # A worker that has only just started may be unknown to everybody.
+        if any(node.machine.view.epoch and not node.machine.leaving for node in self._cluster.live_workers()):
             self._check_gone(store, *self._stores.get(store, ("", set())), "left with")
 
     def _check_gone(self, store, run, keys, verb):
@@ -83,18 +82,19 @@ class LastCopies:
 
     def _is_elsewhere(self, key, run, store):
         """A worker that has crashed in this epoch counts, since it may have confirmed its copy before."""
-        for node in self._cluster.world.nodes.values():
-            other = node.machine
-            if isinstance(other, Rank):
-                entry = other.outbox.entries.get(key.step) or other.outbox.parked.get(key.step)
-                if node.alive and entry and key in (entry.copies or ()):
-                    return True
-            elif other in self._stores and other is not store and other not in self._retired:
-                is_same_run = key.kind is not Kind.TIMESTAMP or other.view.placement.run == run
-                counts = node.alive or other.view.epoch >= store.view.epoch
-                if counts and is_same_run and key in other._replicas.items:
-                    return True
-        return False
+        return self._is_on_a_rank(key) or any(
+            key in other._replicas.items
+            for node in self._cluster.world.nodes.values()
+            if (other := node.machine) in self._stores and other is not store and other not in self._retired
+            if node.alive or other.view.epoch >= store.view.epoch
+            if key.kind is not Kind.TIMESTAMP or other.view.placement.run == run
+        )
+
+    def _is_on_a_rank(self, key):
+        nodes = self._cluster.world.nodes.values()
+        outboxes = [node.machine.outbox for node in nodes if node.alive and isinstance(node.machine, Rank)]
+        entries = (each.entries.get(key.step) or each.parked.get(key.step) for each in outboxes)
+        return any(entry and key in (entry.copies or ()) for entry in entries)
 
 
 def _carried_timestamps(pipeline):

@@ -196,12 +196,12 @@ class _Maintenance:
 
     def _fault(self):
         cluster, rng = self.cluster, self.rng
-        if rng.random() < 0.5:  # The ranks then let go of steps that the victim may still take for theirs.
-            self.world.after(0.1, setattr, self.simulation, "waits", True)
+        if rng.random() < 0.7:  # The ranks then let go of steps that the victim may still take for theirs.
+            self.world.after(rng.uniform(2, 5), setattr, self.simulation, "waits", True)
         if (draw := rng.random()) < 0.4:
             self._silence()
             if rng.random() < 0.5:
-                self.world.run(rng.uniform(4, 10))
+                self.world.run(rng.uniform(4, 16))
                 self._wake()
         elif draw < 0.55:
             outage = Outages(cluster, self.simulation).draw()
