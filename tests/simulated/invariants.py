@@ -114,18 +114,21 @@ class Invariants:
         if store.running and view.serving and view.run_state.complete and self._checks_memory:
             room_bytes = memory.divide(view.workers[view.me].memory_limit_bytes).data_bytes
             if self._is_memory_least:
-                room_bytes *= max(1, self._lost_since_offers(steps, len(view.placement.members)))
+                room_bytes *= max(1, self._lost_since_offers(steps, view.placement.members))
             self._require(
                 size_bytes <= room_bytes, "bounded", None, f"a store holds {size_bytes} bytes of pieces"
             )
 
     def _lost_since_offers(self, steps, serving):
-        """How many workers have been lost since the latest of these steps was offered.
+        """How many machines have lost workers since the latest of these steps was offered.
 
         A step that is offered cannot be taken back, and `submit` demands room for the loss of only one
-        worker. So each further loss may overfill a store, until it holds a step that was offered afterwards.
+        machine. So each further loss may overfill a store, until it holds a step that was offered afterwards.
         """
-        return min((self._workers_at_offer.get(step, serving) for step in steps), default=serving) - serving
+        ids = {member.id for member in serving}
+        then = (self._workers_at_offer.get(step, ()) for step in steps)
+        lost = ({member.machine for member in members if member.id not in ids} for members in then)
+        return min(map(len, lost), default=0)
 
     def _check_scheduler(self, scheduler):
         run_state = scheduler.registry.admission.run_state
@@ -133,7 +136,7 @@ class Invariants:
         self.last_copies.follow(scheduler)
         self._withheld |= {step: schedule.withheld.get(step, ()) for step in schedule.offers}
         for step in schedule.offers:
-            self._workers_at_offer.setdefault(step, len(scheduler.placement.members))
+            self._workers_at_offer.setdefault(step, scheduler.placement.members)
         self._require(
             set(schedule.offers).isdisjoint(schedule.admitted),
             "bounded",

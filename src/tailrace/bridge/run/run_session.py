@@ -278,7 +278,7 @@ class RunSession:
         """
         self.sent_end_marker = True
         key = m.Key(m.Kind.END_MARKER, solver.position, self._rank)
-        end_marker = m.EndMarkerCopy(key, solver.failure, frozenset(self._outbox.pending()))
+        end_marker = m.EndMarkerCopy(key, solver.failure)
         self._outbox.abandon()
         self._static_pieces.clear()
         self._add(end_marker, b"")

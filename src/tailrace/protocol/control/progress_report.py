@@ -30,8 +30,6 @@ class RankSummary(Struct, frozen=True, array_like=True):
     """Some of the ranks that are known to be dead, or were given up."""
     failure: str = ""
     """What a rank said as it closed because of an error."""
-    undelivered: frozenset[int] | None = None
-    """The steps that every rank's end marker names as undelivered. None where there is no rank."""
 
     def merge(self, other: "RankSummary") -> "RankSummary":
         return RankSummary(
@@ -41,7 +39,6 @@ class RankSummary(Struct, frozen=True, array_like=True):
             disconnected=some_ranks(self.disconnected | other.disconnected),
             gone=some_ranks(self.gone | other.gone),
             failure=self.failure or other.failure,
-            undelivered=in_both(self.undelivered, other.undelivered),
         )
 
 

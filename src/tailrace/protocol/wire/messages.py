@@ -104,8 +104,6 @@ class TimestampCopy(Copy):
 class EndMarkerCopy(Copy):
     failure: str = ""
     """The error that made the rank close."""
-    undelivered: frozenset[int] = frozenset()
-    """The steps that were still pending as it left, and that it will therefore never call accepted."""
 
 
 class StateCopy(Copy):

@@ -10,7 +10,6 @@ from tailrace.protocol.control.progress_report import (
     ProgressReport,
     RankSummary,
     Votes,
-    in_both,
     some_ranks,
 )
 from tailrace.protocol.control.run_state import Schedule
@@ -59,11 +58,6 @@ class RankSession:
         """It goes by the rank's own clock, which stands still while a solver holds the GIL."""
         return self.unmatched_beats * TIMEOUTS.beat >= TIMEOUTS.stall - TIMEOUTS.suspect
 
-    @property
-    def undelivered(self) -> frozenset[int]:
-        """The steps that it is known to have left pending. A rank that died may have had any accepted."""
-        return self.end_marker.undelivered if self.end_marker else frozenset()
-
     def releases(self, recalled: frozenset[int]) -> frozenset[int]:
         """Those of the recalled steps that the rank is known not to have put as admitted."""
         end = self.end_marker.key.step if self.end_marker else FOREVER
@@ -105,10 +99,8 @@ def count_votes(
     reached, low, since, stall_s, answered, adopted = 0, FOREVER, 0, 0.0, FOREVER, FOREVER
     putting = active = left = False
     failure = ""
-    undelivered: frozenset[int] | None = None
     for session in sessions.values():
         status, reached = session.status, max(reached, session.reached)
-        undelivered = in_both(undelivered, session.undelivered)
         released = session.releases(released)
         if status:
             reached, stall_s = max(reached, status.position), max(stall_s, status.stall_s)
@@ -141,7 +133,7 @@ def count_votes(
         low=low,
         votes=Votes(yes, no & offers, admitted & offers, released),
         contracts=ContractSummary(answered, adopted, since),
-        ranks=RankSummary(putting, active, left, disconnected, gone, failure, undelivered),
+        ranks=RankSummary(putting, active, left, disconnected, gone, failure),
         stall_s=stall_s,
         in_slots=in_slots,
     )
