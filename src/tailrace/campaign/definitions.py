@@ -17,6 +17,9 @@ from tailrace.protocol.arrays.declaration import Layout
 
 WITH_STATE = {"scan": (), "time_average": (), "incremental_pca": ("components", "thin", "method")}
 """The calls that carry state, each with the parameters that only say what is published of it, or how."""
+READ_WHOLE = {"alert", "astype", "max", "min", "mean", "sum", "std", "var", "any", "all"}
+"""The calls that need every element of their inputs. Operators and ufuncs do too."""
+_PICKING = {"__getitem__", "__getattr__", "__iter__", "__array_function__"}
 
 
 @dataclass(frozen=True)
@@ -32,13 +35,21 @@ class Definition:
     is_versioned: bool = False
     shared: Mapping[int, tuple[Any, str]] = field(default_factory=dict)
     """By `id`: the objects behind it that its calls did not copy, each with its digest at the first call."""
+    inputs: frozenset[str] = frozenset()
+    """As `Words.inputs`, for all the calls that `declared` stands for."""
+    packages: frozenset[tuple[str, str, str]] = frozenset()
+    """As `Words.packages`, for the same calls."""
+    reach: frozenset[str] = frozenset()
+    """The digests of those arrays, behind it and after a state, whose elements are just what it needs."""
 
 
 class _Arguments(Digests):
     """Digests in which each virtual array counts by one of its two digests."""
 
-    def __init__(self, texts: Texts, find: Callable[[Any], Definition], is_exact: bool) -> None:
-        super().__init__(texts)
+    def __init__(
+        self, texts: Texts, as_before: bool, find: Callable[[Any], Definition], is_exact: bool
+    ) -> None:
+        super().__init__(texts, as_before)
         self._find, self._is_exact = find, is_exact
         self.inputs: list[Definition] = []
 
@@ -53,9 +64,11 @@ class _Arguments(Digests):
 class Definitions:
     """Observes a recipe's public calls."""
 
-    def __init__(self, texts: Texts, cluster: int, submission: int) -> None:
+    def __init__(self, texts: Texts, cluster: int, submission: int, as_before: bool = False) -> None:
         """What cannot be compared for certain is tied to the `cluster`, or else to this `submission`."""
-        self._texts, self._cluster = texts, cluster
+        self._texts, self._cluster, self._as_before = texts, cluster, as_before
+        self.modules: set[str] = set()
+        """As `Words.modules`, for all calls."""
         self._made: dict[int, tuple[Any, Definition]] = {}
         """By `id`: each result, which is kept alive so that no other takes its id, and its definition."""
         unknown = digest("unknown", submission)
@@ -73,7 +86,7 @@ class Definitions:
 
     def _with_later_changes(self, made: Definition) -> Definition:
         """A function may use a variable that was set only after the call, and a class may be changed."""
-        digests = Digests(self._texts)
+        digests = Digests(self._texts, self._as_before)
         changes = [now for item, before in made.shared.values() if (now := digests.of(item)) != before]
         if not changes:
             return made
@@ -100,28 +113,41 @@ class Definitions:
         result = call()
         for number, x in enumerate(result if isinstance(result, tuple | list) else [result]):
             if isinstance(x, VirtualArray | Reaction):
-                definition = Definition(
-                    digest(made.exact, number),
-                    digest(made.declared, number),
-                    made.doubt,
-                    states,
-                    shared=made.shared,
+                exact = digest(made.exact, number)
+                definition = replace(
+                    made,
+                    exact=exact,
+                    declared=digest(made.declared, number),
+                    states=states,
+                    is_versioned=False,
+                    reach=made.reach or frozenset([exact] if states else []),
                 )
                 self._made.setdefault(id(x), (x, definition))
         return result
 
     def _define(self, name: str, given: Mapping[Any, Any], version: object) -> Definition:
-        exact = declared = _Arguments(self._texts, self._at_call, is_exact=True)
+        exact = declared = _Arguments(self._texts, self._as_before, self._at_call, is_exact=True)
         exact_digest = declared_digest = self._digest(exact, name, given)
-        shared = {id(item): (item, Digests(self._texts).of(item)) for item in exact.shared}
+        self.modules |= exact.words.modules
+        shared = {id(each): (each, Digests(self._texts, self._as_before).of(each)) for each in exact.shared}
         shared |= {key: item for each in exact.inputs for key, item in each.shared.items()}
         if version is not None:
             return Definition(exact_digest, digest("version", version), is_versioned=True, shared=shared)
         if any(each.exact != each.declared for each in exact.inputs):
-            declared = _Arguments(self._texts, self._at_call, is_exact=False)
+            declared = _Arguments(self._texts, self._as_before, self._at_call, is_exact=False)
             declared_digest = self._digest(declared, name, given)
         states = {number: state for each in exact.inputs for number, state in each.states.items()}
-        return Definition(exact_digest, declared_digest, declared.doubt, states, shared=shared)
+        reads_whole = name in READ_WHOLE or (name.startswith("__") and name not in _PICKING)
+        return Definition(
+            exact_digest,
+            declared_digest,
+            declared.doubt,
+            states,
+            shared=shared,
+            inputs=exact.words.inputs().union(*(each.inputs for each in exact.inputs)),
+            packages=exact.words.packages().union(*(each.packages for each in exact.inputs)),
+            reach=frozenset().union(*(each.reach for each in exact.inputs if reads_whole)),
+        )
 
     def _digest(self, digests: _Arguments, name: str, given: Mapping[Any, Any]) -> str:
         arguments = digests.of(dict(given))

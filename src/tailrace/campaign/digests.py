@@ -2,7 +2,7 @@
 
 Data counts by value, and a library's function by its name. An analyst's own function counts by its source
 text, and by the values of the variables that it uses. Saved states hold these digests, so whoever changes how
-one is made starts the analyses of running campaigns afresh.
+one is made must keep the earlier way too, as `as_before` does.
 """
 
 import copyreg
@@ -10,9 +10,9 @@ import dis
 import hashlib
 import os
 import sys
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from contextlib import suppress
-from dataclasses import fields, is_dataclass
+from dataclasses import MISSING, fields, is_dataclass
 from enum import Enum
 from functools import cache, cached_property, partial
 from importlib import import_module
@@ -28,6 +28,7 @@ import dask.array as da
 import numpy as np
 from dask.delayed import Delayed
 
+from tailrace.campaign.outside import Words
 from tailrace.campaign.sources import SourceFile, is_library, nested_code
 from tailrace.graph.rules import freezing
 from tailrace.protocol.arrays.labels import Labels
@@ -36,6 +37,8 @@ COMPUTED_BYTES = 256 << 20
 """A larger Dask array counts by Dask's own name for it, which is a digest of how it was made."""
 _ADDED = {"_abc_impl", "_make", "_replace", "_asdict"}
 """What Python adds to abstract classes and named tuples, which differs between its versions."""
+_ANNOTATIONS = {"__annotate__", "__annotate_func__"}
+"""From Python 3.14 on, these functions work out a class' annotations. They have no text of their own."""
 _HEAP_TYPE = 1 << 9
 """The flag of a class that was made while Python ran."""
 _LITERALS = (type(None), bool, int, float, complex, str, bytes, range, type(...))
@@ -56,9 +59,9 @@ def digest(*parts: object) -> str:
     return hashlib.sha256(repr(parts).encode()).hexdigest()[:32]
 
 
-def texts_behind(recipe: object) -> Texts:
+def texts_behind(recipe: object, as_before: bool = False) -> Texts:
     """The source texts that a recipe can reach. They travel with it, as the workers may lack the files."""
-    digests = Digests({})
+    digests = Digests({}, as_before)
     with suppress(RecursionError):  # The workers may find the rest, or else know that they lack it.
         digests.of(recipe)
     return digests.texts
@@ -67,17 +70,21 @@ def texts_behind(recipe: object) -> Texts:
 class Digests:
     """It remembers each object by its `id`, so it serves only while none of them changes."""
 
-    def __init__(self, texts: Texts) -> None:
-        self.texts = texts
+    def __init__(self, texts: Texts, as_before: bool = False) -> None:
+        """With `as_before` it gives the digests of Tailrace 0.5.0, which vary with NumPy and Python."""
+        self.texts, self._as_before = texts, as_before
+        self.words = Words()
         self.doubt = ""
         """Why the digests so far may have missed a change."""
         self.shared: list[Any] = []
         """The classes and functions that it has met and that a call does not copy, so they may change."""
         self._known: dict[object, tuple[Any, str]] = {}
         """Each object beside its digest, so that it stays alive and no other takes its id."""
-        self._file = cache(SourceFile)
+        self._file = cache(partial(SourceFile, as_before=as_before))
 
     def of(self, value: Any) -> str:
+        if type(value) is str:
+            self.words.strings.add(value)
         if type(value) in _LITERALS:
             return repr(value)
         key = value if isinstance(value, _Used) else id(value)
@@ -121,6 +128,10 @@ class Digests:
             return lazy.__dask_keys__()
 
     def _parts_of_code(self, value: Any) -> Iterable[Any]:
+        if not self._as_before and (name := _steady_name(value)):
+            return "library", name
+        if isinstance(value, FunctionType | type):
+            self.words.modules.add(str(value.__module__))
         if _is_named_in_library(value):
             return "library", _public_name(value)
         match value:
@@ -158,6 +169,9 @@ class Digests:
         variables |= {name: function.__globals__[name] for name in read if name in function.__globals__}
         variables |= _imported(function, instructions)
         names = frozenset(name for inner in codes for name in inner.co_names)
+        self.words.names |= names
+        self.words.constants |= {each for inner in codes for each in _strings_in(inner.co_consts)}
+        self.words.modules |= _import_names(function, instructions)
         # What a function does with a module that it hands on, rather than looks a name up in, cannot be told.
         handed_on = {
             each.argval
@@ -194,6 +208,7 @@ class Digests:
         return self.texts.get(code)
 
     def _parts_of_module(self, module: ModuleType, names: Iterable[str]) -> Iterable[Any]:
+        self.words.modules.add(module.__name__)
         if _is_installed(module):
             return "library", module.__name__
         name, file, names = module.__name__, vars(module).get("__file__"), frozenset(names)
@@ -213,6 +228,8 @@ class Digests:
             return "member", type(value), value.name, value.value
         if isinstance(value, np.ufunc):
             return "ufunc", value.__name__
+        if package == "scipy" and any(kind.__name__ == "cKDTree" for kind in type(value).__mro__):
+            return "tree", value.data, value.leafsize, value.boxsize  # Its pickle has addresses in it.
         try:
             registered = copyreg.dispatch_table.get(type(value))
             reduced = registered(value) if registered else value.__reduce_ex__(4)
@@ -256,6 +273,14 @@ def _parts_of_class(kind: type) -> Iterable[Any]:
     return "class", kind.__name__, kind.__bases__, written, defaults
 
 
+def _steady_name(item: Any) -> str:
+    """The name of one of the objects that differ between versions of NumPy or Python, or else nothing."""
+    if item is MISSING:
+        return "dataclasses.MISSING"
+    is_numpys = isinstance(item, np.ufunc) and item is vars(np).get(item.__name__)
+    return f"numpy.{item.__name__}" if is_numpys else ""
+
+
 def _is_named_in_library(item: Any) -> bool:
     """Whether its name leads to it in a library. An analyst's file may be called like a library too."""
     with suppress(Exception):  # An object may do anything when it is asked for an attribute.
@@ -267,6 +292,8 @@ def _is_named_in_library(item: Any) -> bool:
 def _is_written(kind: type, name: str, item: Any) -> bool:
     """Whether a class attribute is its author's own, and not one that Python or a decorator has added."""
     if type(item).__name__ == "_tuplegetter":  # A named tuple's field, which is among its `_fields` too.
+        return False
+    if name in _ANNOTATIONS:
         return False
     if not name.startswith("__"):
         return name not in _ADDED and not (issubclass(kind, Enum) and name[0] == name[-1] == "_")
@@ -310,8 +337,16 @@ def _closure(function: FunctionType) -> dict[str, Any]:
     return values
 
 
-def _imported(function: FunctionType, instructions: list[dis.Instruction]) -> dict[str, ModuleType]:
-    """The analyst's own modules among those that a function imports when it runs."""
+def _strings_in(constants: Iterable[Any]) -> Iterator[str]:
+    for each in constants:
+        if isinstance(each, str):
+            yield each
+        elif isinstance(each, tuple | frozenset):
+            yield from _strings_in(each)
+
+
+def _import_names(function: FunctionType, instructions: list[dis.Instruction]) -> set[str]:
+    """The names of the modules that a function imports when it runs, among others that are no modules."""
     names, module = set(), ""
     for each in instructions:
         if each.opname == "IMPORT_NAME":
@@ -320,8 +355,13 @@ def _imported(function: FunctionType, instructions: list[dis.Instruction]) -> di
             names.add(f"{module}.{each.argval}".lstrip("."))
     if package := function.__globals__.get("__package__"):  # An import may be relative.
         names |= {f"{package}.{name}" for name in names}
+    return names
+
+
+def _imported(function: FunctionType, instructions: list[dis.Instruction]) -> dict[str, ModuleType]:
+    """The analyst's own modules among those that a function imports when it runs."""
     found = {}
-    for name in sorted(names):
+    for name in sorted(_import_names(function, instructions)):
         with suppress(Exception):  # Many of the names are no modules.
             top = find_spec(name.partition(".")[0])
             if top and not (top.origin and (not top.has_location or is_library(top.origin))):

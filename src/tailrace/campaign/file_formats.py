@@ -51,6 +51,11 @@ class _Identity(Struct):
     coverage: str = ""
     doubt: str = ""
     optional: str = ""
+    inputs: str = ""
+    packages: tuple[tuple[str, str, str], ...] = ()
+    reach: str = ""
+    blocks: str = ""
+    is_by_block: bool = False
 
 
 class _State(Struct):

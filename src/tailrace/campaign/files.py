@@ -100,12 +100,17 @@ def writing(path: Path) -> Iterator[zipfile.ZipFile]:
         yield archive
 
 
-def write_slot(archive: zipfile.ZipFile, number: int, value: Any) -> None:
-    """Arrays are written as NumPy does it, and only other objects are pickled."""
+def write_slot(archive: zipfile.ZipFile, number: int, value: Any, is_object: bool = False) -> None:
+    """Arrays are written as NumPy does it, and only other objects are pickled.
+
+    A NumPy number comes back as an array, so one that `is_object` to its scan is pickled too.
+    """
     from tailrace.campaign.stored_values import is_plain
     from tailrace.executor import bytecode
 
-    is_array = is_plain(value) and not value.dtype.hasobject
+    is_array = (
+        is_plain(value) and not value.dtype.hasobject and not (is_object and isinstance(value, np.generic))
+    )
     with archive.open(f"{number}.npy" if is_array else f"{number}.pickle", "w", force_zip64=True) as member:
         if is_array:
             np.save(member, np.asarray(value), allow_pickle=False)

@@ -3,6 +3,7 @@
 Each of those is a generator, which yields messages for the store and is sent the answers.
 """
 
+import pickle
 from bisect import bisect_right
 from collections.abc import Generator
 from pathlib import Path
@@ -12,9 +13,9 @@ from msgspec.structs import replace
 
 from tailrace.campaign import files, stored_values
 from tailrace.campaign.rechunk import Rechunk
-from tailrace.campaign.recipes import compile_recipe
+from tailrace.campaign.recipes import compile_recipe, with_present_digests
 from tailrace.executor import failures, packing
-from tailrace.protocol.control.jobs import JobSpec, StateMap
+from tailrace.protocol.control.jobs import OBJECT, JobSpec, StateMap
 from tailrace.protocol.state.snapshots import History, Snapshot
 from tailrace.protocol.state_machine import Message, Payload
 from tailrace.protocol.wire import campaign_messages as e
@@ -72,6 +73,9 @@ def _compile(order: e.Compile) -> _Work:
     run = documents.unpack((yield Fetch(order.run), b""), Run)
     saved = files.read_history(Path(order.saved)) if order.saved else History()
     job = compile_recipe(recipe, run, replace(order, earlier=saved.snapshots + order.earlier))
+    if (states := with_present_digests(saved.snapshots, job, recipe, run, order)) != saved.snapshots:
+        saved = History(saved.segments, states)
+        job = compile_recipe(recipe, run, replace(order, earlier=states + order.earlier))
     job, apart = fragments.split(job)
     for analysis, own in enumerate(apart):
         for fragment in own:
@@ -97,6 +101,11 @@ def _state_map(job: int, pipeline: int) -> Generator[Output, Payload, StateMap]:
     return documents.unpack((yield Fetch(str(job)), b""), JobSpec).analyses[pipeline - job].states
 
 
+def _classes_of(states: StateMap) -> list[type]:
+    """Opening them also lets this process import the recipe's modules, whose objects a state may hold."""
+    return pickle.loads(states.classes)[1] if states.classes else []
+
+
 def _resume(order: e.Resume) -> _Work:
     origin, folder = order.origin, Path(order.origin.folder)
     parts = files.read_parts(folder) if origin.folder and not origin.held else None
@@ -104,14 +113,18 @@ def _resume(order: e.Resume) -> _Work:
     new = yield from _state_map(order.job, order.pipeline)
     is_unchanged = new.signature is not None and new.signature.whole == origin.signature.whole
     rechunk = Rechunk(old, new, order.partitions, order.with_history, is_unchanged)
+    _classes_of(new)
     for partition, numbers in rechunk.needs.items():
+        stored = {}
         if slots := origin.held and (yield from _borrow(origin, partition)):
-            rechunk.take(partition, stored_values.from_carried(slots, old))
+            stored = stored_values.from_carried(slots, old)
         elif origin.folder:
             parts = parts or files.read_parts(folder)
-            rechunk.take(partition, files.read_slots(folder / parts.files[partition], numbers))
+            stored = files.read_slots(folder / parts.files[partition], numbers)
         elif slots is None:
             raise LookupError("no copy is left")
+        classes = _classes_of(new)  # Opening the old state may have given one of them its old attributes.
+        rechunk.take(partition, {n: stored_values.with_classes(each, classes) for n, each in stored.items()})
     for partition, state in rechunk.states():
         yield e.Seed(partition), packing.pack(state, "the state of a scan")
     yield e.Done(), b""
@@ -122,11 +135,13 @@ def _dump(order: e.Dump) -> _Work:
         if not partitions:
             continue
         states = yield from _state_map(snapshot.job, snapshot.pipeline)
+        _classes_of(states)
+        objects = {slot.number for slot in states.slots if states.arrays.get(slot.array) == OBJECT}
         with files.writing(Path(snapshot.folder, order.file)) as archive:
             for partition in partitions:
                 slots = (yield from _borrow(snapshot, partition)) or {}
                 for number, value in stored_values.from_carried(slots, states).items():
-                    files.write_slot(archive, number, value)
+                    files.write_slot(archive, number, value, number in objects)
     yield e.Done(), b""
 
 

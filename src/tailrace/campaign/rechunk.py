@@ -36,7 +36,12 @@ class Rechunk:
             self._states[COORDINATOR][REMARK] = WITHOUT_LAGS
         targets = [each for each in new.slots if each.partition in self._states]
         self._overlaps: dict[int, list[tuple[StateSlot, Match]]] = defaultdict(list)
-        for match in [*(Match(*each) for each in overlaps.overlapping(old.slots, targets)), *(lags or ())]:
+        chunks = [Match(*each) for each in overlaps.overlapping(old.slots, targets)]
+        if any(
+            each.target.array in old.arrays and not each.sources for each in chunks if all(each.target.shape)
+        ):
+            raise LookupError("only a part of it was kept, and other parts are needed now")
+        for match in [*chunks, *(lags or ())]:
             for source in match.sources if match.target.partition in self._states else ():
                 self._overlaps[source.partition].append((source, match))
         self._lacking: list[StateSlot] = []
@@ -63,8 +68,8 @@ class Rechunk:
             if source.has_elements_of(target) and source.length == target.length:
                 state[target.number] = value
                 continue
-            if target.number not in state:  # The signature says which analyses may read what stays zero.
-                state[target.number] = stored_values.blank_like(value, target)
+            if target.number not in state:  # The signature says which analyses may read what stays blank.
+                state[target.number] = stored_values.blank_like(value, target, not self._old.is_complete)
             places = overlaps.shared(source, target)
             assert places
             stored_values.copy_elements(value, state[target.number], target, length, *places)

@@ -7,9 +7,10 @@ from typing import TypeAlias
 
 from msgspec.structs import replace
 
+from tailrace.campaign import sources
 from tailrace.campaign.definitions import Definition, Definitions
 from tailrace.campaign.digests import Digests, digest, texts_behind
-from tailrace.executor import bytecode
+from tailrace.executor import bytecode, own_modules
 from tailrace.graph import Analysis, VirtualArray, compile_job, source
 from tailrace.graph.api import fallbacks
 from tailrace.graph.api.reactions import Reaction
@@ -42,20 +43,97 @@ class _Arrays(dict[str, VirtualArray]):
 def pack(recipe: Recipe) -> bytes:
     """The recipe as it travels to the workers, with the digests of its source texts."""
     pickled = foreign.sent(bytecode.dumps, recipe, "the recipe")
-    return bytecode.dumps((pickled, texts_behind(recipe)))
+    return bytecode.dumps((pickled, texts_behind(recipe), texts_behind(recipe, as_before=True)))
 
 
 def compile_recipe(packed: Payload, run: Run, order: Compile) -> JobSpec:
     """States that are too large for the order's room keep only their latest checkpoint in memory."""
-    pickled, texts = pickle.loads(packed)
-    definitions = Definitions(texts, order.cluster, order.campaign)
+    analyses, definitions = _traced(packed, run, order)
+    with own_modules.sent_along(own_modules.OwnModules(sources.own_texts(definitions.modules))):
+        job = _compile_as_earlier(analyses, definitions, run, order)
+    return _with_blocks(job, packed, run, order)
+
+
+def with_present_digests(
+    states: list[Snapshot], job: JobSpec, packed: Payload, run: Run, order: Compile
+) -> list[Snapshot]:
+    """Gives the states that 0.5.0 saved the digests that their definitions have in `job`, if those differ."""
+    present = {each.name: each.states.signature for each in job.analyses}
+    if not any(
+        old.scans and not old.blocks and (new := present.get(name)) and new.scans != old.scans
+        for name, old in _likeliest_states(states, run).items()
+    ):
+        return states
+    earlier_job = _compile_signed(*_traced(packed, run, order, as_before=True), order)
+    earlier = {each.name: each.states.signature for each in earlier_job.analyses}
+
+    def renamed(state: Snapshot) -> Snapshot:
+        own, old, new = state.signature, earlier.get(state.analysis), present.get(state.analysis)
+        if not (old and new) or own.scans != old.scans:
+            return state
+        whole = new.whole if own.whole == old.whole else own.whole
+        return replace(state, signature=replace(own, scans=new.scans, whole=whole))
+
+    return [*map(renamed, states)]
+
+
+def _traced(
+    packed: Payload, run: Run, order: Compile, as_before: bool = False
+) -> tuple[Mapping[str, Analysis], Definitions]:
+    """Runs a fresh copy of the recipe."""
+    pickled, texts, earlier_texts = pickle.loads(packed)
+    definitions = Definitions(earlier_texts if as_before else texts, order.cluster, order.campaign, as_before)
     arrays = _Arrays({name: source(run.id, layout) for name, layout in run.layouts.items()})
     for name, array in arrays.items():
         definitions.add_source(array, run.layouts[name])
     with observed_by(definitions):
-        analyses = pickle.loads(pickled)(arrays)
+        return pickle.loads(pickled)(arrays), definitions
+
+
+def _with_blocks(job: JobSpec, packed: Payload, run: Run, order: Compile) -> JobSpec:
+    """Notes the decomposition, and which states depend on it though their shapes are as they were.
+
+    Such a state has another shape if the recipe is run for a single block.
+    """
+    blocks = digest(*(sorted(box for _, box in each.rank_boxes()) for _, each in sorted(run.layouts.items())))
+    shapes = {each.name: each.states.signature.shapes for each in job.analyses if each.states.signature}
+    doubted = {
+        each.analysis
+        for each in order.earlier
+        if each.signature.blocks not in ("", blocks) and each.signature.shapes
+    } & shapes.keys()
+    by_block = set()
+    if doubted:
+        layouts = {
+            name: replace(each, blocks={0: tuple((0, n, 1) for n in each.shape)}, more_blocks={})
+            for name, each in run.layouts.items()
+        }
+        with suppress(Exception):  # A recipe may refuse a single block, and then nothing is known.
+            here, undivided = (
+                _traced(packed, each, order)[0] for each in (run, replace(run, layouts=layouts))
+            )
+            by_block = {
+                n for n in doubted if _shapes(_expressions(here[n])) != _shapes(_expressions(undivided[n]))
+            }
+
+    def noted(pipeline: AnalysisSpec) -> AnalysisSpec:
+        if (signature := pipeline.states.signature) is None:
+            return pipeline
+        signature = replace(signature, blocks=blocks, is_by_block=pipeline.name in by_block)
+        return replace(pipeline, states=replace(pipeline.states, signature=signature))
+
+    return replace(job, analyses=[*map(noted, job.analyses)])
+
+
+def _shapes(expressions: list[Expression]) -> str:
+    return ", ".join(scans.map_state(Graph(1, 0), expressions).arrays.values())
+
+
+def _compile_as_earlier(
+    analyses: Mapping[str, Analysis], definitions: Definitions, run: Run, order: Compile
+) -> JobSpec:
+    """An analysis that chooses its own method keeps the one that made its earlier state."""
     job = _compile_signed(analyses, definitions, order)
-    # An analysis that chooses its own method keeps the one that made its earlier state.
     earlier = _likeliest_states(order.earlier, run)
     forced = [
         x
@@ -90,7 +168,7 @@ def _needs_fallback(pipeline: AnalysisSpec, expressions: list[Expression], old: 
     if not (old and new) or old.shapes == new.shapes or old.scans not in ("", new.scans):
         return False
     with suppress(ValueError), fallbacks.settled(expressions, expressions):  # It may refuse to.
-        return ", ".join(scans.map_state(Graph(1, 0), expressions).arrays.values()) == old.shapes
+        return _shapes(expressions) == old.shapes
     return False
 
 
@@ -111,7 +189,10 @@ def _compile_signed(analyses: Mapping[str, Analysis], definitions: Definitions, 
         if pipeline.name not in stateful:
             return pipeline
         signature = _signature(analyses[pipeline.name], pipeline, definition)
-        return replace(pipeline, states=replace(pipeline.states, signature=signature), snapshots=versions)
+        classes = [item for item, _ in definition.shared.values() if isinstance(item, type)]
+        pickled = bytecode.dumps((own_modules.to_send(), classes)) if classes else b""
+        states = replace(pipeline.states, signature=signature, classes=pickled)
+        return replace(pipeline, states=states, snapshots=versions)
 
     return replace(job, analyses=[*map(signed, job.analyses)])
 
@@ -136,4 +217,7 @@ def _signature(written: Analysis, analysis: AnalysisSpec, whole: Definition) -> 
         coverage=states.coverage,
         doubt=next((each.doubt for each in own if each.doubt), ""),
         optional=states.optional,
+        inputs=digest(*sorted({line for each in own for line in each.inputs})),
+        packages=tuple(sorted({package for each in own for package in each.packages})),
+        reach=digest(*sorted(whole.reach)),
     )

@@ -5,15 +5,20 @@ import __future__
 import ast
 import hashlib
 import linecache
+import sys
 import sysconfig
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
+from contextlib import suppress
 from functools import cache, cached_property
+from importlib.machinery import ModuleSpec, PathFinder
 from importlib.metadata import distributions
+from importlib.util import find_spec, resolve_name
 from pathlib import Path
 from types import CodeType
 from typing import Any
 
 import tailrace
+from tailrace.executor.own_modules import OwnModules, Text
 
 _BUILT_IN = Path(sysconfig.get_path("stdlib")).resolve(), Path(tailrace.__file__).resolve().parent
 _DOCUMENTED = (ast.Module, ast.ClassDef, ast.FunctionDef, ast.AsyncFunctionDef)
@@ -39,10 +44,67 @@ def _installed_in(folder: Path) -> set[str]:
     return {line.partition(",")[0].partition("/")[0] for record in records for line in record.splitlines()}
 
 
+def own_texts(names: Iterable[str]) -> dict[str, Text]:
+    """Those of the modules that are the analyst's own, with all such that they may import. None is run."""
+    found: dict[str, Text] = {}
+    waiting, seen = [*names], {"", "__main__"}
+    while waiting:
+        if (name := waiting.pop()) in seen:
+            continue
+        seen.add(name)
+        waiting.append(parent := name.rpartition(".")[0])
+        if text := _own_text(name):
+            found[name] = text
+            waiting += imported_by(text.source, name if text.is_package(name) else parent)
+    return found
+
+
+def imported_by(source: bytes, package: str) -> list[str]:
+    """All that may be a module among the names that a text imports, at its top or inside its functions."""
+    names = []
+    with suppress(SyntaxError, ValueError):  # Whoever imports it hears of that.
+        for node in ast.walk(ast.parse(source)):
+            if isinstance(node, ast.Import):
+                names += [alias.name for alias in node.names]
+            elif isinstance(node, ast.ImportFrom) and (package or not node.level):
+                with suppress(ImportError):
+                    base = resolve_name("." * node.level + (node.module or ""), package)
+                    names += [base, *(f"{base}.{alias.name}" for alias in node.names)]
+    return names
+
+
+def _own_text(name: str) -> Text | None:
+    if (spec := _spec_of(name)) is None:
+        return None
+    if isinstance(spec.loader, Text):
+        return spec.loader
+    if spec.origin is None and spec.submodule_search_locations:
+        text = Text(str(Path(next(iter(spec.submodule_search_locations)), "__init__.py")), b"")
+        return None if any(map(is_library, spec.submodule_search_locations)) else text
+    if spec.origin and spec.origin.endswith(".py") and not is_library(spec.origin):
+        with suppress(OSError):
+            return Text(spec.origin, Path(spec.origin).read_bytes())
+    return None
+
+
+def _spec_of(name: str) -> ModuleSpec | None:
+    """`find_spec` alone would import a module's parents."""
+    parent = name.rpartition(".")[0]
+    with suppress(ImportError, ValueError, KeyError):
+        if name in sys.modules or not parent:
+            return find_spec(name)
+        if (outer := _spec_of(parent)) and (folders := outer.submodule_search_locations):
+            finders = [each for each in sys.meta_path if isinstance(each, OwnModules)]
+            return next(filter(None, (f.find_spec(name, folders) for f in [*finders, PathFinder()])), None)
+    return None
+
+
 class SourceFile:
     """A file or a notebook's cell as it is now, which may not be how it was when Python ran it."""
 
-    def __init__(self, name: str) -> None:
+    def __init__(self, name: str, as_before: bool = False) -> None:
+        """`as_before` is as in `Digests`."""
+        self._unset = set() if as_before else {("is_lazy", 0)}
         linecache.checkcache(name)
         self._name, self._text = name, "".join(linecache.getlines(name))
 
@@ -55,14 +117,14 @@ class SourceFile:
 
     def digest(self) -> str | None:
         """None if it has no statement, since Pythons differ on whether an empty file has a line."""
-        return _digest(self._tree) if self._tree and self._tree.body else None
+        return _digest(self._tree, self._unset) if self._tree and self._tree.body else None
 
     def digest_of(self, code: CodeType) -> str | None:
         """The digest of a function's text. None if this file does not compile to that very function."""
         if self._tree is None or not any(code in each for each in self._compilations(code)):
             return None
         found = [node for node in ast.walk(self._tree) if _may_be(node, code)]
-        return _digest(found[-1]) if found else None  # The walk comes to the innermost last.
+        return _digest(found[-1], self._unset) if found else None  # The walk comes to the innermost last.
 
     def _compilations(self, code: CodeType) -> Iterator[Iterator[CodeType]]:
         """Python compiles a file as a whole, and a notebook each statement by itself."""
@@ -96,17 +158,22 @@ def _may_be(node: ast.AST, code: CodeType) -> bool:
     )
 
 
-def _digest(node: ast.AST) -> str:
-    return hashlib.sha256(repr(_outline(node)).encode()).hexdigest()
+def _digest(node: ast.AST, unset: set[tuple[str, int]]) -> str:
+    return hashlib.sha256(repr(_outline(node, unset)).encode()).hexdigest()
 
 
-def _outline(node: Any) -> Any:
-    """A syntax tree without docstrings, and without the empty fields that later Pythons add."""
+def _outline(node: Any, unset: set[tuple[str, int]]) -> Any:
+    """A syntax tree without docstrings, and without the empty or `unset` fields that later Pythons add."""
     if isinstance(node, list):
-        return [*map(_outline, node)]
+        return [_outline(each, unset) for each in node]
     if not isinstance(node, ast.AST):
         return node
     fields = {name: value for name, value in ast.iter_fields(node) if value not in (None, [])}
+    for name, value in unset:
+        if fields.get(name) == value:
+            del fields[name]
     if isinstance(node, _DOCUMENTED) and ast.get_docstring(node) is not None:
         fields["body"] = node.body[1:]
-    return type(node).__name__, [(name, _outline(fields[name])) for name in sorted(fields) if name != "kind"]
+    return type(node).__name__, [
+        (name, _outline(fields[name], unset)) for name in sorted(fields) if name != "kind"
+    ]

@@ -5,12 +5,15 @@ is in a file. Its `values` have the latest step first, and `present` says which 
 number of that step, and `length` counts the steps that the lag holds, or that the window has had in a row.
 """
 
-from collections.abc import Mapping
+import io
+import pickle
+from collections.abc import Mapping, Sequence
 from copy import copy
 from typing import Any
 
 import numpy as np
 
+from tailrace.executor import bytecode
 from tailrace.executor.kernels.histories import LagState, WindowState
 from tailrace.executor.program import ABSENT
 from tailrace.protocol.control.jobs import StateMap, StateSlot
@@ -18,7 +21,32 @@ from tailrace.protocol.control.jobs import StateMap, StateSlot
 
 def is_plain(value: Any) -> bool:
     """Whether it is an array whose elements are all there is to it."""
-    return isinstance(value, np.ndarray | np.generic) and not np.ma.isMaskedArray(value)
+    is_ours = type(value).__module__.startswith("tailrace.")
+    return type(value) is np.ndarray or isinstance(value, np.ndarray if is_ours else np.generic)
+
+
+def with_classes(value: Any, classes: Sequence[type]) -> Any:
+    """The same value, whose objects belong to those of these classes that are named like their own.
+
+    A class of a script travels inside the state, and would else come back as a second class, with its old
+    methods, and with members that are not equal to the recipe's.
+    """
+    names = [(each.__module__, each.__qualname__) for each in classes]
+    present = {name: each for name, each in zip(names, classes, strict=True) if names.count(name) == 1}
+    if not present or (is_plain(value) and not value.dtype.hasobject):
+        return value
+
+    class Pickler(bytecode.Pickler):
+        def persistent_id(self, item: Any) -> tuple[str, str] | None:
+            name = (item.__module__, item.__qualname__) if isinstance(item, type) else None
+            return name if name in present else None
+
+    class Unpickler(pickle.Unpickler):
+        def persistent_load(self, name: Any) -> type:
+            return present[tuple(name)]
+
+    Pickler(file := io.BytesIO()).dump(value)
+    return Unpickler(io.BytesIO(file.getvalue())).load()
 
 
 def from_carried(carried: Mapping[int, Any], states: StateMap) -> dict[int, Any]:
@@ -38,10 +66,16 @@ def to_carried(stored: Mapping[int, Any], states: StateMap) -> dict[int, Any]:
     return {**stored, **{slot.number: _from_record(stored[slot.number], slot) for slot in records}}
 
 
-def blank_like(value: Any, slot: StateSlot) -> Any:
-    """A stored value for the slot, which is like one of another slot but has zeros for its elements."""
+def blank_like(value: Any, slot: StateSlot, is_partial: bool) -> Any:
+    """A stored value for the slot, which is like one of another slot but has blanks for its elements.
+
+    Those of a scan's floats are NaN, so that no number is ever computed from what a partial state lacked.
+    """
     if slot.kind == "value":
-        return np.zeros_like(value, shape=slot.shape, order="C", subok=not is_plain(value))
+        blank = np.zeros_like(value, shape=slot.shape, order="C", subok=not is_plain(value))
+        if is_partial and blank.dtype.kind in "fc":
+            blank[...] = np.nan
+        return blank
     return _record(slot, value["values"].dtype, value["last"], value["length"], value["present"])
 
 

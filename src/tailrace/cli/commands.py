@@ -281,11 +281,12 @@ def submit(
     """Submit the analyses that FILE's function analyses(arrays) returns, for this and every later run."""
     _interrupt_once()
     log_as("submit")
-    from tailrace.cli.submit import Keep, Submission, load_recipe, submit, submit_and_keep
+    from tailrace.cli.recipe_file import load_recipe
+    from tailrace.cli.submit import Keep, Submission, submit, submit_and_keep
 
     if keep is None and keep_states is not None:
         raise click.UsageError("--keep-states needs --keep, which names the directory")
-    wanted = Submission(file, load_recipe(file), name or file.stem, priority, replace)
+    wanted = Submission(load_recipe(file), name or file.stem, priority, replace)
     with _connect(address, timeout) as client:
         if keep is None:
             submit(client, wanted)

@@ -1,20 +1,13 @@
 """`tailrace submit` and `tailrace cancel`."""
 
-import hashlib
 import logging
-import runpy
-import sys
-import traceback
-from collections.abc import Callable, Iterator, Mapping
-from contextlib import contextmanager
 from importlib.util import find_spec
 from pathlib import Path
-from typing import TYPE_CHECKING, NamedTuple, TypeAlias
-
-import cloudpickle
+from typing import TYPE_CHECKING, NamedTuple
 
 from tailrace import storage
 from tailrace.campaign import files
+from tailrace.cli.recipe_file import RecipeFile
 from tailrace.cli.text import note, say
 from tailrace.cli.watch import fail_if_aborted
 from tailrace.client import Client, saving
@@ -24,17 +17,13 @@ from tailrace.errors import JobRefused
 from tailrace.recording import Until as Until
 
 if TYPE_CHECKING:
-    from tailrace.graph import Analysis, VirtualArray
     from tailrace.recording.manifest import Contents
-
-Recipe: TypeAlias = Callable[[Mapping[str, "VirtualArray"]], Mapping[str, "Analysis"]]
 
 logger = logging.getLogger("tailrace")
 
 
 class Submission(NamedTuple):
-    file: Path
-    recipe: Recipe
+    file: RecipeFile
     name: str
     priority: int
     replace: bool
@@ -49,21 +38,6 @@ class Keep(NamedTuple):
     captures_bytes: int
 
 
-def load_recipe(path: Path) -> Recipe:
-    """Runs the file, whose imports can find its neighbours as a script's do, and returns its `analyses`."""
-    folder, before = path.resolve().parent, set(sys.modules)
-    sys.path.insert(0, str(folder))
-    with _blaming(path):
-        function: Recipe | None = runpy.run_path(str(path)).get("analyses")
-    if not callable(function):
-        raise ValueError(f"{path} must define a function `analyses(arrays)` that returns a dict of analyses")
-    for name in sys.modules.keys() - before:  # The workers cannot import the neighbours, so they get copies.
-        file = getattr(sys.modules[name], "__file__", None)
-        if file and Path(file) in (folder / f"{name}.py", folder / name / "__init__.py"):
-            cloudpickle.register_pickle_by_value(sys.modules[name])
-    return function
-
-
 def submit(client: Client, wanted: Submission, resume: Path | None = None) -> RecipeJob:
     """While a run is open, it waits to tell whether the recipe can serve that run."""
     name = wanted.name
@@ -72,7 +46,9 @@ def submit(client: Client, wanted: Submission, resume: Path | None = None) -> Re
             f"a job named {name!r} is running: pass --replace or another --name, or use `tailrace cancel`"
         )
     try:
-        job = client.submit(wanted.recipe, name=name, priority=wanted.priority, replace=True, resume=resume)
+        job = client.submit(
+            wanted.file.recipe, name=name, priority=wanted.priority, replace=True, resume=resume
+        )
     except TypeError as error:
         raise ValueError(str(error)) from None
     assert isinstance(job, RecipeJob)
@@ -88,7 +64,7 @@ def submit_and_keep(client: Client, wanted: Submission, keep: Keep) -> None:
     from tailrace.recording.recorder import Recorder
 
     keep = keep._replace(directory=keep.directory.expanduser().resolve())
-    digest, states = hashlib.sha256(wanted.file.read_bytes()).hexdigest(), (keep.directory / STATES).resolve()
+    digest, states = wanted.file.digest, (keep.directory / STATES).resolve()
     with Recorder(keep.directory) as recorder:
         storage.despite_disk_faults(lambda: saving.take_directory(states).release(), f"{states} is not ready")
         recorder.note_runs(files.read_history(states).segments)
@@ -150,7 +126,7 @@ def _goes_on_with(job: RecipeJob, wanted: Submission, contents: "Contents", dige
     logger.warning(
         "Job %r was submitted by another command, and goes on as it is. To submit %s, pass --replace.",
         job.name,
-        wanted.file,
+        wanted.file.path,
     )
     return True
 
@@ -167,16 +143,3 @@ def cancel(client: Client, name: str) -> None:
 def _state(client: Client, name: str) -> str:
     job = latest_jobs(client.status()).get(name)
     return job.state if job else ""
-
-
-@contextmanager
-def _blaming(path: Path) -> Iterator[None]:
-    """Turns an error in the analyst's file into one line that says where it was."""
-    try:
-        yield
-    except Exception as error:
-        lines = [
-            each.lineno for each in traceback.extract_tb(error.__traceback__) if each.filename == str(path)
-        ]
-        place = f"{path}, line {lines[-1]}" if lines else path
-        raise ValueError(f"{place}: {type(error).__name__}: {error}") from None

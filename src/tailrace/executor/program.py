@@ -13,7 +13,7 @@ from typing import Any, TypeAlias
 
 from msgspec import msgpack
 
-from tailrace.executor import bytecode
+from tailrace.executor import bytecode, own_modules
 from tailrace.protocol.control.jobs import MAX_RESULT_BYTES, Program
 
 CALL, ALWAYS, PIECE, TIMESTAMP, STEPS, RECALL, SAVE, PUBLISH, SHARD = range(9)
@@ -91,7 +91,8 @@ def dump(partitions: Mapping[int, list[Record]]) -> Program:
 
     pickled = {}
     for partition, records in partitions.items():
-        Pickler(file := io.BytesIO(), pickle.HIGHEST_PROTOCOL).dump(records)
+        # The modules come first, so that they are in place when a function is looked up in one.
+        Pickler(file := io.BytesIO(), pickle.HIGHEST_PROTOCOL).dump((own_modules.to_send(), records))
         pickled[partition] = file.getvalue()
     return Program(pickled, uses, {number: bytecode.dumps(value) for number, value in shared.values()})
 
@@ -109,7 +110,7 @@ def load(
 
     for partition in partitions:
         if partition in program.tasks:
-            for record in Unpickler(io.BytesIO(program.tasks[partition])).load():
+            for record in Unpickler(io.BytesIO(program.tasks[partition])).load()[1]:
                 yield partition, record
 
 

@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 import tailrace
-from tailrace.cli.submit import load_recipe
+from tailrace.cli.recipe_file import load_recipe
 from tests.cluster.campaigns import Simulation, check, killed_at, unbroken
 from tests.cluster.commands import Command, one_rank, run
 from tests.system import ROOT, eventually
@@ -116,12 +116,12 @@ def test_keep_carries_a_campaign_from_a_killed_cluster_to_another(cluster, recip
 
     with (
         tailrace.LocalCluster(workers=3) as first,
-        Command("submit", first.address, recipe, "--keep", kept, cwd=ROOT) as command,
+        Command("submit", first.address, recipe, "--keep", kept, env={"PYTHONPATH": str(ROOT)}) as command,
         killed_at(first.address, (2, 2), 0, 13),
     ):
         assert command.line("Saved the states after step 9")
         assert eventually(lambda: set(rows().values()) == {13})
-    with Command("submit", cluster.address, recipe, "--keep", kept, cwd=ROOT) as command:
+    with Command("submit", cluster.address, recipe, "--keep", kept, env={"PYTHONPATH": str(ROOT)}) as command:
         assert command.line("Recording job")
         with Simulation(cluster.address, (3, 1), first_step=10) as simulation:
             simulation.put_until(16)

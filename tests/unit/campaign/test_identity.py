@@ -1,5 +1,6 @@
 """What counts as the same analysis when a campaign restarts."""
 
+import dataclasses
 import inspect
 import linecache
 import os
@@ -13,7 +14,8 @@ import pytest
 from msgspec.structs import replace
 
 import tailrace
-from tailrace.campaign import recipes, sources
+from tailrace.campaign import digests, outside, recipes, sources
+from tailrace.campaign.rechunk import Rechunk
 from tailrace.protocol.arrays.declaration import assemble
 from tailrace.protocol.state.snapshots import PADDED, History, Segment, Snapshot
 from tailrace.protocol.wire import campaign_messages
@@ -307,3 +309,155 @@ def test_every_public_way_to_a_virtual_array_is_marked():
         and not hasattr(item, "__wrapped__")
     ]
     assert set(unmarked) <= internal
+
+
+READING = {
+    "through a function": "def get(name): return os.environ[name]\ndef f(x): return get('TEST_GAIN')",
+    "by a joined name": "def get(n): return os.getenv(f'TEST_{n.upper()}')\ndef f(x): return get('gain')",
+    "from a list": "NAMES = ['TEST_GAIN']\ndef f(x): return sum(float(os.environ[n]) for n in NAMES)",
+    "a file": "PATH = FOLDER + '/gain.txt'\ndef f(x): return float(open(PATH).read())",
+    "a file in a folder": "def f(x): return np.loadtxt(os.path.join(FOLDER, 'gain.txt'))",
+}
+
+
+@pytest.mark.parametrize("way", READING)
+def test_what_a_function_reads_from_outside_counts(tmp_path, monkeypatch, way):
+    def version(name, gain):
+        monkeypatch.setenv("TEST_GAIN", gain)
+        monkeypatch.setenv("TEST_OTHER", name)
+        (tmp_path / "gain.txt").write_text(gain)
+        return submitted(tmp_path / name, f"import os\nFOLDER = {str(tmp_path)!r}\n{READING[way]}")
+
+    old = version("old", "1")
+    assert restart(old, version("same", "1")).origin
+    assert "that it reads has changed" in restart(old, version("new", "2")).note
+
+
+def test_a_log_that_a_function_appends_to_does_not_count(tmp_path):
+    head = f"def f(x): print(x, file=open({str(tmp_path / 'log')!r}, 'a'))"
+    (tmp_path / "log").write_text("1")
+    old = submitted(tmp_path / "old", head)
+    (tmp_path / "log").write_text("1 2")
+    assert restart(old, submitted(tmp_path / "new", head)).origin
+
+
+def test_an_installed_helper_counts_by_its_text_until_its_version_changes(tmp_path, monkeypatch):
+    def installed(gain, version):
+        (info := tmp_path / f"{gain} {version}" / "site-packages" / f"lab-{version}.dist-info").mkdir(
+            parents=True
+        )
+        (info / "METADATA").write_text(f"Name: lab\nVersion: {version}\n")
+        (info / "RECORD").write_text("lab.py,,\n")
+        (info.parent / "lab.py").write_text(f"def f(x): return {gain} * x.sum()")
+        outside._distributions.cache_clear()
+        with monkeypatch.context() as patches, mock.patch.dict(sys.modules):
+            patches.syspath_prepend(info.parent)
+            return submitted(info.parent.parent / "recipe", "from lab import f")
+
+    old = installed(1, "1.0")
+    assert "the installed package 'lab' has changed" in restart(old, installed(2, "1.0")).note
+    assert restart(old, installed(2, "1.1")).origin
+
+
+def test_a_state_with_a_value_for_each_block_does_not_serve_other_blocks():
+    def after(f, cut, earlier=None):
+        spans = (0, cut), (cut, 8 - cut)
+        blocks = [{"phi": tailrace.Block((8,), (start,), (n,), "float64")} for start, n in spans]
+        run = Run("run", assemble(blocks), ["", ""], [None, None], 0.2)
+        states = history_of(earlier.states.signature).snapshots if earlier else []
+        order = replace(campaign_messages.Compile(1, "job", run.id, None, "", 1 << 30, 1), earlier=states)
+        recipe = recipes.pack(lambda arrays: {"x": tailrace.time_average(f(arrays["phi"]))})
+        return recipes.compile_recipe(recipe, run, order).analyses[0]
+
+    def sums(x):
+        return x.map_blocks(lambda block: block.sum(keepdims=True), chunks=(1,), dtype=float)
+
+    def two_points(x):
+        return x[:, ::7]
+
+    old = after(sums, 4)
+    assert restart(old, after(sums, 4, old)).origin
+    assert "each of the simulation's blocks" in restart(old, after(sums, 7, old)).note
+    old = after(two_points, 4)
+    assert restart(old, after(two_points, 7, old)).origin
+
+
+def test_a_threshold_after_a_slice_keeps_a_partial_state_that_was_cut_anew():
+    def watched(level, width=2, split=(1, 2)):
+        return compiled(
+            lambda x: tailrace.alert(abs(tailrace.time_average(x)[:, :width]), above=level), split
+        ).analyses[0]
+
+    later = history_of(restart(watched(1, split=(2, 1)), watched(1)).signature)
+    assert later.snapshots[0].signature.coverage == PADDED
+    assert restore_sources.restore_source_of(3, watched(2), later, None, 5).origin
+    assert not restore_sources.restore_source_of(3, watched(2, width=3), later, None, 5).origin
+
+
+def test_a_partial_state_of_format_1_goes_on_under_other_blocks_and_never_gives_numbers_that_it_lacked():
+    def sliced(width, split):
+        return compiled(
+            lambda x: tailrace.scan(lambda a, b: (a + b,) * 2, 0.0, x)[:, :width], split
+        ).analyses[0]
+
+    old, new = sliced(2, (2, 1)), sliced(2, (1, 2))
+    history = history_of(replace(old.states.signature, scans="", labels="", whole="", reach=""))
+    assert restore_sources.restore_source_of(2, new, history, None, 5).origin
+    rechunk = Rechunk(old.states, new.states, [0])
+    rechunk.take(0, {slot.number: np.ones(slot.shape) for slot in old.states.slots})
+    (chunk,) = dict(rechunk.states())[0].values()
+    assert (chunk[:18] == 1).all() and np.isnan(chunk[18:]).all()
+    with pytest.raises(LookupError, match="only a part"):
+        Rechunk(old.states, sliced(36, (2, 1)).states, [0, 1])
+
+
+def test_a_state_of_format_1_covers_no_step_that_its_analysis_leaves_out():
+    late = compiled(lambda x: tailrace.time_average(x[3:])).analyses[0]
+    history = history_of(replace(late.states.signature, scans="", labels="", whole=""))
+    assert restore_sources.restore_source_of(2, late, history, None, 5).origin.since == 3
+
+
+@dataclasses.dataclass
+class Settings:
+    gain: float = 2.0
+
+
+def with_an_import(x):
+    import math
+
+    return math.pi * x
+
+
+def test_digests_are_the_same_under_every_version_of_python_and_numpy():
+    found = [digests.Digests({}).of(each)[:8] for each in (np.abs, Settings(), with_an_import)]
+    assert found == ["4a2088c1", "d667cf4c", "7873d060"]
+
+
+def test_a_tree_counts_by_its_points():
+    spatial = pytest.importorskip("scipy.spatial")
+    trees = [spatial.KDTree(np.linspace(0, end, 200)[:, None]) for end in (1, 1, 2)]
+    first, same, other = (digests.Digests({}).of(each) for each in trees)
+    assert first == same != other
+
+
+def test_a_state_of_0_5_0_goes_on_though_its_digest_is_made_in_another_way_now():
+    settings, blocks = Settings(), [{"phi": tailrace.Block((4,), (0,), (4,), "float64")}]
+    packed = recipes.pack(lambda a: {"x": tailrace.time_average(a["phi"].map(lambda x: settings.gain * x))})
+    run = Run("run", assemble(blocks), [""], [None], 0.2, first_step=5)
+    order = campaign_messages.Compile(1, "job", run.id, None, "", 1 << 30, 1)
+    job = recipes.compile_recipe(packed, run, order)
+    as_before = recipes._compile_signed(*recipes._traced(packed, run, order, as_before=True), order)
+    saved = history_of(replace(as_before.analyses[0].states.signature, inputs="", reach=""))
+    assert not restore_sources.restore_source_of(2, job.analyses[0], saved, None, 5).origin
+    saved = History(saved.segments, recipes.with_present_digests(saved.snapshots, job, packed, run, order))
+    assert restore_sources.restore_source_of(2, job.analyses[0], saved, None, 5).origin
+
+
+@pytest.mark.xfail(strict=True, reason="bug 318")
+def test_a_file_counts_though_its_function_also_writes_a_log(tmp_path):
+    gain, log = str(tmp_path / "gain"), str(tmp_path / "log")
+    head = f"def f(x): return open({log!r}, 'a').write('') + float(open({gain!r}).read())"
+    (tmp_path / "gain").write_text("1")
+    old = submitted(tmp_path / "old", head)
+    (tmp_path / "gain").write_text("2")
+    assert not restart(old, submitted(tmp_path / "new", head)).origin

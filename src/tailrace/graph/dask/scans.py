@@ -20,7 +20,7 @@ from tailrace.graph.ir.tasks import Graph, Task
 from tailrace.graph.ir.warmup import Gate, Warmup
 from tailrace.protocol.arrays import boxes
 from tailrace.protocol.control import clocks
-from tailrace.protocol.control.jobs import StateMap, StateSlot
+from tailrace.protocol.control.jobs import OBJECT, StateMap, StateSlot
 from tailrace.protocol.state.snapshots import REVISED
 
 MOST_TRACES = 4
@@ -173,7 +173,7 @@ def map_state(graph: Graph, expressions: Sequence[Expression]) -> StateMap:
         optional: list[StateSlot | None] = []
         for number, state in enumerate(scan.states):
             name, shape = f"{scan_number}.{number}", tuple(edges[-1] for edges in state.edges)
-            kind = "an object" if state.opaque else describe(shape, state.dtype)
+            kind = OBJECT if state.opaque else describe(shape, state.dtype)
             if state in scan.optional:
                 optional += _slots(graph, state, f"{name} of {scan.optional[state]}: {kind}")
                 continue

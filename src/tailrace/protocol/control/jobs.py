@@ -145,6 +145,10 @@ def in_double(described: str) -> str:
     return re.sub(r"complex\d+", "complex128", re.sub(r"float\d+", "float64", described))
 
 
+OBJECT = "an object"
+"""In `StateMap.arrays`, this stands for a state that is not an array."""
+
+
 class StateMap(Struct, frozen=True):
     """What an analysis carries from step to step, as named arrays in global indices."""
 
@@ -166,6 +170,8 @@ class StateMap(Struct, frozen=True):
     """Whether a scan needs times that do not go back, so that a new clock needs a new state."""
     clock_slots: list[int] = []
     """The numbers of those scans' slots, if the analysis has other scans too."""
+    classes: bytes = b""
+    """A pickle of the recipe's modules and classes, to which the objects of an earlier state may belong."""
 
     @property
     def coverage(self) -> str:

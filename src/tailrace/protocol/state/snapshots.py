@@ -30,6 +30,16 @@ class Signature(Struct, frozen=True):
     """Why `scans` is not the same on another cluster, if it is not."""
     optional: str = ""
     """As `StateMap.optional`."""
+    inputs: str = ""
+    """A digest of the files and environment variables that its scans may read. Format 2 lacks it."""
+    packages: tuple[tuple[str, str, str], ...] = ()
+    """The name, the version and a digest of the text of each small installed package that they use."""
+    reach: str = ""
+    """A digest of what the analysis needs of a partial state. A threshold or a sum leaves that alone."""
+    blocks: str = ""
+    """A digest of the decomposition. Format 2 lacks it."""
+    is_by_block: bool = False
+    """Whether its state has values for each block. That is found out only if the blocks have changed."""
 
 
 REVISED = "revised because "

@@ -149,7 +149,9 @@ def _resumed(
     if not origin.signature.scans:
         note += ". That was saved in format 1, and is taken up by its name, shape and type alone"
         note += ", with an estimate of its first step"
-        origin = replace(origin, signature=replace(fresh.signature, coverage=origin.signature.coverage))
+        signature = replace(fresh.signature, coverage=origin.signature.coverage)
+        since = analysis.steps.between(origin.since or 0).start
+        origin = replace(origin, signature=signature, since=since)
         past = replace(past, is_whole=False)
     return replace(past, note=note, origin=origin)
 
@@ -177,13 +179,22 @@ def _change(old: Signature, new: Signature) -> str:
         if doubt := new.doubt or old.doubt:
             return f"{doubt}, so it may have changed: version= lets such an analysis go on"
         return "its definition has changed"
-    # Earlier versions left some arithmetic in float32 that is now widened, and with it the states after it.
+    if old.inputs not in ("", new.inputs):
+        return "a file or an environment variable that it reads has changed"
+    texts = {(name, version): text for name, version, text in old.packages}
+    if edited := [name for name, version, text in new.packages if texts.get((name, version), text) != text]:
+        return f"the code of the installed package {edited[0]!r} has changed, though its version has not"
+    if new.is_by_block and old.blocks not in ("", new.blocks):
+        return "its state has values for each of the simulation's blocks, and those have changed"
     if REVISED in new.shapes and REVISED not in old.shapes:
         return new.shapes.partition(REVISED)[2].partition(";")[0]
+    # Earlier versions left some arithmetic in float32 that is now widened, and with it the states after it.
     is_widened = old.whole in ("", new.whole) and in_double(old.shapes) == in_double(new.shapes)
     if old.shapes != new.shapes and not is_widened:
         return f"its state had the shape {old.shapes}, and now has {new.shapes}"
-    # The very same analysis reads nothing that a partial state lacks, however that is cut.
-    if old.coverage not in ("", new.coverage) and old.whole != new.whole:
+    # An analysis that needs the same elements reads nothing that a partial state lacks, however that is cut.
+    # Format 1 does not say which analysis it served, so there `Rechunk` looks for what is lacking.
+    needs_the_same = old.whole in ("", new.whole) or (old.reach and old.reach == new.reach)
+    if old.coverage not in ("", new.coverage) and not needs_the_same:
         return "only a part of its state was kept, and it may now need other parts"
     return ""

@@ -1,0 +1,32 @@
+# 318: States are mixed after a change to a file, an installed helper or the blocks
+
+State: partly fixed. Harm: wrong. Found by the work on identities, whose manual admitted it; the operator's tester wrote the cases.
+
+## How it showed
+
+A sum went on as `ok` after (a) a file that its function opens had changed, (b) an installed helper had been edited and installed again, or (c) a state with a value for each block met other blocks of the same number.
+
+## Cause
+
+None of the three was in the state's signature.
+
+## Fix
+
+(a) If a call's functions read files, each file that its [pooled strings](317-environment-through-a-helper.md) name, alone or as folder and name, counts by its content.
+(b) The signature has the version and a digest of each installed package of up to 100 files that is used. Another text under the same version is a change, and a new version is not, as promised.
+(c) It has a digest of the blocks. When those differ, the recipe is also run for a single block. A state whose shape then changes depends on the blocks.
+
+What remains of (a): a function that also writes files, or works its path out in another way, such as by `glob`.
+
+## Test
+
+`test_what_a_function_reads_from_outside_counts`, `test_a_log_that_a_function_appends_to_does_not_count`, `test_an_installed_helper_counts_by_its_text_until_its_version_changes` and `test_a_state_with_a_value_for_each_block_does_not_serve_other_blocks` in `tests/unit/campaign/test_identity.py`. `test_a_file_counts_though_its_function_also_writes_a_log` is expected to fail.
+
+## Cost
+
+A recipe's function runs twice more in a run whose blocks differ from an earlier state's. Files of up to 256 MiB are read for each compilation.
+
+## What did not work
+
+Counting every named file would reset the state of any function that appends to a log, in each batch job, and strings do not say which file is read and which is written.
+For (b), `direct_url.json` does not tell one's own package from a library, since Spack builds everything that way. For (c), looking for chunks of equal size takes `x[:, ::7]` on two blocks for a value for each block.

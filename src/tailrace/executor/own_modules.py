@@ -1,0 +1,80 @@
+"""Copies of an analyst's own modules, which travel with a recipe and with its programs.
+
+A process that has opened them imports those modules from the copies, and not from its disk. So all executors
+run the very text that was digested, even if a file is edited during the run, or a worker lacks it.
+"""
+
+import linecache
+import os
+import sys
+from collections.abc import Callable, Iterator, Mapping
+from contextlib import contextmanager
+from contextvars import ContextVar
+from importlib.abc import MetaPathFinder, SourceLoader
+from importlib.machinery import ModuleSpec
+from importlib.util import decode_source, spec_from_file_location
+from typing import Any
+
+
+class Text(SourceLoader):
+    """One module's source, and the loader that runs it."""
+
+    def __init__(self, file: str, source: bytes) -> None:
+        """A folder without an `__init__.py` has an empty one here."""
+        self.file, self.source = file, source
+
+    def get_filename(self, fullname: str) -> str:
+        return self.file
+
+    def get_data(self, path: str) -> bytes:
+        if path == self.file:
+            return self.source
+        with open(path, "rb") as file:  # `pkgutil.get_data` reads a package's other files in this way.
+            return file.read()
+
+
+class OwnModules(MetaPathFinder):
+    """Unpickling it makes the process import these modules from it."""
+
+    def __init__(self, texts: Mapping[str, Text]) -> None:
+        self.texts = texts
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return _installed, (self.texts,)
+
+    def find_spec(self, fullname: str, path: object, target: object = None) -> ModuleSpec | None:
+        if (text := self.texts.get(fullname)) is None:
+            return None
+        folders = [os.path.dirname(text.file)] if text.is_package(fullname) else None
+        return spec_from_file_location(fullname, text.file, loader=text, submodule_search_locations=folders)
+
+
+def with_modules(modules: OwnModules, recipe: Callable[[Any], Any], arrays: Any) -> Any:
+    """Calls a recipe. A `partial` of this carries the modules in its pickle."""
+    return recipe(arrays)
+
+
+_SENT: ContextVar[OwnModules | None] = ContextVar("sent", default=None)
+
+
+@contextmanager
+def sent_along(modules: OwnModules) -> Iterator[None]:
+    """The programs that are compiled in this block carry these modules."""
+    token = _SENT.set(modules if modules.texts else None)
+    try:
+        yield
+    finally:
+        _SENT.reset(token)
+
+
+def to_send() -> OwnModules | None:
+    return _SENT.get()
+
+
+def _installed(texts: Mapping[str, Text]) -> OwnModules:
+    for text in texts.values():
+        # Tracebacks and digests read the text from this cache, which keeps an entry that has no date.
+        lines = decode_source(text.source).splitlines(keepends=True)
+        linecache.cache[text.file] = (len(text.source), None, lines, text.file)
+    sys.meta_path.insert(0, modules := OwnModules(texts))
+    return modules
