@@ -5,7 +5,7 @@ storm faults overlap and may destroy every copy, so losses are allowed, but wron
 
 Seeds from `EXTENDED` on draw more kinds of trouble. Lower ones make none of those draws, so that a seed which
 once found a fault keeps its story. From `SUMMARISED` on, ranks also send summaries, which pass their other
-tiles.
+tiles. From `SUCCESSIONS` on, the schedulers' clocks disagree, and the living are replaced or refused.
 """
 
 import random
@@ -30,11 +30,14 @@ from tests.checker.records import Excuses, Record
 from tests.simulated import users
 from tests.simulated.invariants import Invariants
 from tests.simulated.outages import Outages, machine_with_scheduler
+from tests.simulated.successions import Successions
 from tests.simulated.users import Canceller, Reader, Simulation, Submitter
 from tests.simulated.world import World
 
 EXTENDED = 1_000_000
 SUMMARISED = 1_500_000
+SUCCESSIONS = 1_900_000
+UNIX_TIME = 1.8e9
 RANK_TIMEOUT_TICKS = 50
 MACHINE_BYTES = 1 << 40
 LONG_S = 45
@@ -53,17 +56,25 @@ class Cluster:
         self.first_epoch = 0
         """What the contact file hands on to the next scheduler."""
         self._marks = random.Random(workers)
+        self.draw_skew_s = lambda: 0
+        """How far the next scheduler's clock is off."""
         self.restart_scheduler()
         for _ in range(workers):
             self.add_worker()
 
     def restart_scheduler(self):
         earlier = self.world.nodes.get("scheduler")
-        self.first_epoch = epochs.new_term(self.first_epoch, self._marks.getrandbits(epochs.MARK_BITS))
+        unix_time = UNIX_TIME + self.world.now + self.draw_skew_s()
+        self.first_epoch = self.next_first_epoch(unix_time)
         self.scheduler = self.world.start("scheduler", Scheduler(self.first_epoch, None, RANK_TIMEOUT_TICKS))
+        self.scheduler.machine.unix_time = unix_time
         if earlier:
             is_silent = earlier.alive or not earlier.powered
             self.scheduler.machine.predecessor = Predecessor.SILENT if is_silent else Predecessor.ENDED
+
+    def next_first_epoch(self, unix_time):
+        """It takes no notice of the clock, unless a test plants that bug."""
+        return epochs.new_term(self.first_epoch, self._marks.getrandbits(epochs.MARK_BITS))
 
     def add_worker(self, limit_bytes=MACHINE_BYTES, machine=None):
         number = next(self._numbers)
@@ -222,6 +233,8 @@ def run(seed, trace=None):
         scenario = _Scenario(rng, trace, seed >= EXTENDED, seed >= SUMMARISED)
         if seed >= EXTENDED and seed % 2:  # Closing ranks wait for the commit, as on slow links.
             scenario.world.intake_s = scenario.simulation.period_s
+        if seed >= SUCCESSIONS:
+            scenario.outages = Successions(scenario.cluster, scenario.simulation)
         return scenario.run()
 
 
