@@ -1,4 +1,4 @@
-"""More trouble of the scheduler: clocks that disagree, successors to the living, and firewalls that refuse."""
+"""More trouble of the scheduler: skewed clocks, successors to the living, and firewalls that refuse."""
 
 from tailrace.net.locator import WATCH_S
 from tailrace.protocol.state_machine import Use
@@ -48,9 +48,16 @@ class Successions(Outages):
         world.run(2 * WATCH_S)
 
     def wall_off_a_machine(self):
-        """Its living processes seem dead to all others, and all others to them."""
+        """Its living processes seem dead to all others, and all others to them.
+
+        A scheduler with half of the machines is spared. It would see just what it sees when the other machine
+        and the simulation have both crashed, and then it must go on.
+        """
         workers, with_scheduler = machine_with_scheduler(self.cluster, self.rng)
-        cuts = self.world.wall_off(self.rng.choice([workers, with_scheduler]))
+        machines = {node.machine.member.machine for node in self.cluster.live_workers()}
+        cuts = self.world.wall_off(
+            self.rng.choice([workers, with_scheduler if len(machines) > 2 else workers])
+        )
         self._last_a_while()
         self.world.heal(cuts)
 

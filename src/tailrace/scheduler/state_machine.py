@@ -94,6 +94,8 @@ class Scheduler(Machine):
             return "the workers of the earlier scheduler, whose machine is silent, to find this one"
         if isinstance(self.phase, Sealing):
             return "the workers to take up their work"
+        if self.registry.admission.run_state.is_in_doubt:
+            return "the ranks, to show that the one machine which serves is not itself cut off"
         if self._has_heard_of_a_run:
             return "the workers of the simulation's run to find this scheduler"
         if self.registry.run is None or self.registry.ended:
@@ -361,8 +363,10 @@ class Scheduler(Machine):
         if admission.progress and admission.progress.present:
             self._is_run_forming = False
         admission.give_up_ranks(self._ranks_given_up)
+        admission.review_doubt(self.placement, self.absences.absent)
         registry.end_jobs()
-        if not self._has_heard_of_a_run:  # A recipe would erase that run's jobs, as a new run would.
+        # A recipe would erase the jobs of a run that is only heard of, as a new run would.
+        if not (self._has_heard_of_a_run or admission.run_state.is_in_doubt):
             self._request_handler.serve(self.placement)
         self._campaigns.serve(self.placement, self.ticks)
         if registry.table.revision != self.placement.revision:
@@ -398,7 +402,7 @@ class Scheduler(Machine):
                 self.absences.pairs.clear()
         if takeover.is_fetching or self._awaits_old_workers or not phase.has_expected_reports(self.placement):
             return
-        phase.look_for_the_missing(self.placement, self._epoch)
+        phase.look_for_the_missing(self.placement, self._epoch, self._rendezvous.machines())
         if phase.may_end(self.placement, self._ranks_given_up is not GivenUp.NONE):
             self._install(reports)
 

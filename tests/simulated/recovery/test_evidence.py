@@ -6,10 +6,10 @@ import pytest
 
 from tailrace.protocol.state_machine import Ending, Use
 from tailrace.protocol.wire import messages as m
-from tests.simulated.recovery.test_takeover import flows
+from tests.simulated.recovery.test_takeover import flows, serving
 from tests.simulated.scenario import LONG_S, Cluster
 from tests.simulated.story import SIZE, Story
-from tests.simulated.users import Simulation
+from tests.simulated.users import Operator, Simulation
 from tests.simulated.world import World, both_ways
 
 
@@ -17,6 +17,45 @@ def cut_off(world, nodes):
     cuts = both_ways(nodes, set(world.nodes.values()).difference(nodes))
     world.cuts |= cuts
     return cuts
+
+
+@pytest.mark.parametrize("beside_a_worker", [False, True])
+def test_a_firewall_that_resets_every_link_of_the_schedulers_machine_costs_no_state(beside_a_worker):
+    story = Story(workers=3)
+    world, cluster = story.world, story.cluster
+    Simulation(world, 1, 0.2, name="waiting")
+    world.run(1)
+    coordinators = story.scheduler.placement.pipelines()[100].coordinators
+    (other,) = (each for n, each in enumerate(story.scheduler.placement.members) if n not in coordinators)
+    walled = [cluster.scheduler, *[world.nodes[other.address]] * beside_a_worker]
+    world.wall_off(walled)
+    world.run(3 * LONG_S)
+    world.heal(set(world.cuts))
+    assert flows(story, LONG_S)
+    assert not story.scheduler.placement.pipelines()[100].forfeited
+    assert story.finish() == []
+
+
+@pytest.mark.parametrize("witness", ["ranks", "a new worker", "the operator"])
+def test_the_death_of_most_machines_is_believed_once_another_machine_reaches_the_scheduler(witness):
+    story = Story(workers=3)
+    world, cluster = story.world, story.cluster
+    dying = cluster.workers[:2]
+    if witness != "ranks":
+        assert story.finish() == []
+    for node in dying:
+        world.kill(node)
+
+    def goes_on():
+        return serving(cluster).isdisjoint(node.name for node in dying)
+
+    if witness != "ranks":
+        assert not world.run(LONG_S, goes_on)
+    if witness == "a new worker":
+        cluster.add_worker()
+    for node in dying if witness == "the operator" else ():
+        world.start(f"operator of {node}", Operator(world, m.GiveUp(node.machine.member.name)))
+    assert world.run(20, goes_on)
 
 
 @pytest.mark.parametrize("hears_route", [False, True])

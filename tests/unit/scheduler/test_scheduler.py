@@ -10,7 +10,7 @@ from tailrace.protocol.wire import messages as m
 from tailrace.scheduler.recovery import epochs
 from tailrace.scheduler.recovery.takeover import Predecessor
 from tailrace.scheduler.state_machine import Running, Scheduler, Sealing
-from tests.unit.machines import RANK_TIMEOUT_TICKS, DrivenScheduler, Driver, job_document, member
+from tests.unit.machines import BLOCKS, RANK_TIMEOUT_TICKS, RUN, DrivenScheduler, Driver, job_document, member
 
 
 @pytest.fixture
@@ -123,6 +123,8 @@ def test_no_epoch_begins_without_both_coordinators_until_they_are_known_to_be_de
         cluster.lose(f"worker {coordinator.id}", Ending.UNKNOWN)
     (survivor,) = set("abc") - {coordinator.id for coordinator in coordinators}
     cluster.report(survivor)
+    # A rank that gets through shows that no firewall stands between the scheduler and all other machines.
+    cluster.hear("lost rank", m.Join(RUN.instances[0], "", 0, 2, BLOCKS[0], None, 0.2, "sim"))
     cluster.tick(TIMEOUTS.calm)
     for coordinator in coordinators:
         assert (phase(cluster), coordinator.name in cluster.machine.waiting_for) == (Sealing, True)

@@ -169,6 +169,11 @@ class RunState(Message):
     No lost worker can therefore have published this step or a later one.
     """
     ranks_given_up: GivenUp = GivenUp.NONE
+    is_in_doubt: bool = False
+    """One machine serves alone, and the ranks may yet go on with the silent ones under another scheduler.
+
+    Whatever it published or confirmed would then be undone, so it does neither.
+    """
     is_covered: bool = True
     """The running jobs would still fit in the workers' memory after the loss of one more worker."""
 

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from tailrace.protocol.arrays.declaration import name_ranks
 from tailrace.protocol.control.jobs import FOREVER
-from tailrace.protocol.control.placement import JobEntry, Placement
+from tailrace.protocol.control.placement import JobEntry, Member, Placement
 from tailrace.protocol.control.progress_report import ProgressReport, RankSummary
 from tailrace.protocol.control.run_state import LATE_OFFER, GivenUp, RunState, Skip
 from tailrace.protocol.control.steering import Numbers
@@ -181,6 +181,9 @@ class Admission:
             cursors={pipeline: cursor for pipeline, cursor in before.cursors.items() if pipeline in running},
             complete=False,
             rerouted=FOREVER,
+            is_in_doubt=bool(placement.run)
+            and not before.vacated
+            and _misses_a_machine(placement, placement.absent),
         )
         self.progress = None
         return self.run_state
@@ -268,6 +271,12 @@ class Admission:
     def give_up_ranks(self, ranks_given_up: GivenUp) -> None:
         if ranks_given_up != self.run_state.ranks_given_up:
             self._run_state = replace(self.run_state, ranks_given_up=ranks_given_up)
+
+    def review_doubt(self, placement: Placement, absent: Sequence[Member]) -> None:
+        """The doubt ends once the ranks have come to this epoch, or the other machines' workers are dead."""
+        has_ranks = self.progress is not None and self.progress.present
+        if self.run_state.is_in_doubt and (has_ranks or not _misses_a_machine(placement, absent)):
+            self._run_state = replace(self.run_state, is_in_doubt=False)
 
     def declare_complete(self) -> None:
         self._run_state = replace(self.run_state, complete=True)
@@ -499,3 +508,8 @@ class Admission:
         if ranks.gone or (ranks.failure and self._first_disconnected):
             return f"{name_ranks(self._first_disconnected or ranks.gone)} vanished"
         return ranks.failure
+
+
+def _misses_a_machine(placement: Placement, absent: Sequence[Member]) -> bool:
+    """Whether a single machine serves, while a worker of another is silent."""
+    return placement.may_be_cut_off and any(each.machine != placement.members[0].machine for each in absent)

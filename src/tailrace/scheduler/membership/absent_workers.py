@@ -24,6 +24,8 @@ class AbsentWorkers:
         """The pairs of primary and standby of every epoch since all copies were last in their places."""
         self.dead: set[str] = set()
         """Members of the present placement that are known to be dead, or were given up."""
+        self.believes_refusals = True
+        """False while the refusals may come from a firewall that has cut this scheduler off."""
         self._machine, self._lost_timeout_ticks, self._epoch = machine, lost_timeout_ticks, epoch
         self._absent: dict[str, tuple[Member, int]] = {}
         """By member id, each absent worker and the tick at which it was first missed."""
@@ -65,6 +67,7 @@ class AbsentWorkers:
         for name in [*present, *[name for name in self._absent if name not in paired][:-REMEMBERED]]:
             self._absent.pop(name, None)
         self.dead.clear()
+        self.believes_refusals = True
 
     def awaited(self, placement: Placement) -> list[Member]:
         """The living workers of the pairs of which neither serves."""
@@ -95,7 +98,7 @@ class AbsentWorkers:
 
     def closed(self, link: Link, ending: Ending) -> None:
         member_id = self._probes.pop(link)
-        if ending is Ending.REFUSED:
+        if ending is Ending.REFUSED and self.believes_refusals:
             self.give_up(member_id)
 
     def watch(self) -> None:

@@ -63,8 +63,12 @@ class Sealing:
         )
         return not expected or self._quiet_ticks >= TIMEOUTS.report * placement.timeout_factor
 
-    def look_for_the_missing(self, placement: Placement, epoch: int) -> None:
-        """Probes the workers that have not reported, and asks the ranks whether those went on alone."""
+    def look_for_the_missing(self, placement: Placement, epoch: int, rank_machines: Set[str]) -> None:
+        """Probes the workers that have not reported, and asks the ranks whether those went on alone.
+
+        `rank_machines` has the machines from which ranks are connected to the scheduler.
+        """
+        self._absences.believes_refusals = not self._may_be_walled_off(placement, rank_machines)
         if reports := self._membership.reports():  # While nobody answers, the silence counts against none.
             self._absences.miss(self._missing(placement))
         if not self._is_in_touch(placement, reports.keys()):
@@ -103,6 +107,20 @@ class Sealing:
     def _missing(self, placement: Placement) -> list[Member]:
         reports = self._membership.reports()
         return [member for member in placement.members + placement.benched if member.id not in reports]
+
+    def _may_be_walled_off(self, placement: Placement, rank_machines: Set[str]) -> bool:
+        """Whether most machines are missing, and no link shows that any other can reach the remaining ones.
+
+        A firewall that answers with resets is then likelier than so many deaths at once. It would also have
+        ended every link to the outside, by the time that each has carried a message.
+        """
+        reports = self._membership.reports()
+        here = {each.member.machine for each in self._membership.workers.values() if each.report}
+        missing = {member.id for member in placement.members if member.machine not in here}
+        if not (placement.documents() and is_majority(placement, missing)):
+            return False
+        inside = {member.machine for member in placement.members if member.id in reports}
+        return here | rank_machines <= inside or self._quiet_ticks <= TIMEOUTS.reminder + TIMEOUTS.beat
 
     def _more_may_come(self, placement: Placement) -> bool:
         # A later placement may have workers of which this scheduler has never heard.
