@@ -12,7 +12,7 @@ After each save the recorder waited for the simulation's newest checkpoint. The 
 
 ## Fix
 
-It awaits every checkpoint that it has seen. It also saves when a faster analysis is so far ahead that it is about to let go of one, and as a job of an earlier run passes one.
+It awaits every checkpoint that the root worker or an analysis has shown it. It also saves when a faster analysis is so far ahead that it is about to let go of one, and as a job of an earlier run passes one.
 
 ## Test
 
@@ -25,3 +25,4 @@ Analyses that are far apart cause a save each for a checkpoint. Checkpoints that
 ## What did not work
 
 The first test held the slow analysis in `apply`. That ran ahead and blocked before the earlier steps' states were made, so the wait had to move into the scan.
+The first fix knew checkpoints only from the root, and missed one of two that came between two looks. The test failed in two of three runs.

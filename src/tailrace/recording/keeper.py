@@ -78,7 +78,7 @@ class _Occasion(NamedTuple):
     is_served: bool
     checkpoint: int | None
     ahead: frozenset[tuple[str, int]]
-    """The runs and steps of later checkpoints, whose states a faster analysis is about to let go of."""
+    """The runs and steps of other checkpoints: those of an analysis that is far ahead, or left behind."""
     finished: frozenset[int]
     """The pipelines that have reached the end of that run, or of their job."""
 
@@ -258,8 +258,10 @@ class Keeper:
         cursors = [run_state.cursors.get(each.id) for job in jobs for each in job.pipelines if each.past]
         open_steps = [step for each in cursors if each and not each.suspended for step in each.uncommitted()]
         settled = min([run_state.schedule.reached, run_state.schedule.decided, *open_steps])
-        if latest is not None and latest != self._checkpoint:
-            self._awaited.add(latest)
+        # The root knows only the latest, and several may have come since the last look.
+        known = {mark.step - 1 for each in cursors if each for mark in each.watermark.checkpoints}
+        known |= set() if latest is None else {latest}
+        self._awaited |= {step for step in known if self._checkpoint is None or step > self._checkpoint}
         if passed := {step for step in self._awaited if step < settled}:
             self._checkpoint, self._awaited = max(passed), self._awaited - passed
 
@@ -270,10 +272,10 @@ class Keeper:
         ahead, finished = set(), set()
         for job in (each for each in self._placement.jobs if each.campaign in self._recipes):
             for pipeline in job.pipelines:
-                watermark = run_state.watermark_of(pipeline)
+                watermark, cursor = run_state.watermark_of(pipeline), run_state.cursors.get(pipeline.id)
                 if job.is_over or (pipeline.past and watermark.step >= run_state.end_of(pipeline)):
                     finished.add(pipeline.id)
-                elif job.run == present:
+                elif job.run == present and not (cursor and cursor.suspended):
                     ahead |= {
                         (job.run, each.step) for each in watermark.checkpoints[:1] if each.step > passed + 1
                     }
