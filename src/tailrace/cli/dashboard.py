@@ -18,9 +18,8 @@ from tailrace.net import contact
 @contextmanager
 def of_cluster(client: Client, address: str, host: str, port: int) -> Iterator[str]:
     """Serves the page, and yields the link to print."""
-    token = contact.read(address).token
-    with Monitor(client) as monitor, serving(monitor, token, host, port) as url:
-        yield _printable(url, token)
+    with Monitor(client) as monitor, serving(monitor, monitor.token, host, port) as url:
+        yield _printable(url, monitor.token())
 
 
 @contextmanager
@@ -33,7 +32,7 @@ def of_recording(directory: Path, host: str, port: int) -> Iterator[tuple[str, P
     token = os.environ.get(contact.TOKEN_VARIABLE) or secrets.token_hex()
     with (
         Recording(directory) as recording,
-        serving(recording, token, host, port) as url,
+        serving(recording, lambda: token, host, port) as url,
         NamedTemporaryFile("w", prefix="tailrace-", suffix=".token") as file,
     ):
         print(viewing_token(token), file=file, flush=True)

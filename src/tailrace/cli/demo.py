@@ -45,7 +45,7 @@ def run(ranks: int, workers: int, steps: int, port: int) -> None:
         cluster = stack.enter_context(LocalCluster(workers=workers))
         client = stack.enter_context(Client(cluster.address))
         monitor = stack.enter_context(Monitor(client))
-        url = stack.enter_context(serving(pages := Pages(monitor), cluster.token, "127.0.0.1", port))
+        url = stack.enter_context(serving(pages := Pages(monitor), monitor.token, "127.0.0.1", port))
         say(f"Cluster: {cluster.address}")
         say(f"Dashboard: {link(url, cluster.token)}")
         note(f"Waiting for {ranks} rank{'s' * (ranks > 1)} of a Hasegawa-Wakatani turbulence solver")

@@ -46,6 +46,10 @@ class Client:
         self._survey = Survey(self._directory)
         loops.call(self._directory.describe())
 
+    @property
+    def directory(self) -> Directory:
+        return self._directory
+
     def array(self, name: str, timeout: float | None = None) -> "VirtualArray":
         """Waits for a simulation to declare its arrays."""
         arrays = self.arrays(timeout)

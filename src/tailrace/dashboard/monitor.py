@@ -45,6 +45,10 @@ class Monitor:
         with self._lock:
             return self._board.sheet(key, view)
 
+    def token(self) -> str:
+        """That of the cluster which it follows now. A new contact file may bring another."""
+        return self._client.directory.caller.token
+
     @property
     def finished(self) -> bool:
         with self._lock:

@@ -2,7 +2,7 @@
 
 import asyncio
 import hmac
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from functools import partial
 from pathlib import Path
@@ -58,35 +58,37 @@ def link(url: str, token: str) -> str:
     return f"{url}#token={viewing_token(token)}"
 
 
-def application(source: PageSource, token: str) -> web.Application:
-    viewing = viewing_token(token)
+def application(source: PageSource, present_token: Callable[[], str]) -> web.Application:
+    """`present_token` gives the token of the cluster that `source` follows, which may be replaced."""
 
-    def authorise(request: web.Request) -> None:
+    def authorise(request: web.Request) -> str:
+        """Returns the viewing token."""
+        viewing = viewing_token(token := present_token())
         offered = request.headers.get("Authorization", "").encode(errors="replace")
         if not any(hmac.compare_digest(offered, f"Bearer {each}".encode()) for each in (viewing, token)):
             raise web.HTTPUnauthorized(
                 text="Send the token in the header 'Authorization: Bearer TOKEN'.\n",
                 headers={"WWW-Authenticate": "Bearer"},
             )
+        return viewing
 
-    def answer(content: object) -> web.Response:
+    def answer(viewing: str, content: object) -> web.Response:
         headers = {"Cache-Control": "no-store", "Viewing-Token": viewing}
         body = msgspec.json.encode(content, enc_hook=_encode_array)
         return web.Response(body=body, content_type="application/json", headers=headers)
 
     async def state(request: web.Request) -> web.Response:
-        authorise(request)
-        return answer(source.snapshot())
+        return answer(authorise(request), source.snapshot())
 
     async def sheet(request: web.Request) -> web.Response:
-        authorise(request)
+        viewing = authorise(request)
         try:
             query = msgspec.convert(dict(request.query), SheetQuery, strict=False)
         except msgspec.ValidationError as error:
             raise web.HTTPBadRequest(text=f"{error}\n") from None
         view = Viewpoint(query.step, Span(query.first, query.last), query.whole)
         try:
-            return answer(await asyncio.to_thread(source.sheet, query.panel, view))
+            return answer(viewing, await asyncio.to_thread(source.sheet, query.panel, view))
         except KeyError:
             raise web.HTTPNotFound(text="No such panel is shown. /state lists their keys.\n") from None
 
@@ -121,9 +123,9 @@ def _encode_array(array: object) -> object:
 
 
 @contextmanager
-def serving(source: PageSource, token: str, host: str, port: int) -> Iterator[str]:
+def serving(source: PageSource, present_token: Callable[[], str], host: str, port: int) -> Iterator[str]:
     """Serves from the process's background loop, and yields the page's URL."""
-    runner = web.AppRunner(application(source, token), access_log=None, shutdown_timeout=1)
+    runner = web.AppRunner(application(source, present_token), access_log=None, shutdown_timeout=1)
     with loops.listen(host, port) as listener:
         loops.call(runner.setup())
         try:

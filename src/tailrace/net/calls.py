@@ -53,9 +53,13 @@ class Caller:
 
     def __init__(self, scheduler: str) -> None:
         self._locator = Locator(scheduler, longest_pause_s=0)  # Clients are few, and a user is waiting.
-        self._token = ""
         self._idle: dict[str, list[_Channel]] = defaultdict(list)
         self._closed = False
+
+    @property
+    def token(self) -> str:
+        """The token that it proves to its peers: that of the contact which it has read last."""
+        return self._locator.known.token if self._locator.known else ""
 
     async def ask(
         self,
@@ -96,10 +100,9 @@ class Caller:
         self, address: str, question: Message, payload: Payload, patience_s: float, scheduler: Contact | None
     ) -> tuple[Message, Payload]:
         """Asks on an idle connection, or else dials the worker at `address`, or the scheduler."""
-        self._token = scheduler.token if scheduler else self._token
         channel, tasks = self._reuse(address, scheduler), []
         if channel is None:
-            channel = _Channel(self._token, scheduler)
+            channel = _Channel(scheduler.token if scheduler else self.token, scheduler)
             target, name = (scheduler.address, scheduler.name) if scheduler else (address, address)
             tasks.append(asyncio.create_task(channel.connection.open(target, name)))
         if scheduler:

@@ -423,3 +423,19 @@ def test_the_page_is_served_from_an_install_of_links(live, tmp_path):
         url = linked.line("http://")
         assert "uPlot" in get(f"{url}static/vendor/uPlot.iife.min.js", "")
         assert "poll" in get(f"{url}static/main.js", "")
+
+
+def test_a_dashboard_that_follows_the_contact_file_to_a_new_token_refuses_the_old_one(live):
+    def opens(token):
+        try:
+            return bool(get(f"{live.url}state", token))
+        except HTTPError as error:
+            assert error.code == 401
+            return False
+
+    old = live.cluster.token
+    assert opens(old) and opens(viewing_token(old))
+    with tailrace.LocalCluster(workers=1) as other:
+        os.replace(shutil.copy(other.address, f"{live.cluster.address}.new"), live.cluster.address)
+        eventually(lambda: opens(viewing_token(other.token)))
+        assert opens(other.token) and not opens(old) and not opens(viewing_token(old))

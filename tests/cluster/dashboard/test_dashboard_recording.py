@@ -242,7 +242,7 @@ def test_a_phone_shows_every_burst_and_what_is_left_out_and_a_tap_only_reads_a_v
     )
     with (
         Recording(tmp_path) as recording,
-        serving(recording, "token", "127.0.0.1", 0) as url,
+        serving(recording, lambda: "token", "127.0.0.1", 0) as url,
         open_page(**PHONE) as page,
     ):
         page.goto(link(url, "token"))

@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 from prometheus_client import generate_latest
+from prometheus_client.parser import text_string_to_metric_families
 
 from tailrace import Result
 from tailrace.analyses.values import Alert
@@ -71,7 +72,7 @@ class Room:
         if publish:
             self.publish(run.step, value, status)
 
-    def publish(self, step, value, status="ok"):
+    def publish(self, step, value, status="ok", panel=None):
         result = Result(
             run=self.run.id,
             step=step,
@@ -80,7 +81,8 @@ class Room:
             value=value,
             reason="why" * (status != "ok"),
         )
-        self.board.record(self.panel, result, plots.draw(value) if status == "ok" else None, self.now)
+        drawing = plots.draw(value) if status == "ok" else None
+        self.board.record(panel or self.panel, result, drawing, self.now)
 
     @property
     def snapshot(self):
@@ -94,9 +96,9 @@ class Room:
         return self.board.sheet(self.panel.key, Viewpoint(step))
 
     def metric(self, name):
-        lines = generate_latest(SnapshotCollector(self.snapshot)).decode().splitlines()
-        (line,) = [line for line in lines if line.split("{")[0].split()[0] == f"tailrace_{name}"]
-        return float(line.split()[-1])
+        families = text_string_to_metric_families(generate_latest(SnapshotCollector(self.snapshot)).decode())
+        (value,) = [each.value for f in families for each in f.samples if each.name == f"tailrace_{name}"]
+        return value
 
 
 def alert(peak, above=10, count=1):
@@ -355,3 +357,51 @@ def test_the_bottleneck_silence_and_a_suspended_alert_are_named():
         "warning",
         "worker w silent for 2 s",
     )
+
+
+def test_the_time_before_the_first_step_is_not_the_usual_interval():
+    room = Room()
+    room.put(alert(1), interval_s=30)
+    assert room.states == ("running", "No alert is firing")
+    room.wait(6)
+    assert room.states == ("stalled", "Alerts unknown")
+
+
+@pytest.mark.parametrize("priority", [-1, 0, 1])
+def test_an_alert_counts_until_its_replacement_has_a_value(priority):
+    room = Room()
+    room.put(alert(11))
+    new = replace(room.job, id=1, priority=priority, state="starting", first_step=None, analyses=[])
+    room.news = {"jobs": [room.job, new]}
+    room.put(alert(11))
+    assert (room.snapshot.banner.state, room.metric("alert_fired")) == ("ALERT", 1)
+    # A job that has stopped is listed first, even if it began later.
+    room.news = {"jobs": [replace(new, state="running", first_step=3, analyses=room.job.analyses), room.job]}
+    ((successor,),) = room.wait(1).values()
+    assert (room.snapshot.banner.state, room.metric("alert_fired")) == ("ALERT", 1)
+    room.publish(3, alert(2), panel=successor)
+    room.publish(2, alert(12))
+    assert (room.snapshot.banner.tone, room.metric("alert_fired")) == ("good", 0)
+    room.publish(4, alert(13), panel=successor)
+    assert (room.metric("alert_fired"), room.metric("result_value")) == (1, 13)
+
+
+def test_a_refused_replacement_leaves_the_banner_to_the_job_that_goes_on():
+    room = Room()
+    new = replace(room.job, id=1, state="refused", first_step=None, analyses=[], reason="it raises")
+    room.news = {"jobs": [room.job, new]}
+    room.put(alert(11))
+    assert room.snapshot.banner.state == "ALERT"
+    room.news = {"jobs": [replace(new, state="cancelled"), room.job]}
+    room.put(alert(1))
+    assert room.snapshot.banner.tone == "good"
+
+
+def test_an_alert_that_the_replacement_lacks_counts_until_its_last_result():
+    room = Room()
+    new = replace(room.job, id=1, first_step=1, analyses=[AnalysisStatus("other", Steps(), 1)])
+    room.news = {"jobs": [room.job, new]}
+    room.put(alert(11))
+    assert room.snapshot.banner.state == "ALERT"
+    room.panel.finished_run = "run"
+    assert room.snapshot.banner.state == "No alert is watching"

@@ -12,6 +12,7 @@ from tailrace.dashboard.model.history import MOST_FRAMES, Series
 from tailrace.dashboard.model.pace import RunPace
 from tailrace.dashboard.model.panel import Panel
 from tailrace.dashboard.views import plots
+from tailrace.dashboard.views.figures import latest_jobs
 from tailrace.dashboard.views.sheets import Sheet, Viewpoint, compose
 from tailrace.dashboard.views.snapshots import (
     BoardSnapshot,
@@ -92,25 +93,25 @@ class Board:
         scheduler_answers = now - self.scheduler_heard_at <= SCHEDULER_SILENT_S
         cluster = conditions.of_cluster(status, workers_answer, scheduler_answers)
         run = conditions.of_run(status, pace, workers_answer and scheduler_answers, now)
-        # A job whose name has been used again is replaced, and so no longer counts for the banner.
-        current = {job.status.name: job for job in self._jobs.values()}
+        serving = self._serving()
         jobs, views, watches = [], [], []
         for job in sorted(self._jobs.values(), key=lambda job: -job.status.priority):
             waits_s = [self._waited_s(panel, job, now) for panel in job.panels]
             jobs.append(_job_view(job, waits_s))
             for panel, waited_s in zip(job.panels, waits_s, strict=True):
                 condition = conditions.of_analysis(panel, job.status, run, waited_s, pace)
-                views.append(PanelView.of(panel, condition))
-                if current[panel.job] is job and (panel.alerts or not panel.latest):
+                views.append(PanelView.of(panel, condition, is_replaced=panel not in serving))
+                if panel in serving and (panel.alerts or not panel.latest):
                     watches.append(WatchedAlert(panel, condition))
         frames = [panel.reel.frames for panel in self._panels() if panel.latest]
         put = status.run if status else None
         strip = self._strips[put.id] if put else Strip()
+        latest = list(latest_jobs(status).values()) if status else []
         return BoardSnapshot(
             up=bool(status) and workers_answer and scheduler_answers,
             cluster=cluster,
             run=run,
-            banner=conditions.banner(watches, [job.status for job in current.values()], cluster, put),
+            banner=conditions.banner(watches, latest, cluster, put),
             status=status,
             counts=_counts(put),
             last_step_age_s=pace.age_s(now) if pace else None,
@@ -128,6 +129,25 @@ class Board:
             return Sheet([self._stalls.plot("", view.span, view.whole)])
         panels = {panel.key: panel for panel in self._panels()}
         return compose(panels[key], view, [panel for panel in panels.values() if panel.alerts])
+
+    def _serving(self) -> list[Panel]:
+        """The panels that speak for their names, to the banner and the metrics.
+
+        Of the jobs that share a name, the one that began last serves it. But an earlier job's analysis counts
+        until its namesake has a value or, if it has none, until its own last result.
+        """
+        run = self.status.run.id if self.status and self.status.run else ""
+        begun = [job for job in self._jobs.values() if job.panels]
+        begun.sort(key=lambda job: (job.status.run == run, job.status.first_step or 0))
+        serving: list[Panel] = []
+        for job in begun:
+            successors = {panel.analysis: panel for panel in job.panels}
+            for panel in [each for each in serving if each.job == job.status.name]:
+                successor = successors.get(panel.analysis)
+                if successor.latest if successor else panel.ended:
+                    serving.remove(panel)
+            serving += job.panels
+        return serving
 
     def _update_jobs(self, status: Status) -> dict[int, list[Panel]]:
         """A job that has stopped stays on the board until the next run begins. A peek is no job to watch."""

@@ -4,7 +4,7 @@ from bisect import bisect_right
 from collections import deque
 from itertools import pairwise
 from operator import attrgetter
-from statistics import median
+from statistics import median_low
 from typing import NamedTuple
 
 from tailrace.protocol.control.status import RunStatus
@@ -53,10 +53,13 @@ class RunPace:
 
     @property
     def patience_s(self) -> float:
-        """How long a step or a result may take to come before it is overdue: two usual intervals."""
-        recent = list(self._samples)[-RECENT_STEPS:]
+        """How long a step or a result may take to come before it is overdue: two usual intervals.
+
+        The first sample marks no step, but the start of the run or of the dashboard.
+        """
+        recent = list(self._samples)[1:][-RECENT_STEPS:]
         intervals = [later.seen_at - earlier.seen_at for earlier, later in pairwise(recent)]
-        return max(LEAST_PATIENCE_S, 2 * median(intervals or [0]))
+        return max(LEAST_PATIENCE_S, 2 * median_low(intervals or [0]))
 
     @property
     def recent_skips(self) -> tuple[int, int]:

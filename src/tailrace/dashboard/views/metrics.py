@@ -42,8 +42,7 @@ def _observations(snapshot: BoardSnapshot) -> Iterator[tuple[str, Row]]:
             "last_step_age_seconds", "", "Time since a step was last seen.", snapshot.last_step_age_s
         )
         yield "run", Row({"run": snapshot.status.run.id}, [age])
-    # Of two jobs with one name, the later one stands.
-    for panel in {(panel.job, panel.analysis): panel for panel in snapshot.panels}.values():
+    for panel in (each for each in snapshot.panels if not each.is_replaced):
         labels = {"job_name": panel.job, "analysis": panel.analysis}
         if panel.fired_steps is not None:
             figures = [

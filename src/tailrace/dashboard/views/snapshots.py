@@ -44,9 +44,11 @@ class PanelView(Struct, frozen=True):
     """Of `fired_steps`, which is a counter for Prometheus and so never falls."""
     captures: list[HeldCapture] | None
     """None unless the analysis captures."""
+    is_replaced: bool
+    """Another job has taken over its job's name."""
 
     @classmethod
-    def of(cls, panel: Panel, condition: Condition) -> Self:
+    def of(cls, panel: Panel, condition: Condition, is_replaced: bool = False) -> Self:
         latest = panel.latest
         return cls(
             key=panel.key,
@@ -66,6 +68,7 @@ class PanelView(Struct, frozen=True):
             numbers=latest.drawing.numbers if latest else {},
             superseded_firings=panel.superseded_firings,
             captures=panel.captures if panel.legend.captures else None,
+            is_replaced=is_replaced,
         )
 
 

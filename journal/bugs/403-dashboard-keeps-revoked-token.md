@@ -1,0 +1,27 @@
+# 403: A dashboard keeps a token that was replaced
+
+State: fixed. Harm: hole. Found by the stress tester.
+
+## How it showed
+
+The operator deleted the contact file and started a new cluster. A running dashboard followed the file, showed the new jobs to the old token (status 200), and refused the new one (401).
+
+## Cause
+
+The dashboard read the token once, at its start, while its client read the contact file again whenever the scheduler was gone.
+
+## Fix
+
+The server asks, for each request, which token its client now proves to the cluster (`Caller.token`). Nothing of a new cluster can reach the page before that has changed. The viewing token is derived from it, and so changes too. A request never waits for the file system.
+
+## Test
+
+`test_a_dashboard_that_follows_the_contact_file_to_a_new_token_refuses_the_old_one` in `tests/cluster/dashboard/test_dashboard.py`.
+
+## Cost
+
+After a new token, open pages ask for it, and Prometheus needs the new viewing token.
+
+## What did not work
+
+Nothing else was tried.
