@@ -216,3 +216,26 @@ def test_a_waiting_rank_whose_machine_has_lost_power_does_not_clash_with_the_nex
     world.run(5)
     following = Simulation(world, 2, 0.2, name="next")
     assert world.run(5, lambda: all(node.machine.connected for node in following.nodes))
+
+
+def test_a_machine_that_is_cut_off_from_the_ranks_too_neither_publishes_nor_confirms_anything():
+    story = Story(analysis="salted", waits=True)
+    world, cluster = story.world, story.cluster
+    world.task_s = 0.5
+    world.run(2)
+    alone = [cluster.scheduler, cluster.workers[0]]
+    cut_off(world, alone)
+    assert world.run(LONG_S, lambda: serving(cluster) == {"worker0"})
+    (local,), canceller = cluster.read(100, ("salted",), "local"), cluster.cancel(100)
+    world.run(20)
+    assert not canceller.done
+    assert "is not itself cut off" in story.scheduler.waiting_for
+    world.kill(world.nodes["canceller100"])
+    world.kill(world.nodes["reader100local"])
+    cluster.restart_scheduler()
+    world.cuts |= both_ways(alone, [cluster.scheduler])
+    world.task_s = 0.002
+    assert flows(story, 2 * LONG_S)
+    assert [got.value for got in local.reading.results] == [
+        got.value for got in story.results[: len(local.reading.results)]
+    ]

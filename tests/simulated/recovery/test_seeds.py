@@ -8,6 +8,7 @@ from tailrace.bridge.outbox import Outbox
 from tailrace.protocol.control.placement import Placement
 from tailrace.scheduler.jobs import resumption
 from tailrace.scheduler.membership.absent_workers import AbsentWorkers
+from tailrace.scheduler.recovery import epochs
 from tests.simulated import scenario
 
 BATCH = 25
@@ -25,6 +26,11 @@ def test_the_promises_hold_under_the_extended_draws(first):
 
 @pytest.mark.parametrize("first", range(scenario.SUMMARISED, scenario.SUMMARISED + 30, 10))
 def test_the_promises_hold_for_summaries(first):
+    assert {seed: found for seed in range(first, first + 10) if (found := scenario.run(seed))} == {}
+
+
+@pytest.mark.parametrize("first", range(scenario.SUCCESSIONS, scenario.SUCCESSIONS + 30, 10))
+def test_the_promises_hold_through_successions(first):
     assert {seed: found for seed in range(first, first + 10) if (found := scenario.run(seed))} == {}
 
 
@@ -60,3 +66,10 @@ PLANTED = {
 def test_a_planted_bug_is_caught(bug):
     with PLANTED[bug]:
         assert any(scenario.run(seed) for seed in range(400))
+
+
+def test_schedulers_that_are_ordered_by_their_clocks_are_caught(monkeypatch):
+    monkeypatch.setattr(scenario.Cluster, "next_first_epoch", lambda _, unix_time: round(1000 * unix_time))
+    monkeypatch.setattr(epochs, "new_term", lambda latest, mark: latest)
+    monkeypatch.setattr(epochs, "after", lambda own: own + 1)
+    assert any(scenario.run(seed) for seed in range(scenario.SUCCESSIONS, scenario.SUCCESSIONS + 400))
