@@ -176,6 +176,8 @@ class RunState(Message):
     """
     is_covered: bool = True
     """The running jobs would still fit in the workers' memory after the loss of one more worker."""
+    steered_at: dict[str, int] = {}
+    """By steering name: the step of the latest value that an analysis has given it."""
 
     @property
     def has_ended(self) -> bool:

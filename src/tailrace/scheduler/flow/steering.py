@@ -31,11 +31,16 @@ def take_settings(run_state: RunState, progress: ProgressReport) -> RunState:
     """Takes in the settings that lie beyond their pipelines' watermarks.
 
     The same progress report then moves those watermarks on. So each setting counts once, and an old one never
-    replaces a later value that was given by hand.
+    replaces a later value that was given by hand. Nor does it replace the value of a later step, which
+    another job may have given while this one was behind.
     """
     fresh = sorted(
         (setting.step, pipeline, setting)
         for pipeline, setting in progress.pipelines.settings.items()
         if pipeline in run_state.cursors and setting.step >= run_state.cursors[pipeline].watermark.step
     )
-    return with_values(run_state, {each.name: each.numbers for *_, each in fresh}) if fresh else run_state
+    for step, _, setting in fresh:
+        if step >= run_state.steered_at.get(setting.name, step):
+            run_state = replace(run_state, steered_at=run_state.steered_at | {setting.name: step})
+            run_state = with_values(run_state, {setting.name: setting.numbers})
+    return run_state
