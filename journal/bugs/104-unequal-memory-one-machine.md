@@ -17,7 +17,7 @@ Where all of those shared a machine, the rule that a standby is on another machi
 Two machines outrank memory weights (`scheduler/placement/assignment.py`). If the able workers share a machine, the roomiest workers elsewhere stand by too,
 and the memory plan takes their limits into account as it does any other.
 
-There is one exception. If the jobs could not run at all with that standby, not even one step at a time, the copies stay together, and the status is `degraded` and says why.
+There is one exception. If the jobs by themselves could not run with that standby, not even one step at a time, the copies stay together, and the status is `degraded` and says why.
 Such a machine could not carry on alone in any case. Without the exception, one tiny worker on a second machine would stop every job.
 
 ## Test
@@ -29,6 +29,9 @@ Such a machine could not carry on alone in any case. Without the exception, one 
 The backlog is as long as the smaller machine allows. A job that fitted only because both copies shared the larger machine may now be refused, with the figures.
 
 ## What did not work
+
+At first the exception also counted the room of captures and of a draining job's steps. A seed of the simulator then put those very steps on one machine, just after the other
+had held them all alone. Losing nothing comes before skipping nothing, so now the new run waits for the room.
 
 A threshold on the memory weight cannot tell a small worker from a useless one. The weight allows for ranks coming whole, so in a run of one
 rank a worker with a tenth less memory already has a weight of 0. That is why the exception asks the memory plan.

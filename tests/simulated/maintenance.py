@@ -81,8 +81,8 @@ class _Maintenance:
         self.simulation = self._simulate("rank")
         # Workers that are left with others' backlog may be overfull, since losing nothing comes first.
         self.invariants = Invariants(self.cluster, self.simulation, storm=False, checks_memory=False)
-        self.sleepers = []
-        """The workers that have been silent since an earlier fault."""
+        self.sleepers, self.returned = [], set()
+        """The workers that have been silent since an earlier fault, and those that have woken since."""
 
     def run(self):
         try:
@@ -96,7 +96,7 @@ class _Maintenance:
         if rng.random() < 0.7:
             self.note("pipeline 100 hangs")
             world.hung.add(100)
-        self._rounds(rng.randint(1, 4))
+        self._rounds(rng.randint(2, 4))
         if not world.hung or rng.random() < 0.4:
             world.hung.clear()
             self._await("a new result", lambda since=first.position: _flows(readers, since))
@@ -128,7 +128,7 @@ class _Maintenance:
             self.world,
             self.size,
             rng.choice([0.3, 1.0]),
-            rng.choice([None, 300, 600]),
+            rng.choice([None, None, None, 300, 600]),
             holds_gil=rng.random() < 0.2,
             waits=rng.random() < 0.3,
             name=name,
@@ -171,10 +171,13 @@ class _Maintenance:
         for _ in range(count):
             world.run(rng.uniform(0, 4))
             workers = cluster.live_workers()
-            leaving = rng.sample(workers, min(len(workers), rng.choice([0, 1, 2, 2, 5])))
-            has_fault = rng.random() < 0.7
-            # A fault needs two machines of workers that stay. Without one, the takers may come late.
-            if cluster.top_up(self.workers if has_fault else 2, without=leaving):
+            leaving = rng.sample(workers, min(len(workers), rng.choice([0, 0, 1, 2, 2, 5])))
+            has_fault = rng.random() < (0.4 if self.returned.intersection(workers) else 0.8)
+            if not has_fault and rng.random() < 0.7:
+                # One worker is left with everything. One that has been away has the most to get wrong.
+                stayer = rng.choice([node for node in workers if node in self.returned] or workers)
+                leaving = [node for node in workers if node is not stayer]
+            elif cluster.top_up(self.workers, without=leaving):  # A fault needs two machines that stay.
                 self._await("the new workers serve", cluster.has_recovered)
             for node in leaving:
                 world.after(rng.choice([0, 0, rng.uniform(0, 3)]), self._retire, node)
@@ -231,6 +234,7 @@ class _Maintenance:
             self.note(f"wake {node}")
             self.cluster.workers.append(node)
             self.world.resume(node)
+            self.returned.add(node)
         self.sleepers = []
 
 

@@ -441,8 +441,9 @@ class Scheduler(Machine):
 
     @property
     def _is_closing(self) -> bool:
-        """Whether every worker wants to leave, and no silent one might come back for what they hold."""
-        may_find_taker = bool(self.absences.absent and (self.registry.jobs or self.registry.table.campaigns))
+        """Whether every worker wants to leave, and no silent or new one might come for what they hold."""
+        has_data = self.registry.jobs or self.registry.table.campaigns
+        may_find_taker = bool(has_data and (self.absences.absent or self._applicants))
         return not may_find_taker and all(each.leaving for each in self.membership.workers.values())
 
     def _awaited(self) -> list[Member]:

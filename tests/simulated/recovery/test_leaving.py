@@ -75,6 +75,21 @@ def test_it_waits_for_a_taker_that_is_cut_off_with_the_scheduler():
     assert_results_kept(story)
 
 
+def test_the_last_worker_waits_for_a_new_one_that_the_scheduler_is_still_checking():
+    story = Story(workers=1)
+    end_the_run(story)
+    story.cluster.add_worker()
+    leaving, taker = story.cluster.workers
+    while not story.scheduler._applicants:
+        story.world.run(0.0001)
+    taker.paused = True
+    have_left = retire(story, [leaving])
+    story.world.run(2)
+    story.world.resume(taker)
+    assert story.world.run(10, have_left)
+    assert_results_kept(story)
+
+
 def test_it_leaves_once_the_silent_taker_is_known_to_be_dead():
     story = Story(workers=3)
     *leaving, taker = story.cluster.workers

@@ -2,6 +2,7 @@
 
 from bisect import bisect_left
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
@@ -114,6 +115,14 @@ def test_second_copies_lie_on_another_machine_though_it_has_less_memory(machines
     limits = [600 * MB if machine == "a" else less for machine in machines]
     placement, _ = placed(limits=limits, machines=machines)
     assert all(machines[worker] != machines[other] for worker, other in enumerate(placement.standbys))
+
+
+def test_they_stay_there_though_captures_then_leave_no_room_for_a_step():
+    limits = [600 * MB, 600 * MB, 400 * MB]
+    placement, demand = placed(limits=limits, machines="aab")
+    crowded = demand.with_reserved(np.full(RANKS, 10 * MB))
+    placement = assignment.arrange(placement, placement.members, crowded, {})
+    assert (placement.standbys[:2], memory_plan.plan(placement, crowded).fits) == ([2, 2], False)
 
 
 def test_a_machine_without_room_for_a_single_step_does_not_stop_the_job():

@@ -1,0 +1,85 @@
+"""Workers come and go amid faults, and nothing is lost. `python -m tests.simulated SEED` replays a seed."""
+
+from unittest import mock
+
+import pytest
+from msgspec.structs import replace
+
+from tailrace.protocol.wire.messages import Kind
+from tailrace.scheduler.placement import assignment
+from tailrace.worker.state_machine import Store
+from tailrace.worker.storage.replicas import Replicas
+from tests.simulated import maintenance
+from tests.simulated.invariants import Invariants
+from tests.simulated.story import Story
+
+
+@pytest.mark.parametrize("seed", maintenance.SEEDS[:8])
+def test_the_promises_hold(seed):
+    assert maintenance.run(seed) == []
+
+
+def _drop_unshared(replicas, view, is_void, install=Replicas.install):
+    for key, item in list(replicas.items.items()):
+        if key.kind is Kind.PIECE and not (item.shared or is_void(key)) and view.holders(key)[0] != view.me:
+            replicas.drop(key)
+    install(replicas, view, is_void)
+
+
+def _ignore_flag_of_held(replicas, link, offer, *, shared, consider=Replicas.consider):
+    with mock.patch.object(replicas, "_adopt"):
+        return consider(replicas, link, offer, shared=shared)
+
+
+def leave_all_to_a_worker_that_was_paused(victim):
+    """The ranks let go of their steps while it is away. Returns the violations."""
+    story = Story(workers=2)
+    world, cluster = story.world, story.cluster
+    invariants = Invariants(cluster, story.simulation, storm=False)
+    world.hung.add(100)
+    world.run(2)
+    cluster.workers[victim].paused = True
+    world.run(3)
+    story.simulation.waits = True
+    world.run(6)
+    world.resume(cluster.workers[victim])
+    world.run(5)
+    cluster.retire(cluster.workers[1 - victim])
+    world.run(3)
+    cluster.add_worker()
+    world.run(3)
+    invariants.last_copies.check_machines()
+    world.hung.clear()
+    return invariants.violations + story.finish()
+
+
+@pytest.mark.parametrize("victim", [0, 1])
+def test_a_worker_that_was_paused_keeps_what_it_is_left_with(victim):
+    assert leave_all_to_a_worker_that_was_paused(victim) == []
+
+
+def test_a_worker_that_goes_by_its_own_flag_is_caught_as_it_drops_the_copy():
+    with mock.patch.multiple(Replicas, install=_drop_unshared, consider=_ignore_flag_of_held):
+        found = [each for victim in (0, 1) for each in leave_all_to_a_worker_that_was_paused(victim)]
+    assert "dropped the last copy" in found[0].what
+
+
+def _report_what_was_heard(store, *arguments, report=Store._report):
+    whole = report(store, *arguments)
+    return whole if store.view.run_state.vacated else replace(whole, timestamps=[])
+
+
+PLANTED = {
+    "timestamps are reported only after the news of the end": mock.patch.object(
+        Store, "_report", _report_what_was_heard
+    ),
+    "memory outranks a second machine": mock.patch.object(
+        assignment, "_on_a_second_machine", lambda *_: set()
+    ),
+}
+
+
+@pytest.mark.parametrize("bug", PLANTED)
+def test_a_planted_bug_is_caught(bug):
+    with PLANTED[bug]:
+        assert any(maintenance.run(seed) for seed in maintenance.SEEDS[:400])
