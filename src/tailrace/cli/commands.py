@@ -282,11 +282,18 @@ def submit(
     _interrupt_once()
     log_as("submit")
     from tailrace.cli.recipe_file import load_recipe
-    from tailrace.cli.submit import Keep, Submission, submit, submit_and_keep
+    from tailrace.cli.submit import Keep, Submission, has_campaign, note_run, submit, submit_and_keep
 
     if keep is None and keep_states is not None:
         raise click.UsageError("--keep-states needs --keep, which names the directory")
-    wanted = Submission(load_recipe(file), name or file.stem, priority, replace)
+    try:
+        wanted = Submission(load_recipe(file), name or file.stem, priority, replace)
+    except ValueError as error:
+        if keep and has_campaign(keep):
+            note(f"{error}. The command waits to note the run in {keep}, and then exits.")
+            with suppress(ClusterError, TimeoutError), _connect(address, timeout) as client:
+                note_run(client, keep, timeout)
+        raise
     with _connect(address, timeout) as client:
         if keep is None:
             submit(client, wanted)

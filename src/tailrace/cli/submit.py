@@ -3,21 +3,22 @@
 import logging
 from importlib.util import find_spec
 from pathlib import Path
-from typing import TYPE_CHECKING, NamedTuple
+from typing import NamedTuple
 
 from tailrace import storage
 from tailrace.campaign import files
 from tailrace.cli.recipe_file import RecipeFile
 from tailrace.cli.text import note, say
-from tailrace.cli.watch import fail_if_aborted
 from tailrace.client import Client, saving
+from tailrace.client.client import wait_for_run
 from tailrace.client.recipe_job import RecipeJob
 from tailrace.dashboard.views.figures import latest_jobs
 from tailrace.errors import JobRefused
+from tailrace.net import loops
+from tailrace.protocol.state import lineage
+from tailrace.protocol.state.snapshots import History
 from tailrace.recording import Until as Until
-
-if TYPE_CHECKING:
-    from tailrace.recording.manifest import Contents
+from tailrace.recording.manifest import STATES, Contents
 
 logger = logging.getLogger("tailrace")
 
@@ -40,14 +41,15 @@ class Keep(NamedTuple):
 
 def submit(client: Client, wanted: Submission, resume: Path | None = None) -> RecipeJob:
     """While a run is open, it waits to tell whether the recipe can serve that run."""
-    name = wanted.name
-    if _state(client, name) in ("waiting", "starting", "running") and not wanted.replace:
+    name, state = wanted.name, _state(client, wanted.name)
+    if state in ("waiting", "starting", "running") and not wanted.replace:
         raise ValueError(
             f"a job named {name!r} is running: pass --replace or another --name, or use `tailrace cancel`"
         )
     try:
+        replace = wanted.replace or state == "refused"
         job = client.submit(
-            wanted.file.recipe, name=name, priority=wanted.priority, replace=True, resume=resume
+            wanted.file.recipe, name=name, priority=wanted.priority, replace=replace, resume=resume
         )
     except TypeError as error:
         raise ValueError(str(error)) from None
@@ -60,7 +62,7 @@ def submit_and_keep(client: Client, wanted: Submission, keep: Keep) -> None:
     """If the same command was run before and its job is still there, it goes on with that job."""
     if not (find_spec("xarray") and find_spec("zarr")):
         raise ValueError("--keep needs xarray and zarr: install tailrace[tables]")
-    from tailrace.recording.keeper import STATES, Keeper
+    from tailrace.recording.keeper import Keeper
     from tailrace.recording.recorder import Recorder
 
     keep = keep._replace(directory=keep.directory.expanduser().resolve())
@@ -78,10 +80,7 @@ def submit_and_keep(client: Client, wanted: Submission, keep: Keep) -> None:
             )
         over: list[str] = []
         if active and _goes_on_with(active, wanted, before, digest):
-            job, run = active, client.status().run
-            over = [
-                a.run for a in job.campaign().attempts if run and (a.run != run.id or run.state != "running")
-            ]
+            job, over = active, _ended_runs(client, active)
         else:
             recorder.note(job=wanted.name)
             try:
@@ -98,12 +97,45 @@ def submit_and_keep(client: Client, wanted: Submission, keep: Keep) -> None:
         logger.info(
             "Recording job %r in %s. Ctrl-C stops the recording, and not the job.", job.name, keep.directory
         )
-        keeper = Keeper(recorder, [*earlier, job], over, keep.until, keep.states_bytes, keep.captures_bytes)
-        if last := keeper.run():
-            fail_if_aborted(last)
+        Keeper(recorder, [*earlier, job], over, keep.until, keep.states_bytes, keep.captures_bytes).run()
 
 
-def _jobs_of_recording(client: Client, contents: "Contents", states: Path) -> list[RecipeJob]:
+def has_campaign(directory: Path) -> bool:
+    return bool(files.read_history(directory.expanduser() / STATES).segments)
+
+
+def note_run(client: Client, directory: Path, timeout_s: float) -> None:
+    """Writes the cluster's run down without a recipe, since it may be a rollback."""
+    states = (directory.expanduser() / STATES).resolve()
+    campaigns = [job.campaign() for job in client.jobs() if isinstance(job, RecipeJob)]
+    if any(each.is_active and each.saved == str(states) for each in campaigns):
+        return  # That recipe notes it.
+    if (run := wait_for_run(client, timeout_s)).is_sequel:
+        return
+    with saving.take_directory(states) as lock:
+        history = files.read_history(states)
+        segments = lineage.merged_segments(
+            history, [lineage.new_segment(run.id, run.first_step, run.layouts)]
+        )
+        files.write_history(lock, History(segments, history.snapshots))
+
+
+def _ended_runs(client: Client, job: RecipeJob) -> list[str]:
+    """The job's runs that have ended.
+
+    The status calls a run `running` while no worker answers, and a new scheduler calls none open at first.
+    """
+    run, open_run = client.status().run, loops.call(job.directory.describe()).open_run
+    unfinished = {each.id for each in job.directory.placement.running()}
+    return [
+        each.run
+        for each in job.campaign().attempts
+        if each.run != open_run
+        and not (run and (run.id, run.state) == (each.run, "running") and each.job in unfinished)
+    ]
+
+
+def _jobs_of_recording(client: Client, contents: Contents, states: Path) -> list[RecipeJob]:
     """The jobs that may have results which the recording lacks, oldest first.
 
     Those are the ones that it names, and any later one that was submitted with its states.
@@ -117,7 +149,7 @@ def _jobs_of_recording(client: Client, contents: "Contents", states: Path) -> li
     return found
 
 
-def _goes_on_with(job: RecipeJob, wanted: Submission, contents: "Contents", digest: str) -> bool:
+def _goes_on_with(job: RecipeJob, wanted: Submission, contents: Contents, digest: str) -> bool:
     """Whether the command records the directory's running job, in place of submitting its own."""
     if wanted.replace:
         return False

@@ -60,17 +60,7 @@ class Client:
     def arrays(self, timeout: float | None = None) -> dict[str, "VirtualArray"]:
         from tailrace.graph import source  # Watching a cluster needs no Dask.
 
-        began, waiting = time.monotonic(), Waiting()
-        while not (overview := loops.call(self._directory.describe_run())).open_run:
-            if overview.rejected:
-                raise ValueError(overview.rejected)
-            if timeout is not None and time.monotonic() - began >= timeout:
-                raise TimeoutError(
-                    f"no run after {timeout:g} s: the cluster is waiting for {overview.waiting_for}"
-                )
-            waiting.note(overview.waiting_for or "the next run")
-            time.sleep(TICK_S)
-        run = loops.call(self._directory.run(overview.open_run))
+        run = wait_for_run(self, timeout)
         return {name: source(run.id, layout) for name, layout in run.layouts.items()}
 
     def submit(
@@ -222,6 +212,21 @@ class Client:
             waiting.note(overview.waiting_for)
             time.sleep(TICK_S)
         return self._directory.placement
+
+
+def wait_for_run(client: Client, timeout: float | None) -> documents.Run:
+    """Waits until a run is open."""
+    began, waiting = time.monotonic(), Waiting()
+    while not (overview := loops.call(client._directory.describe_run())).open_run:
+        if overview.rejected:
+            raise ValueError(overview.rejected)
+        if timeout is not None and time.monotonic() - began >= timeout:
+            raise TimeoutError(
+                f"no run after {timeout:g} s: the cluster is waiting for {overview.waiting_for}"
+            )
+        waiting.note(overview.waiting_for or "the next run")
+        time.sleep(TICK_S)
+    return loops.call(client._directory.run(overview.open_run))
 
 
 def _new_id() -> int:

@@ -23,12 +23,11 @@ from tailrace.protocol.control.run_state import RunState
 from tailrace.protocol.state.snapshots import Segment
 from tailrace.recording import Until
 from tailrace.recording.captures import CaptureSaver
+from tailrace.recording.manifest import STATES
 from tailrace.recording.recorder import Reading, Recorder
 
 logger = logging.getLogger("tailrace")
 
-STATES = "states"
-"""The folder of the directory that has the analyses' states."""
 LONGEST_RETRY_S = 60.0
 """A save that failed is tried again after a pause, which doubles up to this long."""
 STALLED_POLLS = 50
@@ -119,7 +118,7 @@ class Keeper:
         self._aborted: set[str] = set()
         self._said: set[str] = set()
 
-    def run(self) -> Job | None:
+    def run(self) -> None:
         """Returns once the command is to end."""
         try:
             while True:
@@ -132,7 +131,7 @@ class Keeper:
                 if is_ending and self._is_noted() and self._saver.has_finished(occasion):
                     if error:
                         raise error
-                    return None
+                    return
                 time.sleep(POLL_S)
         finally:
             self._stopped.set()

@@ -13,6 +13,8 @@ from tailrace.protocol.state.snapshots import Segment
 
 FORMAT = 2
 FILE_NAME = "recording.json"
+STATES = "states"
+"""The folder that has the analyses' states."""
 ROW = "row"
 """The dimension that results are appended along."""
 SUPERSEDED = "superseded"

@@ -119,12 +119,13 @@ class Odd:
     assert "no number" in tailrace.open_results(tmp_path / "kept")["high"].reason.values[1]
 
 
-def test_a_rollback_whose_recipe_is_refused_is_written_down(cluster, client, keeping, batch_job, tmp_path):
+@pytest.mark.parametrize("typo", ['"U"', '"u'])
+def test_a_rollback_whose_recipe_is_refused_is_written_down(cluster, client, batch_job, tmp_path, typo):
     batch_job(range(4), base=1000)
-    with keeping(recipe=RECIPE.replace('"u"', '"U"')) as command, bridge_at(cluster.address, 2):
-        assert command.wait() == 1
+    (recipe := tmp_path / "edge.py").write_text(RECIPE.replace('"u"', typo))
+    with bridge_at(cluster.address, 2):
+        assert run("submit", cluster.address, recipe, "--keep", tmp_path / "kept")[0] == 1
     client.job("edge").cancel()
-    assert values(tmp_path / "kept") == {0: 1000, 1: 2001}
     batch_job(range(4, 5))
     assert values(tmp_path / "kept") == {0: 1000, 1: 2001, 4: 2005}
 

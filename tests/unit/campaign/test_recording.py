@@ -397,6 +397,7 @@ class Unprintable:
         (b"\x89PNG\0", {"value": repr(b"\x89PNG\0")}),
         ((2, [np.ones(1), np.ones(2)]), {"0": 2, "1.0": [1], "1.1": [1, 1]}),
         (np.array([(12, 7)], [("cell", "i8"), ("size", "i4")]), {"value": ["(12, 7)"]}),
+        ({"\udc80": ["\udc80"]}, {"\udc80": "['\\udc80']"}),
         ("\udc80", {"value": "\\udc80"}),
         (np.ma.masked_array([1.5, -999], [False, True]), {"value": [1.5, np.nan]}),
         (np.ma.masked_array([1, -999], [False, True]), {"value": [1, np.nan]}),

@@ -1,0 +1,76 @@
+"""`tailrace submit` and `watch` while the cluster is not yet whole."""
+
+import os
+import signal
+from contextlib import ExitStack
+
+import numpy as np
+import pytest
+
+import tailrace
+from tests.cluster.batch_jobs import RECIPE, bridge_at, put, simulate
+from tests.cluster.commands import Command
+from tests.system import eventually
+
+
+@pytest.fixture
+def recipe(tmp_path):
+    (path := tmp_path / "edge.py").write_text(RECIPE)
+    return path
+
+
+def test_a_recipe_that_is_refused_before_all_workers_have_joined_is_tried_again(recipe, tmp_path):
+    recipe.write_text(RECIPE.replace("u[:, 0] > 100", "tailrace.time_average(u).max(axis=1)"))
+    size, ranks = 500_000, 12
+    with tailrace.LocalCluster(1, "500MB") as cluster, ExitStack() as stack:
+        command = stack.enter_context(Command("submit", cluster.address, recipe, "--keep", tmp_path / "kept"))
+        blocks = [tailrace.Block((size * ranks,), (size * n,), (size,), "float64") for n in range(ranks)]
+        bridges = [
+            stack.enter_context(tailrace.Bridge(cluster.address, rank=rank, size=ranks, arrays={"u": block}))
+            for rank, block in enumerate(blocks)
+        ]
+        command.line("is refused")
+        stack.enter_context(Command("worker", cluster.address, "--count", 3, "--memory-limit", "500MB"))
+        assert all(bridge.wait_for_analysis(60) for bridge in bridges)
+        receipts = [bridge.put({"u": np.ones(size)}) for bridge in bridges]
+        assert {receipt.wait(60) for receipt in receipts} == {"accepted"}
+        for bridge in bridges:
+            bridge.close()
+        assert command.wait() == 0
+    assert list(tailrace.open_results(tmp_path / "kept")["high"].value) == [1]
+
+
+def test_commands_that_find_a_scheduler_without_its_jobs_take_nothing_for_new(recipe, tmp_path):
+    """The paused worker keeps the new scheduler from learning of the job."""
+    with tailrace.LocalCluster(1) as cluster, bridge_at(cluster.address, 0) as bridge:
+        with tailrace.Client(cluster.address) as client:
+            job = client.submit(lambda arrays: {"low": tailrace.alert(arrays["u"], below=1)}, name="edge")
+            put(bridge, range(2))
+            eventually(lambda: client.status().jobs[-1].analyses[0].committed == 2)
+        os.kill(cluster.workers[0].pids[0], signal.SIGSTOP)
+        cluster.restart_scheduler()
+        with (
+            Command("submit", cluster.address, recipe) as submit,
+            Command("watch", cluster.address, "edge", "--on-alert", "exit 3") as watch,
+        ):
+            watch.line("aiting for")
+            os.kill(cluster.workers[0].pids[0], signal.SIGCONT)
+            assert submit.wait() == 1
+            watch.line("Waiting for results")
+            with tailrace.Client(cluster.address) as client:
+                assert client.job("edge").id == job.id
+                client.job("edge").cancel()
+            assert watch.wait() == 0
+
+
+def test_a_recorder_that_starts_while_the_workers_are_silent_stays_for_the_next_run(recipe, tmp_path):
+    with tailrace.LocalCluster(1) as cluster:
+        for steps in range(2), range(2, 4):
+            if steps[0]:
+                os.kill(cluster.workers[0].pids[0], signal.SIGSTOP)
+            with Command("submit", cluster.address, recipe, "--keep", tmp_path / "kept") as command:
+                command.line("Recording job")
+                os.kill(cluster.workers[0].pids[0], signal.SIGCONT)
+                simulate(cluster.address, steps)
+                assert command.wait() == 0
+    assert list(tailrace.open_results(tmp_path / "kept")["sum"].value) == [0, 1, 3, 6]
