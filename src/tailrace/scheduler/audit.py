@@ -1,6 +1,7 @@
 """The scheduler's log of who changed what: each refusal, cancel and steering command. It only watches."""
 
 import logging
+from math import prod
 from typing import TypeAlias
 
 import numpy as np
@@ -13,6 +14,9 @@ from tailrace.scheduler.jobs import validation
 from tailrace.scheduler.state_machine import Scheduler
 
 logger = logging.getLogger("tailrace")
+
+SHOWN_NUMBERS = 8
+"""A larger steering value is only described, since an analysis may change it on every step."""
 
 _Command: TypeAlias = m.Submit | Propose | m.Cancel | m.Steer | m.GiveUp
 
@@ -72,4 +76,6 @@ class AuditLog:
 def _show(numbers: Numbers) -> str:
     if not numbers.is_valid:
         return "something that is no number"
+    if prod(numbers.shape) > SHOWN_NUMBERS:
+        return f"an array of {numbers.dtype} with the shape {numbers.shape}"
     return repr(np.asarray(numbers.decode()).tolist())

@@ -62,7 +62,7 @@ def reduce_chunks(
     leaf: Callable[..., Any],
     merge: Callable[..., Any],
     *arrays: da.Array,
-    nbytes: int | None = None,
+    nbytes: float | None = None,
     labels: Iterable[Any] | None = None,
 ) -> Delayed:
     """Calls `leaf` on the arrays' matching chunks, each followed by its label, and merges what it returns.
@@ -72,7 +72,8 @@ def reduce_chunks(
     """
     if not arrays:
         raise TypeError("reduce_chunks needs at least one Dask array after its two functions")
-    return _reduce(leaf, merge, _arguments(arrays, labels, prod(arrays[0].numblocks)), arrays, nbytes)
+    rows = _arguments(arrays, labels, prod(arrays[0].numblocks))
+    return _reduce(leaf, merge, rows, arrays, None if nbytes is None else int(nbytes))
 
 
 def reduce_groups(

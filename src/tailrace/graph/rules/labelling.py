@@ -11,7 +11,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from tailrace.protocol.arrays.coordinates import ROUNDING, canonical
+from tailrace.protocol.arrays.coordinates import ROUNDING, canonical, unit_in
 from tailrace.protocol.arrays.labels import MOST_COORDINATES, Labels
 
 KEEP_UNITS = {
@@ -172,7 +172,7 @@ def from_plain(labels: Labels, shape: Sequence[int] | None = None) -> list[Axis]
 def of_constant(x: Any, dim: Any) -> Axis:
     """The labels of one dimension of an `xarray.DataArray` or an `AxisArray`. Dates are left out."""
     if dim in getattr(x, "coords", ()) and (coords := canonical(x[dim])).dtype.kind in "iufU":
-        return Axis(str(dim), coords, x[dim].attrs.get("units"))
+        return Axis(str(dim), coords, unit_in(x[dim].attrs))
     return Axis(str(dim), made_from=getattr(x, "made_from", None))
 
 

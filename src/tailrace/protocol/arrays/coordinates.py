@@ -51,7 +51,15 @@ def unpacked(name: str, given: Any) -> tuple[Any, str | None]:
         if given[0] not in (name, (name,), [name]):
             raise ValueError(f"the coordinates of {name!r} must lie along that axis, not along {given[0]!r}")
         given, attributes = given[1], given[2] if given[2:] else {}
-    return given, attributes.get("units")
+    return given, unit_in(attributes)
+
+
+def unit_in(attributes: Mapping[str, Any]) -> str | None:
+    """The unit among xarray's attributes, as text. A netCDF file may have bytes there, or the number 1."""
+    unit = attributes.get("units")
+    if isinstance(unit, bytes):
+        return unit.decode(errors="replace")
+    return None if unit is None else str(unit)
 
 
 def own_share(name: str, given: Any, length: int, span: slice) -> Coordinates:

@@ -26,7 +26,7 @@ from tailrace.protocol.state_machine import Payload
 from tailrace.protocol.wire import documents
 from tailrace.protocol.wire.campaign_messages import Compiled, Pin, Pinned, Propose
 from tailrace.protocol.wire.messages import Submit
-from tailrace.scheduler.jobs import restore_sources
+from tailrace.scheduler.jobs import restore_sources, validation
 from tailrace.scheduler.jobs.registry import JobRegistry
 from tailrace.scheduler.jobs.table import NAME_TAKEN, NUMBER_TAKEN, JobTable
 
@@ -82,13 +82,17 @@ class Campaigns:
     def _table(self) -> JobTable:
         return self._registry.table
 
-    def propose(self, request: Propose, recipe: Payload) -> str:
+    def propose(self, request: Propose, recipe: Payload, placement: Placement) -> str:
         """Takes a recipe on, or returns why not."""
         registry, old = self._registry, self._table.active_campaign(request.name)
         if str(request.campaign) in registry.documents:
             return NUMBER_TAKEN
         if (old or self._registry.running(request.name)) and not request.replace:
             return NAME_TAKEN
+        others = [c for c in self._table.campaigns.values() if c.is_active and c is not old]
+        kept_bytes = sum(len(registry.documents[each.document]) for each in others)
+        if refusal := validation.why_recipe_too_large(len(recipe), kept_bytes, placement.members):
+            return refusal
         new = Campaign(
             request.campaign,
             request.name,
@@ -398,8 +402,9 @@ class Campaigns:
         # Compiling again may give another program, which a worker that was away must not take for the first.
         digest = hashlib.sha256(f"{campaign.id} {placement.epoch} {self._table.revision}".encode()).digest()
         job_id, kept = (int.from_bytes(digest[:8]) >> 4) + 1, campaign.history.snapshots
-        error = offer.compiled.error
-        pasts = [] if error else self._restore_sources(campaign, job_id, offer.packed, history)
+        spec = offer.compiled.error or validation.open_job(offer.packed, registry.open_run)
+        error = spec if isinstance(spec, str) else ""
+        pasts = [] if isinstance(spec, str) else self._restore_sources(campaign, job_id, spec, history)
         request = Submit(job_id, campaign.priority, replace=True)
         error = error or registry.submit(request, offer.packed, placement, campaign.id)
         segments = lineage.recent(history.segments)
@@ -419,7 +424,7 @@ class Campaigns:
             # The simulation has shown that it can restart here, and it may have to again.
             origins = [past.origin for past in pasts if past and past.origin and past.origin.run != run.id]
             kept = kept + [replace(s, step=min(s.step, first_step), is_checkpoint=True) for s in origins]
-        refused_at_bytes = _memory_bytes(placement) if error and not offer.compiled.error else 0
+        refused_at_bytes = _memory_bytes(placement) if error and not isinstance(spec, str) else 0
         attempt = Attempt(run.id, job_id, error, offer.worker, refused_at_bytes)
         attempts = [*(each for each in campaign.attempts if each.run != run.id), attempt][-RETAINED_ATTEMPTS:]
         first_run = campaign.first_run or run.id
@@ -430,7 +435,7 @@ class Campaigns:
             self._undo_replacement(campaign.name, campaign.id)
 
     def _restore_sources(
-        self, campaign: Campaign, job_id: int, packed: Payload, history: History
+        self, campaign: Campaign, job_id: int, spec: JobSpec, history: History
     ) -> list[RestoreSource | None]:
         """Where each pipeline of the campaign's new job takes its state from."""
         admission, segment = self._registry.admission, history.segments[-1]
@@ -451,5 +456,5 @@ class Campaigns:
             restore_sources.restore_source_of(
                 pipeline, analysis, history, replaced.get(analysis.name), first_step
             )
-            for pipeline, analysis in enumerate(documents.unpack(packed, JobSpec).analyses, job_id)
+            for pipeline, analysis in enumerate(spec.analyses, job_id)
         ]

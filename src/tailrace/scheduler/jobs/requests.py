@@ -71,7 +71,7 @@ class RequestHandler:
                 case m.Submit():
                     answer = self._submit(request, packed, placement)
                 case Propose():
-                    answer = self._propose(request, packed)
+                    answer = self._propose(request, packed, placement)
                 case Pin():
                     answer = self._campaigns.pin(request, self._machine.ticks)
                 case m.Cancel():
@@ -104,9 +104,9 @@ class RequestHandler:
             else None
         )
 
-    def _propose(self, request: Propose, recipe: Payload) -> m.Answer | None:
+    def _propose(self, request: Propose, recipe: Payload, placement: Placement) -> m.Answer | None:
         if (campaign := self._registry.table.campaigns.get(request.campaign)) is None:
-            refusal = self._campaigns.propose(request, recipe)
+            refusal = self._campaigns.propose(request, recipe, placement)
             return m.Answer(refusal) if refusal else None
         return m.Answer() if self.revision >= campaign.revision else None
 

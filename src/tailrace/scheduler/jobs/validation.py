@@ -10,7 +10,9 @@ import numpy as np
 from tailrace.protocol.arrays import boxes, index_lists
 from tailrace.protocol.arrays.declaration import Layout
 from tailrace.protocol.arrays.summaries import LEVELS, NARROWER, SUMMARISED
+from tailrace.protocol.control import memory
 from tailrace.protocol.control.jobs import COORDINATOR, FOREVER, AnalysisSpec, JobSpec, Read
+from tailrace.protocol.control.placement import Member
 from tailrace.protocol.state.captures import MAX_STEPS
 from tailrace.protocol.state_machine import Payload
 from tailrace.protocol.wire import documents
@@ -21,6 +23,8 @@ MAX_FRAGMENTS = 1 << 17
 MAX_FIGURE = 1 << 60
 MAX_LISTED = 1 << 24
 """The most indices in all jobs' lists for one rank. They fill half of the one message that brings them."""
+SMALL_RECIPE_BYTES = 1 << 20
+"""A recipe of up to this size is always taken."""
 
 
 def open_job(packed: Payload, run: Run | None) -> JobSpec | str:
@@ -41,6 +45,22 @@ def open_job(packed: Payload, run: Run | None) -> JobSpec | str:
     if not 0 <= spec.read_bytes < MAX_FIGURE or not all(_fits(each, run) for each in spec.analyses):
         return "its document does not fit the run's arrays."
     return spec
+
+
+def why_recipe_too_large(size_bytes: int, others_bytes: int, workers: Iterable[Member]) -> str:
+    """Why the workers cannot keep a recipe beside the others. Empty if they can.
+
+    Every worker keeps every recipe, and compiling one takes several copies. So the recipes get only as much
+    room as the results do.
+    """
+    room_bytes = min((memory.divide(each.memory_limit_bytes).result_bytes for each in workers), default=0)
+    most_bytes = max(SMALL_RECIPE_BYTES, room_bytes - others_bytes)
+    if size_bytes <= most_bytes:
+        return ""
+    return (
+        f"the recipe and its variables take {size_bytes / 2**20:,.1f} MiB, and the workers have room for "
+        f"{most_bytes / 2**20:,.1f} MiB: load a large constant inside the recipe."
+    )
 
 
 def why_too_many_listed(jobs: Iterable[JobSpec]) -> str:
