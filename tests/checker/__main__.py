@@ -60,7 +60,7 @@ def pass_judgement(args: argparse.Namespace) -> None:
     field, record = logs.load(args.directories)
     if not any(got.status == "ok" for reading in record.readings for got in reading.results):
         sys.exit("there is no computed result to judge; is the analyst's directory among those given?")
-    excuses = Excuses(lost=args.allow_lost, lateness_s=args.lateness, queueing=args.allow_queueing)
+    excuses = Excuses(lost=args.allow_lost, queueing=args.allow_queueing)
     violations = judge(record, models_of(field, record.visits), excuses)
     print(*report.figures(record, args.gap), *report.verdicts(violations), sep="\n")
     sys.exit(bool(violations))
@@ -120,7 +120,6 @@ def parser() -> argparse.ArgumentParser:
 
     judging.add_argument("directories", type=Path, nargs="+")
     judging.add_argument("--gap", type=float, help="list gaps in the results longer than this many seconds")
-    judging.add_argument("--lateness", type=float, default=0, help="seconds by which a put may overrun")
     judging.add_argument("--allow-queueing", action="store_true", help="waiting for a core is no overrun")
     judging.add_argument("--allow-lost", action="store_true", help="the faults went beyond the promises")
     return top

@@ -1,7 +1,9 @@
 """The promises, and the rules that hold a record to them."""
 
+import re
 from collections import Counter, defaultdict
 from collections.abc import Iterator, Mapping, Sequence
+from operator import itemgetter
 from typing import Any, NamedTuple, Protocol
 
 from tests.checker.records import Excuses, Got, RankLog, Reading, Record
@@ -12,9 +14,12 @@ PROMISES = {
     "bounded": "put returns within its timeout, and all ranks, and all jobs of one priority, skip alike.",
     "contracted": "No element outside the contract leaves a rank.",
     "quiet": "The scheduler's messages and bytes per step do not grow with ranks or workers.",
+    "apart": "No job is held back by a lower priority, or by an analysis that is suspended.",
     "continuous": "A result says which steps it covers.",
 }
 USED = ("ok", "warmup")
+MOST_HISTORIES = 256
+"""Each result that a reader has missed may double the histories that its later values could come from."""
 STATUSES = (*USED, "skipped", "failed", "lost")
 QUIET_GROWTH = 1.5
 """Timers and wider integers move the scheduler's load a little. Growth with size moves it many times over."""
@@ -82,8 +87,12 @@ class Steps:
         self.put_by_closed = {log.rank: len(log.puts) for log in ranks if log.closed}
         self.all_closed = all(log.closed for log in ranks)
 
-    def finished(self, step: int) -> bool:
-        return self.told[step]["accepted"] == self.size
+        self._accepted = {log.rank: {p.step for p in log.puts if p.final == "accepted"} for log in ranks}
+
+    def is_safe(self, step: int, model: "Model | None") -> bool:
+        """Whether all the ranks that an analysis needs were told `accepted`."""
+        needed = _needed_ranks(model)
+        return all(step in own for rank, own in self._accepted.items() if needed is None or rank in needed)
 
 
 class Levels:
@@ -126,11 +135,12 @@ def judge(record: Record, models: Mapping[str, Model], excuses: Excuses | None =
             *_sequence(reading, steps, excuses),
             *_since(reading),
             *_inputs(reading, steps, model),
-            *_values(reading, model),
+            *_values(reading, model, steps, levels, excuses),
+            *_blame(reading, record.readings),
         ]
         for got in reading.results:
             about += _form(got, steps)
-            about += _status(got, steps, excuses.lost, reading.analysis in excuses.failed)
+            about += _status(got, steps, model, excuses.lost, reading.analysis in excuses.failed)
             about += _skip(got, reading, steps, levels, reading.analysis in excuses.suspended)
         found += (v._replace(what=f"{reading.analysis}: {v.what}") for v in about)
     return found + list(_readers_agree(record.readings))
@@ -163,17 +173,27 @@ def _given(steps: Steps, readings: Sequence[Reading]) -> Iterator[Violation]:
 
 
 def _since(reading: Reading) -> Iterator[Violation]:
-    """Until something is lost, a state covers the steps from the first that its analysis used."""
-    first = None
+    """A state covers the steps from its first. Only a loss may restart it, and then it says so."""
+    since, may_restart, is_seen = None, False, True
+    gaps = iter(sorted(reading.missed))
+    gap = next(gaps, reading.stop)
     for got in reading.results:
-        if got.status == "lost" or got.step > min(reading.missed, default=reading.stop):
-            return
-        if first is None and got.status in USED:
-            first = got.step
-        if got.since not in (None, first):
-            yield Violation(
-                "continuous", got.step, f"since is {got.since}, but the first step used is {first}"
-            )
+        while gap < got.step:
+            gap, is_seen = next(gaps, reading.stop), False
+        may_restart |= got.status == "lost"
+        if got.status not in USED:
+            continue
+        if not is_seen:
+            since = got.since
+        elif since is None:
+            since = got.step
+        elif may_restart and got.since == got.step:
+            since = got.step
+            if not got.reason:
+                yield Violation("continuous", got.step, "the state began afresh, and no reason says so")
+        if got.since not in (None, since):
+            yield Violation("continuous", got.step, f"since is {got.since}, but the state began at {since}")
+        may_restart, is_seen = False, True
 
 
 def _receipts(log: RankLog, timeout_s: float, excuses: Excuses) -> Iterator[Violation]:
@@ -183,7 +203,7 @@ def _receipts(log: RankLog, timeout_s: float, excuses: Excuses) -> Iterator[Viol
         if excuses.overran(put.stall_s, put.queued_s, timeout_s):
             spent = f"{put.stall_s:.3f} s in put ({put.queued_s:.3f} s without a core)"
             yield Violation("bounded", put.step, f"rank {log.rank} spent {spent} at {put.started_at:.2f}")
-        if put.fresh_pages * SLOW_PAGE_S > timeout_s + excuses.lateness_s:
+        if put.fresh_pages * SLOW_PAGE_S > timeout_s:
             yield Violation(
                 "bounded", put.step, f"rank {log.rank} needed {put.fresh_pages} fresh pages in put"
             )
@@ -247,10 +267,14 @@ def _sequence(reading: Reading, steps: Steps, excuses: Excuses) -> Iterator[Viol
         yield Violation("whole", None, "the results never came to an end")
 
 
+def _needed_ranks(model: Model | None) -> set[int] | None:
+    """A step needs the ranks that its analysis reads, and rank 0 for its time. None stands for all."""
+    return {0, *model.ranks} if isinstance(model, RunningSum) and model.ranks is not None else None
+
+
 def _inputs(reading: Reading, steps: Steps, model: Model | None) -> Iterator[Violation]:
-    """A step needs the ranks that its analysis reads, and rank 0 for its time."""
-    ranks = model.ranks if isinstance(model, RunningSum) else None
-    counts = [count for rank, count in steps.put_by_closed.items() if ranks is None or rank in {0, *ranks}]
+    ranks = _needed_ranks(model)
+    counts = [count for rank, count in steps.put_by_closed.items() if ranks is None or rank in ranks]
     for got in reading.results:
         if got.status in USED and counts and got.step >= min(counts):
             yield Violation("whole", got.step, "computed, but a rank that it needs never put it")
@@ -265,14 +289,16 @@ def _form(got: Got, steps: Steps) -> Iterator[Violation]:
         yield Violation("whole", got.step, f"time {got.time}, but rank 0 gave {steps.times[got.step]}")
 
 
-def _status(got: Got, steps: Steps, may_lose: bool, may_fail: bool) -> Iterator[Violation]:
+def _status(
+    got: Got, steps: Steps, model: Model | None, may_lose: bool, may_fail: bool
+) -> Iterator[Violation]:
     step, told = got.step, steps.told[got.step]
     if steps.all_closed and step >= steps.put_by_any:
         yield Violation("whole", step, f"{got.status}, but no rank put it")
     if got.status != "skipped" and told["skipped"]:
         yield Violation("bounded", step, f"{got.status}, but {told['skipped']} ranks were told skipped")
-    if got.status == "lost" and steps.finished(step) and not may_lose:
-        yield Violation("saved", step, f"accepted on every rank, but lost: {got.reason}")
+    if got.status == "lost" and steps.is_safe(step, model) and not may_lose:
+        yield Violation("saved", step, f"accepted on every rank that it needs, but lost: {got.reason}")
     if got.status == "failed" and not may_fail:
         yield Violation("saved", step, f"failed: {got.reason}")
 
@@ -289,27 +315,71 @@ def _skip(got: Got, reading: Reading, steps: Steps, levels: Levels, may_hang: bo
         yield Violation("bounded", got.step, f"skipped at priority {reading.priority}, but {given}")
 
 
-def _values(reading: Reading, model: Model | None) -> Iterator[Violation]:
-    """A loss may restart the carried state, so both histories stay open until a value rules one out."""
+def _blame(reading: Reading, readings: Sequence[Reading]) -> Iterator[Violation]:
+    """A skip's reason must not name an analysis of a lower priority, or one that was suspended by then."""
+    for got in (each for each in reading.results if each.status == "skipped"):
+        if not (named := re.match(r"overload: analysis '(.*)' of job '(.*)' is behind", got.reason or "")):
+            continue
+        blamed = [each for each in readings if each.analysis == named[2]]
+        blamed = blamed or [each for each in readings if each.analysis == named[1]]
+        if blamed and all(each.priority < reading.priority for each in blamed):
+            yield Violation("apart", got.step, f"skipped for a lower priority: {got.reason}")
+        if blamed and all(_is_suspended_around(each, got.step) for each in blamed):
+            yield Violation("apart", got.step, f"skipped for a suspended analysis: {got.reason}")
+
+
+def _is_suspended_around(reading: Reading, step: int) -> bool:
+    """Whether it was suspended for an earlier step and a later one, and used none between."""
+    telling = [g for g in reading.results if g.status != "skipped" or "suspended" in (g.reason or "")]
+    before, after = [g for g in telling if g.step < step][-1:], [g for g in telling if g.step >= step][:1]
+    return [got.status for got in before + after] == ["skipped", "skipped"]
+
+
+class History(NamedTuple):
+    """One way in which an analysis may have come to its state."""
+
+    state: Any
+    since: int | None = None
+    """The first step in the state."""
+
+    def with_step(self, model: Model, step: int) -> "History":
+        return History(model.advance(self.state, step), step if self.since is None else self.since)
+
+
+def _values(
+    reading: Reading, model: Model | None, steps: Steps, levels: Levels, excuses: Excuses
+) -> Iterator[Violation]:
+    """After a loss, or results that were missed, several histories stay open until a value rules them out."""
     if model is None:
         return
-    states = [model.initial]
-    unseen_from = min(reading.missed, default=reading.stop)
-    for got in reading.results:
-        if got.step > unseen_from:
-            return
-        if got.status == "lost" and states[-1] is not model.initial:
-            states.append(model.initial)
-        if got.status == "lost" and isinstance(model, Lagging):
-            states.insert(-1, model.advance(model.initial, got.step))
-        if got.status not in USED:
-            continue
-        states = [model.advance(state, got.step) for state in states]
-        objections = [model.objection(state, got) for state in states]
-        if all(objections):
-            yield Violation("saved", got.step, str(objections[0]))
-        else:
-            states = [state for state, objection in zip(states, objections, strict=True) if not objection]
+    histories = [fresh := History(model.initial)]
+    for step, got in sorted([*dict.fromkeys(reading.missed).items(), *_numbered(reading)], key=itemgetter(0)):
+        if got is None and not steps.told[step]["skipped"]:
+            is_certain = (
+                steps.is_safe(step, model)
+                and not levels.may_go_above(reading.priority, step)
+                and not (excuses.lost or reading.analysis in excuses.failed | excuses.suspended)
+            )
+            others = [] if is_certain else [*histories, *[fresh] * excuses.lost]
+            histories = [*(each.with_step(model, step) for each in histories), *others]
+            if len(histories) > MOST_HISTORIES:
+                return
+        elif got and got.status == "lost":
+            # A derivative may still read the step that was lost.
+            histories += [fresh.with_step(model, step)] * isinstance(model, Lagging)
+            histories += [fresh] * all(each.since is not None for each in histories)
+        elif got and got.status in USED:
+            histories = [each.with_step(model, step) for each in histories]
+            claimed = [each for each in histories if got.since in (None, each.since)] or histories
+            objections = [model.objection(each.state, got) for each in claimed]
+            if all(objections):
+                yield Violation("saved", step, str(objections[0]))
+            else:
+                histories = [each for each, wrong in zip(claimed, objections, strict=True) if not wrong]
+
+
+def _numbered(reading: Reading) -> list[tuple[int, Got]]:
+    return [(got.step, got) for got in reading.results]
 
 
 def _readers_agree(readings: Sequence[Reading]) -> Iterator[Violation]:

@@ -117,10 +117,8 @@ class Excuses(Struct, frozen=True):
     """Ranks may have closed while the cluster was out of reach."""
     given_up: bool = False
     """An operator ended the run while its ranks went on, so nobody reports the steps that they skip later."""
-    lateness_s: float = 0.0
-    """How long the operating system may keep a rank off the processor."""
     queueing: bool = False
     """Other programs share the ranks' cores, so a call's measured wait for a core does not count."""
 
     def overran(self, took_s: float, queued_s: float, limit_s: float) -> bool:
-        return took_s - (queued_s if self.queueing else 0) > limit_s + self.lateness_s
+        return took_s - (queued_s if self.queueing else 0) > limit_s

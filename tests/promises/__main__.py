@@ -16,11 +16,10 @@ from contextlib import suppress
 from pathlib import Path
 
 from tests.promises import neighbours
-from tests.promises.harness.run import TOLERANT
 from tests.system import ROOT
 
 LIMIT_S = 900
-SOAK = f"soak {{out}} --seed {{seed}} --lateness {TOLERANT.lateness_s}"
+SOAK = "soak {out} --seed {seed} --allow-queueing"
 LIGHT = f"{SOAK} --ranks 6 --chunk-bytes 50000 --period 0.5"
 MINUTES = f"{LIGHT} --seconds 1 --lasting 100 130 --faults"
 TAKEOVERS = "scheduler-machine-killed scheduler-machine-silent scheduler-supplanted"

@@ -90,7 +90,10 @@ def tell(directory: Path, network: Network, chance: random.Random) -> None:
         left = {step for log in logs.load([first.out])[1].ranks for step in log.closed.undelivered}
         assert left <= {got.step for got in first.readings["other"].results if got.status in USED}, left
         assert all(step < suspended_at for step in left), f"{left} are not all the hung analysis' steps"
-        assert "lost" not in first.statuses("other"), first.statuses("other")
+        for label in "other", "hung":
+            assert "lost" not in first.statuses(label), first.statuses(label)
+        analysed = {got.step for got in first.readings["hung"].results if got.status in USED}
+        assert left <= analysed, f"the hung analysis was given {left}, and never used them all"
         print(f"close took {close_s:.1f} s;", {label: Counter(first.statuses(label)) for label in first.jobs})
         assert close_s < PROMPT_S, "the suspended analysis delayed close"
 

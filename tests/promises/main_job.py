@@ -48,7 +48,7 @@ def measure(directory: Path, for_the_ranks: list[str]) -> None:
         )
         before, after = counters_before(SETTLING_STEPS), counters_before(steps - 1)
         assert not any(process.wait() for process in run.simulation), "a rank raised"
-        record = run.finish(lateness_s=0, queueing=False)
+        record = run.finish(queueing=False)
     print(*report.figures(record), sep="\n")
     put_bytes = COUNTED_STEPS * FIELD.size * FIELD.chunk_bytes
     for role, then, now in zip(("ranks", "workers"), before, after, strict=True):

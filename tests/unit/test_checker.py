@@ -389,3 +389,53 @@ def test_the_command_joins_logs_from_several_machines(tmp_path, pytestconfig):
     assert (honest := command()).returncode == 0 and "saved: kept" in honest.stdout
     file.write(logs.Read(reading.analysis, reading.results[-1], ended=True))
     assert (repeated := command()).returncode == 1 and "whole: BROKEN" in repeated.stdout
+
+
+def reading_of(record, analysis):
+    return next(each for each in record.readings if each.analysis == analysis)
+
+
+def test_a_step_that_all_of_an_analysis_ranks_delivered_may_not_be_lost():
+    record = record_of(lost=STEPS - 1)
+    record.ranks[2].puts.pop()
+    record.ranks[2].closed = None
+    record.readings = [reading_of(record, "total")]
+    for ranks, promises in ({2}, set()), ({1}, {"saved"}):
+        model = models_of(FIELD)["total"]._replace(ranks=frozenset(ranks))
+        assert {violation.promise for violation in judge(record, {"total": model})} == promises
+
+
+@pytest.mark.parametrize(
+    ("since", "reason", "promises"),
+    [
+        (8, "starts afresh", set()),
+        (8, "", {"continuous"}),
+        (0, "", {"saved"}),
+        (7, "starts afresh", {"continuous"}),
+    ],
+)
+def test_a_state_that_restarts_after_a_loss_must_say_so(since, reason, promises):
+    record = record_of(lost=7)
+    for got in (each for each in reading_of(record, "total").results if each.status == "ok"):
+        got.since, got.reason = 0 if got.step < 8 else since, reason if got.step == 8 else ""
+    assert broken(record, lost=True) == promises
+
+
+@pytest.mark.parametrize("is_doubled", [False, True])
+def test_the_values_after_missed_results_are_checked(is_doubled):
+    record = record_of(lambda step: FIELD.assembled(step) * (2 if is_doubled and step == 5 else 1))
+    record.readings = [total := reading_of(record, "total")]
+    total.missed, total.results[2:7] = list(range(2, 7)), []
+    assert broken(record) == ({"saved"} if is_doubled else set())
+
+
+def test_a_skip_for_the_sake_of_a_lower_priority_or_a_suspended_analysis_breaks_promise_6():
+    record, behind = record_of(), "overload: analysis 'total' of job 'main' is behind"
+    result("alert", 4, reason=behind)(record)
+    assert not broken(record)
+    reading_of(record, "alert").priority = 1
+    assert broken(record) == {"apart"}
+    reading_of(record, "alert").priority = 0
+    for step in SKIPPED:
+        result("total", step, reason="suspended: it hangs")(record)
+    assert broken(record) == {"apart"}

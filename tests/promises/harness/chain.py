@@ -24,7 +24,6 @@ from tests.promises.harness.restarting import (
     patterns,
     weights,
 )
-from tests.promises.harness.run import TOLERANT
 
 THIN = 12
 BEFORE, AFTER = 2, 1
@@ -181,7 +180,7 @@ def _verdicts(segment: Segment) -> Iterator[str]:
         elements = sum(patterns()[0][box].size for box in boxes)
         if each.nbytes > elements * (8 + 4) + len(boxes) * SUMMARY_BYTES:
             yield f"rank {each.rank} gave {each.nbytes} bytes for {elements} cells at step {each.step}"
-        if each.stall_s > PUT_TIMEOUT_S + TOLERANT.lateness_s:
+        if each.stall_s > PUT_TIMEOUT_S:
             yield f"rank {each.rank} spent {each.stall_s:.2f} s in the put of step {each.step}"
     for analysis, results in segment.results.items():
         statuses = {result.step: result.status for result in results}

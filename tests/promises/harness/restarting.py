@@ -17,7 +17,7 @@ from msgspec import Struct, json
 
 import tailrace
 from tests.checker.field import time_of
-from tests.checker.ranks import SCRIBBLE, hold_the_gil
+from tests.checker.ranks import SCRIBBLE, Stopwatch, hold_the_gil
 from tests.system import PATIENCE_S
 
 SHAPE = (360, 120)
@@ -58,6 +58,7 @@ class Told(Struct):
     step: int
     status: str
     stall_s: float
+    """Without the wait for a core that other programs had."""
     steering: dict[str, float] = {}
     nbytes: int = 0
 
@@ -117,9 +118,9 @@ def play(address: str, log: Path, plan: Plan, process: int) -> None:
         wholes = arrays_of(field(plan.number, step))
         for rank, bridge in bridges.items():
             pieces = {name: [whole[box].copy() for box in plan.boxes(rank)] for name, whole in wholes.items()}
-            began = time.perf_counter()
-            receipt = bridge.put(pieces, time_of(step), checkpoint=(step + 1) % CHECKPOINT_EVERY == 0)
-            told = Told(rank, receipt.step, "pending", time.perf_counter() - began, bridge.steering())
+            with Stopwatch() as watch:
+                receipt = bridge.put(pieces, time_of(step), checkpoint=(step + 1) % CHECKPOINT_EVERY == 0)
+            told = Told(rank, receipt.step, "pending", watch.took_s - watch.queued_s, bridge.steering())
             for piece in itertools.chain(*pieces.values()):
                 piece.fill(SCRIBBLE)
             pending.append((told, receipt))

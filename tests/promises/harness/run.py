@@ -21,8 +21,8 @@ from tests.system import eventually
 FIELD = Field(size=12, chunk_bytes=32 << 10)
 PERIOD_S = 0.05
 STATEFUL = ("total", "carried", "modes", "pod", "slow")
-TOLERANT = Excuses(lateness_s=0.25, queueing=True)
-"""A test shares its two cores with a whole cluster. A put that waits for a fault to pass takes far longer."""
+TOLERANT = Excuses(queueing=True)
+"""A test shares its cores with a whole cluster, so a put's measured wait for one does not count."""
 
 
 def assert_kept(record: Record, models, **excuses) -> None:

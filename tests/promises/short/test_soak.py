@@ -2,11 +2,10 @@
 
 from tests.checker import logs
 from tests.promises.harness.processes import Python
-from tests.promises.harness.run import TOLERANT
 
 
 def test_jobs_come_and_go_through_a_kill_and_a_restart(tmp_path):
-    load = ("--ranks", 4, "--chunk-bytes", 4096, "--period", 0.1, "--lateness", TOLERANT.lateness_s)
+    load = ("--ranks", 4, "--chunk-bytes", 4096, "--period", 0.1)
     faults = ("--seconds", 1, "--faults", "kill", "scheduler-restarted")
     with Python("-m", "tests.promises.soak", tmp_path / "run", *load, *faults, "--allow-queueing") as soak:
         assert soak.process.wait() == 0
