@@ -20,11 +20,11 @@ To make that work, history is written down:
 
 - The scheduler notes a run as it forms, before the recipe is compiled. Such a run is `unserved`, and is linked to its predecessor once a directory's history is at hand.
 - The root worker reports the run's last two checkpoints and a few of its times (`Clock`), whether or not an analysis has state.
-- A save writes a new run to `states.json` before it writes any state. The new keys are optional, so the format keeps its number.
+- A save writes a new run to `states.json` before it writes any state. That is format 3.
 
 ## Test
 
-`tests/unit/campaign/test_lineage.py`, and `test_a_directory_of_an_earlier_release_opens_whole_and_goes_on` in `tests/cluster/campaign/test_batch_jobs.py`, whose samples 0.4.0 and 0.5.0 wrote.
+`tests/unit/campaign/test_lineage.py`, and `test_a_directory_of_each_release_opens_whole_and_goes_on` in `tests/cluster/campaign/test_batch_jobs.py`, whose samples each release wrote.
 One case of `test_a_run_takes_the_furthest_state_of_its_own_history` had asserted this bug as right, and now expects the rollback to hold.
 
 ## Cost

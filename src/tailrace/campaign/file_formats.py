@@ -18,7 +18,7 @@ from tailrace.protocol.control.jobs import StateMap, StateSlot
 from tailrace.protocol.state import formats, snapshots
 from tailrace.protocol.state.snapshots import Clock, History, Moment, Segment, Signature, Snapshot, Times
 
-FORMAT = 2
+FORMAT = 3
 _MOST_PIPELINES = 1 << 20
 """The ids of a job's pipelines count up from its own, which is a random number of 60 bits."""
 

@@ -11,7 +11,7 @@ from tailrace.protocol.control.jobs import ResultStatus
 from tailrace.protocol.state import formats, lineage, snapshots
 from tailrace.protocol.state.snapshots import Segment
 
-FORMAT = 2
+FORMAT = 3
 FILE_NAME = "recording.json"
 STATES = "states"
 """The folder that has the analyses' states."""

@@ -57,8 +57,8 @@ def sums(stop):
     return dict(enumerate(np.cumsum(range(stop))))
 
 
-@pytest.mark.parametrize(("release", "since"), [("0.4.0", 2), ("0.5.0", 0)])
-def test_a_directory_of_an_earlier_release_opens_whole_and_goes_on(batch_job, tmp_path, release, since):
+@pytest.mark.parametrize(("release", "since"), [("0.4.0", 2), ("0.5.0", 0), ("0.6.0", 0)])
+def test_a_directory_of_each_release_opens_whole_and_goes_on(batch_job, tmp_path, release, since):
     """In 0.4.0 the rollback found no state, so that sample's sum began again at step 2."""
     kept = shutil.copytree(ROOT / "tests/unit/samples" / f"kept-{release}", tmp_path / "kept")
     expected = {step: sum(range(since if step >= since else 0, step + 1)) for step in range(7)}

@@ -26,7 +26,7 @@ def assert_close(value, expected):
             np.testing.assert_allclose(getattr(value, name), getattr(expected, name), rtol=1e-4, atol=1e-5)
 
 
-@pytest.mark.parametrize("number", [1, 2])
+@pytest.mark.parametrize("number", [1, 2, 3])
 def test_the_sample_of_each_format_resumes_and_can_be_added_to(cluster, client, tmp_path, number):
     """Format 1 is what Tailrace 0.4.0 wrote. It has no lags or windows, so those warm up."""
     path = shutil.copytree(ROOT / "tests/unit/samples" / f"built-in-states-{number}", tmp_path / "states")
@@ -44,7 +44,7 @@ def test_the_sample_of_each_format_resumes_and_can_be_added_to(cluster, client, 
             assert_close(result.value, unbroken[name][result.step].value)
         assert [result.since for result in own] == [None if name == "window" else 0] * len(STEPS)
         assert [bool(result.reason) for result in own] == [number == 1, False, False]
-        assert number == 2 or "format 1" in own[0].reason
+        assert number > 1 or "format 1" in own[0].reason
     assert before < {each.folder for each in files.read_history(path).snapshots}
 
 

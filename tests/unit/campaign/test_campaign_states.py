@@ -176,7 +176,7 @@ def test_format_1_claims_no_early_steps_for_analyses_that_began_at_unknown_diffe
 
 def test_a_later_format_and_a_damaged_list_are_named(tmp_path):
     path = shutil.copytree(SAMPLE, tmp_path / "states") / files.MANIFEST
-    for text, message in [('{"format": 3}', "format 3.*upgrade"), ('{"format": 1, "hist', "damaged")]:
+    for text, message in [('{"format": 4}', "format 4.*upgrade"), ('{"format": 1, "hist', "damaged")]:
         path.write_text(text)
         with pytest.raises(ValueError, match=message):
             files.read_history(path.parent)

@@ -100,7 +100,9 @@ def write_sample_2(directory):
 def test_the_sample_of_format_2_opens_as_a_new_recording_does(tmp_path):
     write_sample_2(tmp_path)
     data = tailrace.open_results(SAMPLES / "recording-2")["edge::picture"]
-    xr.testing.assert_identical(data, tailrace.open_results(tmp_path)["edge::picture"])
+    xr.testing.assert_identical(
+        data.assign_attrs(tailrace_format=3), tailrace.open_results(tmp_path)["edge::picture"]
+    )
     assert_array_equal(data.value.sel({"r/a": 39}).mean("z"), [1, np.nan, 2])
     assert_array_equal(data.since, [0, np.nan, 0])
     assert set(data.definition.values) == {"0123"}
@@ -129,7 +131,7 @@ def test_the_sample_of_format_1_opens_and_takes_more_rows(tmp_path):
     old = shutil.copytree(SAMPLES / "recording-1", tmp_path / "old")
     data = tailrace.open_results(old)["profile"]
     new = tailrace.open_results(tmp_path / "new")["profile"]
-    xr.testing.assert_identical(data.assign_attrs(tailrace_format=2), new)
+    xr.testing.assert_identical(data.assign_attrs(tailrace_format=3), new)
     assert_array_equal(data.value, [[1, 2], [3, 4], [np.nan, np.nan], [7, 8]])
     assert list(data.run.values) == ["first"] * 3 + ["second"]
     assert (data.value.sel(step=1, r=1.0), data.value.units, data.r.units) == (4, "V", "m")
@@ -367,8 +369,8 @@ def test_what_is_not_this_recorders_is_refused(tmp_path, monkeypatch):
     (tmp_path / "theirs.zarr").mkdir()
     with pytest.raises(ValueError, match=r"has theirs\.zarr"):
         Recorder(tmp_path)
-    (tmp_path / "recording.json").write_text('{"format": 3, "runs": 0}')
-    with pytest.raises(ValueError, match="has format 3"):
+    (tmp_path / "recording.json").write_text('{"format": 4, "runs": 0}')
+    with pytest.raises(ValueError, match="has format 4"):
         tailrace.open_results(tmp_path)
 
 
