@@ -2,7 +2,8 @@
  *
  * It fills a piece with several parts. Each is made from one strided array, which is copied, narrowed or
  * surveyed. The parts take turns, one short stretch at a time, and the one that is furthest behind in memory goes
- * next. So elements that several parts need come from memory once, and after that from the cache.
+ * next. So elements that several parts need come from memory once, and after that from the cache. Only a batch of
+ * neighbouring parts takes turns at a time, which keeps the work linear in their number.
  *
  * A worker makes the same pass over elements that came without their summary. */
 
@@ -10,10 +11,22 @@
 #define SHORT_COPY_BYTES 128 /* Shorter runs are collected in the cache before they are copied. */
 #define SHORT_RUN_BYTES 512 /* The same, before they are narrowed or surveyed. */
 #define AHEAD_BYTES 2048
+#define BATCH_PARTS 16
+#define BAND_WIDTH_BYTES 128 /* A band takes this much from each place in memory that it visits. */
+#define BAND_BYTES (4 << 20)
+#define BAND_RUNS 8 /* So many lines fit in the cache even if they all fall into one set. */
 
 typedef struct {
     Py_ssize_t count, stride, index;
 } Axis;
+
+/* Some rows of a transposed array, copied out together. Each cache line of such an array has a run of each of
+ * several rows, so a walk of one row at a time would fetch every line several times. */
+typedef struct {
+    Axis *across; /* The axis that leads from row to row, or NULL if the array needs no band. */
+    char *memory;
+    Py_ssize_t row_bytes, most_rows, rows, row, done_bytes;
+} Band;
 
 /* One part: how it is made, and how far that has come. Its array is walked as runs of neighbouring bytes. */
 typedef struct Move {
@@ -26,8 +39,9 @@ typedef struct Move {
     const char *from; /* The next byte to be read. */
     char *to;
     Py_ssize_t run_bytes, run_done_bytes, left_bytes;
-    Survey survey;
-    Axis axes[PyBUF_MAX_NDIM]; /* Those that lead from run to run, the slowest first. */
+    Survey *survey; /* It is large, so only a surveyed part has one. */
+    Band band;
+    Axis *axes; /* Those that lead from run to run, the slowest first. */
 } Move;
 
 #ifdef __SSE2__
@@ -81,10 +95,30 @@ static Py_ssize_t part_bytes(const Move *move) {
     return move->real_bytes ? move->source.len / move->real_bytes * move->narrow_bytes : move->source.len;
 }
 
-/* Plans the walk. It keeps the array's own order, C's or Fortran's, so that it never transposes. */
-static void begin_move(Move *move, char *piece) {
+/* The rows of a band are a cache line further apart than they need be, or they could all fall into one set. */
+INLINE char *band_row(const Band *band, Py_ssize_t row) {
+    return band->memory + row * (band->row_bytes + CACHE_LINE_BYTES);
+}
+
+/* Gives a large array a band if an axis other than the walk's fastest has its neighbours in one cache line. */
+static void plan_band(Move *move) {
+    Band *band = &move->band;
+    *band = (Band){0};
+    if (move->depth < 2 || move->source.len < STREAM_BYTES || move->run_bytes >= CACHE_LINE_BYTES) return;
+    Axis *fastest = move->axes + move->depth - 1;
+    if (llabs(fastest->stride) < CACHE_LINE_BYTES) return;
+    Py_ssize_t row_bytes = move->run_bytes * fastest->count;
+    for (Axis *axis = fastest; axis-- > move->axes && 2 * row_bytes <= BAND_BYTES; row_bytes *= axis->count)
+        if (llabs(axis->stride) < CACHE_LINE_BYTES) {
+            *band = (Band){axis, NULL, row_bytes, Py_MIN(BAND_WIDTH_BYTES / move->run_bytes, BAND_BYTES / row_bytes)};
+            return;
+        }
+}
+
+/* Plans the walk. It keeps the array's own order if that is C's or Fortran's, so that it need not transpose. */
+static void begin_move(Move *move, char *piece, Axis *axes) {
     const Py_buffer *source = &move->source;
-    Axis found[PyBUF_MAX_NDIM], *axes = move->axes;
+    Axis found[PyBUF_MAX_NDIM];
     int count = 0, depth = 0;
     for (int i = 0; i < source->ndim; i++)
         if (source->shape[i] > 1) found[count++] = (Axis){source->shape[i], source->strides[i]};
@@ -97,27 +131,58 @@ static void begin_move(Move *move, char *piece) {
     move->run_bytes = source->itemsize;
     if (depth && axes[depth - 1].stride == source->itemsize) move->run_bytes *= axes[--depth].count;
     move->depth = depth, move->from = source->buf, move->to = piece + move->offset, move->run_done_bytes = 0;
+    move->axes = axes;
+    plan_band(move);
     int is_in_place = move->to == move->from && !depth && !move->real_bytes; /* The simulation computed it there. */
     move->left_bytes = is_in_place ? 0 : source->len;
     move->follower = NULL, move->is_prefetched = !move->real_bytes, move->is_streamed = part_bytes(move) >= STREAM_BYTES;
-    if (move->is_surveyed) begin_survey(&move->survey, source, move->is_fortran);
+    if (move->is_surveyed) begin_survey(move->survey, source, move->is_fortran);
     memset(piece + move->gap, 0, move->offset - move->gap); /* The buffer may have held anything before. */
 }
 
-/* Goes on by some runs, which are no more than the fastest axis has left. */
-INLINE void skip_runs(Move *move, Py_ssize_t count) {
-    for (Axis *axis = move->axes + move->depth; axis-- > move->axes; count = 1) {
+/* Goes on by some places along an axis, which are no more than it has left. */
+INLINE void skip_along(Move *move, Axis *along, Py_ssize_t count) {
+    for (Axis *axis = along + 1; axis-- > move->axes; count = 1) {
         move->from += count * axis->stride;
         if ((axis->index += count) < axis->count) return;
         move->from -= axis->count * axis->stride, axis->index = 0;
     }
 }
 
+INLINE void skip_runs(Move *move, Py_ssize_t count) {
+    if (move->depth) skip_along(move, move->axes + move->depth - 1, count);
+}
+
+static void fill_band(Move *move) {
+    const Band band = move->band;
+    const Axis *fastest = move->axes + move->depth - 1;
+    Py_ssize_t count = Py_MIN(band.most_rows, band.across->count - band.across->index), run = move->run_bytes;
+    for (Py_ssize_t done = 0, runs; done < band.row_bytes; done += runs * run, skip_runs(move, runs)) {
+        runs = Py_MIN(BAND_RUNS, fastest->count - fastest->index);
+        for (Py_ssize_t n = BAND_RUNS; n < 2 * BAND_RUNS; n++) __builtin_prefetch(move->from + n * fastest->stride, 0, 2);
+        for (Py_ssize_t row = 0; row < count; row++)
+            pick(band_row(&band, row) + done, move->from + row * band.across->stride, runs, fastest->stride, run);
+    }
+    skip_along(move, band.across, count - 1); /* The loop has passed the first row. */
+    move->band.rows = count, move->band.row = 0;
+}
+
+INLINE const char *next_from_band(Move *move, Py_ssize_t *size_bytes) {
+    Band *band = &move->band;
+    if (band->row == band->rows) fill_band(move);
+    const char *stretch = band_row(band, band->row) + band->done_bytes;
+    *size_bytes = Py_MIN(STRETCH_BYTES, band->row_bytes - band->done_bytes);
+    if ((band->done_bytes += *size_bytes) == band->row_bytes) band->row++, band->done_bytes = 0;
+    return stretch;
+}
+
 /* Returns the array's next stretch: in place if its runs are long, and otherwise collected in `staged`. */
 INLINE const char *next_stretch(Move *move, char *staged, Py_ssize_t *size_bytes) {
     Py_ssize_t run = move->run_bytes, size = 0;
     const char *stretch = staged;
-    if (!move->depth || run >= (move->real_bytes ? SHORT_RUN_BYTES : SHORT_COPY_BYTES)) {
+    if (move->band.memory) {
+        stretch = next_from_band(move, &size);
+    } else if (!move->depth || run >= (move->real_bytes ? SHORT_RUN_BYTES : SHORT_COPY_BYTES)) {
         stretch = move->from, size = Py_MIN(STRETCH_BYTES, run - move->run_done_bytes);
         if (!move->is_prefetched) prefetch_ahead(stretch, size);
         move->from += size;
@@ -149,9 +214,9 @@ INLINE void take(const Loops *loops, Move *move, const char *stretch, Py_ssize_t
         stretch = narrowed, size *= move->narrow_bytes;
     }
     if (move->is_surveyed) {
-        if (move->narrow_bytes == sizeof(float)) loops->survey32(&move->survey, stretch, size / sizeof(float));
-        else loops->survey64(&move->survey, stretch, size / sizeof(double));
-        if (move->survey.seen == move->survey.size) memcpy(move->to, &move->survey.summary, sizeof(Summary));
+        if (move->narrow_bytes == sizeof(float)) loops->survey32(move->survey, stretch, size / sizeof(float));
+        else loops->survey64(move->survey, stretch, size / sizeof(double));
+        if (move->survey->seen == move->survey->size) memcpy(move->to, &move->survey->summary, sizeof(Summary));
         return;
     }
     if (move->is_streamed && !(((uintptr_t)move->to | size) % 4)) stream(move->to, stretch, size);
@@ -162,11 +227,17 @@ INLINE void take(const Loops *loops, Move *move, const char *stretch, Py_ssize_t
 /* Takes one stretch of the array, and more until it has passed `limit`. */
 static void advance(const Loops *loops, Move *move, uintptr_t limit) {
     _Alignas(CACHE_LINE_BYTES) char staged[STRETCH_BYTES];
+    Band *band = &move->band;
+    if (band->across) { /* It keeps the turn, so that there is one band at a time. Without memory it is just slower. */
+        band->memory = malloc(band->most_rows * (band->row_bytes + CACHE_LINE_BYTES));
+        limit = UINTPTR_MAX;
+    }
     do {
         Py_ssize_t size;
         const char *stretch = next_stretch(move, staged, &size);
         for (Move *part = move; part; part = part->follower) take(loops, part, stretch, size);
     } while (move->left_bytes && (uintptr_t)move->from < limit);
+    if (band->across) free(band->memory);
 }
 
 static int is_same_array(const Py_buffer *a, const Py_buffer *b) {
@@ -176,34 +247,50 @@ static int is_same_array(const Py_buffer *a, const Py_buffer *b) {
 }
 
 /* Has the other parts of a survey's array follow it, so that short runs are collected only once. */
-static void lead(Move *survey, Move *moves, Py_ssize_t count) {
-    for (Move *other = moves; other < moves + count; other++)
+static void lead(Move *survey, Move **moves, Py_ssize_t count) {
+    for (Py_ssize_t n = 0; n < count; n++) {
+        Move *other = moves[n];
         if (other != survey && other->left_bytes && is_same_array(&other->source, &survey->source)) {
             other->left_bytes = 0, other->follower = survey->follower, survey->follower = other;
             survey->is_prefetched |= other->is_prefetched && other->is_streamed;
         }
+    }
 }
 
-static void gather_moves(const Loops *loops, char *piece, Move *moves, Py_ssize_t count) {
-    /* A solver may flush subnormal numbers to zero, round another way, or trap on NaN and overflow. */
-    fenv_t solvers;
-    int computes = 0;
-    for (Move *move = moves; move < moves + count; move++) begin_move(move, piece), computes |= move->real_bytes;
-    for (Move *move = moves; move < moves + count; move++)
-        if (move->is_surveyed && move->left_bytes) lead(move, moves, count);
-    if (computes) fegetenv(&solvers), fesetenv(FE_DFL_ENV);
+static void gather_batch(const Loops *loops, char *piece, Move **moves, Py_ssize_t count) {
+    Axis axes[BATCH_PARTS][PyBUF_MAX_NDIM];
+    for (Py_ssize_t n = 0; n < count; n++) begin_move(moves[n], piece, axes[n]);
+    for (Py_ssize_t n = 0; n < count; n++)
+        if (moves[n]->is_surveyed && moves[n]->left_bytes) lead(moves[n], moves, count);
     for (;;) {
         Move *last = NULL;
         uintptr_t limit = UINTPTR_MAX;
-        for (Move *move = moves; move < moves + count; move++) {
+        for (Py_ssize_t n = 0; n < count; n++) {
+            Move *move = moves[n], *ahead = move;
             if (!move->left_bytes) continue;
-            Move *ahead = move;
             if (!last || (uintptr_t)move->from < (uintptr_t)last->from) ahead = last, last = move;
             if (ahead) limit = Py_MIN(limit, (uintptr_t)ahead->from);
         }
         if (!last) break;
         advance(loops, last, limit);
     }
+}
+
+static int by_address(const void *a, const void *b) {
+    uintptr_t x = (uintptr_t)(*(Move *const *)a)->source.buf, y = (uintptr_t)(*(Move *const *)b)->source.buf;
+    return (x > y) - (x < y);
+}
+
+/* `order` has room for a pointer to each move. */
+static void gather_moves(const Loops *loops, char *piece, Move *moves, Move **order, Py_ssize_t count) {
+    /* A solver may flush subnormal numbers to zero, round another way, or trap on NaN and overflow. */
+    fenv_t solvers;
+    int computes = 0;
+    for (Py_ssize_t n = 0; n < count; n++) order[n] = moves + n, computes |= moves[n].real_bytes;
+    if (count > BATCH_PARTS) qsort(order, count, sizeof *order, by_address);
+    if (computes) fegetenv(&solvers), fesetenv(FE_DFL_ENV);
+    for (Py_ssize_t first = 0; first < count; first += BATCH_PARTS)
+        gather_batch(loops, piece, order + first, Py_MIN(BATCH_PARTS, count - first));
     if (computes) fesetenv(&solvers);
     _mm_sfence(); /* Another thread sends the piece. */
 }

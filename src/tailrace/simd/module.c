@@ -140,20 +140,26 @@ static PyObject *chain(PyObject *module, PyObject *args) {
 /* Reads how a part is narrowed or surveyed. Returns whether there are loops for that. */
 static int read_reduction(PyObject *reduction, Move *move) {
     const char *levels;
+    int of_magnitudes, seeks[2];
     Py_ssize_t levels_bytes, item_bytes = move->source.itemsize;
     move->real_bytes = move->narrow_bytes = move->is_surveyed = 0;
+    move->survey = NULL;
     if (reduction == Py_None)
         return 1;
     if (!PyArg_ParseTuple(reduction, "iiy#ppp", &move->real_bytes, &move->narrow_bytes, &levels, &levels_bytes,
-                          &move->survey.of_magnitudes, move->survey.seeks, move->survey.seeks + 1))
+                          &of_magnitudes, seeks, seeks + 1))
         return 0;
     int real = move->real_bytes, narrow = move->narrow_bytes;
     if ((real != 4 && real != 8) || (narrow != 2 && narrow != 4 && narrow != real))
         return 0;
     if (!(move->is_surveyed = levels_bytes > 0))
         return item_bytes == real || item_bytes == 2 * real;
-    memcpy(move->survey.levels, levels, Py_MIN((size_t)levels_bytes, sizeof move->survey.levels));
-    return levels_bytes == sizeof move->survey.levels && item_bytes == real && narrow > 2 && move->source.len;
+    Survey *survey = move->survey = PyMem_Malloc(sizeof(Survey));
+    if (!survey)
+        return 0;
+    survey->of_magnitudes = of_magnitudes, survey->seeks[0] = seeks[0], survey->seeks[1] = seeks[1];
+    memcpy(survey->levels, levels, Py_MIN((size_t)levels_bytes, sizeof survey->levels));
+    return levels_bytes == sizeof survey->levels && item_bytes == real && narrow > 2 && move->source.len;
 }
 
 static PyObject *gather(PyObject *module, PyObject *args) {
@@ -163,7 +169,7 @@ static PyObject *gather(PyObject *module, PyObject *args) {
     if (!PyArg_ParseTuple(args, "w*O!p", &piece, &PyList_Type, &parts, &holds_gil))
         return NULL;
     Py_ssize_t count = PyList_Size(parts), held = 0;
-    Move *moves = PyMem_Malloc(count * sizeof(Move));
+    Move *moves = PyMem_Malloc(count * (sizeof(Move) + sizeof(Move *)));
     if (!moves)
         PyErr_NoMemory();
     for (Move *move = moves; held < count && !PyErr_Occurred(); move++) {
@@ -179,7 +185,7 @@ static PyObject *gather(PyObject *module, PyObject *args) {
     PyObject *orders = PyErr_Occurred() ? NULL : PyList_New(count);
     if (orders) {
         PyThreadState *thread = holds_gil ? NULL : PyEval_SaveThread();
-        gather_moves(loops, piece.buf, moves, count);
+        gather_moves(loops, piece.buf, moves, (Move **)(moves + count), count);
         if (thread)
             PyEval_RestoreThread(thread);
     }
@@ -187,6 +193,7 @@ static PyObject *gather(PyObject *module, PyObject *args) {
         if (orders)
             PyList_SetItem(orders, held, PyBool_FromLong(moves[held].is_fortran));
         PyBuffer_Release(&moves[held].source);
+        PyMem_Free(moves[held].survey);
     }
     PyMem_Free(moves);
     PyBuffer_Release(&piece);

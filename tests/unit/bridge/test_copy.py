@@ -1,11 +1,15 @@
 """The native copy in put, against NumPy."""
 
+import time
+from itertools import permutations
+
 import numpy as np
 import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 from hypothesis.extra import numpy as arrays
 
+from tailrace.protocol.arrays.summaries import LEVELS, BoxSummary, SummarySpec, native_reduction
 from tailrace.simd import _native
 
 
@@ -40,6 +44,47 @@ def test_short_runs_of_any_length_are_packed():
     whole = np.random.default_rng(0).integers(256, size=(70, 140), dtype="u1")
     for run_bytes in range(1, 135):
         assert_packed(whole[:, 3 : 3 + run_bytes], 0)
+
+
+@pytest.mark.parametrize("dtype", ["uint8", "int16", "float32", "float64", "complex128"])
+def test_a_large_array_is_packed_with_its_axes_in_any_order(dtype):
+    whole = np.random.default_rng(0).integers(100, size=(3, 37, 70, 71)).astype(dtype)
+    for axes in permutations(range(4)):
+        for source in (whole.transpose(axes), whole[:, ::-1, 1:, ::-1].transpose(axes)):
+            piece = memoryview(bytearray(source.nbytes))
+            order = "CF"[gather(source, piece, 0, 0, True)]
+            assert piece == source.tobytes(order)
+
+
+def test_a_transposed_array_is_narrowed_and_surveyed_in_the_same_pass():
+    source = np.random.default_rng(0).normal(size=(3, 300, 1100)).transpose(0, 2, 1)
+    spec = SummarySpec(LEVELS.pack(-2, 2), seeks_lowest=True, seeks_highest=True)
+    piece = memoryview(bytearray(64 + source.nbytes // 2))
+    reductions = native_reduction("float64", "", spec), native_reduction("float64", "float32", None)
+    _native.gather(piece, [(source, 0, 0, reductions[0]), (source, 64, 64, reductions[1])], True)
+    found = BoxSummary.unpack(piece, 0, ())
+    assert found[:3] == ((abs(source) > 2).sum(), source.argmin(), source.argmax())
+    assert piece[64:] == source.astype("float32").tobytes()
+
+
+def cpu_s(parts, size_bytes):
+    """The least of several tries, in this thread's own time, so that other processes do not count."""
+    piece, costs = np.ones(size_bytes, "uint8").data, []
+    for _ in range(5):
+        began = time.thread_time()
+        _native.gather(piece, parts, True)
+        costs.append(time.thread_time() - began)
+    return min(costs)
+
+
+def test_the_work_is_linear_in_the_number_of_parts():
+    values = np.arange(16_000.0)
+    places = np.random.default_rng(0).permutation(len(values))
+    parts = [(values[at : at + 1], 8 * n, 8 * n, None) for n, at in enumerate(places)]
+    assert cpu_s(parts, values.nbytes) < 10 * 32 * cpu_s(parts[:500], values.nbytes)
+    piece = np.empty_like(values)
+    _native.gather(piece.data.cast("B"), parts, True)
+    np.testing.assert_array_equal(piece, places)
 
 
 def assert_packed(source, offset):

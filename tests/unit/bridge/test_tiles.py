@@ -1,10 +1,16 @@
 """The division of a piece into tiles, compared element by element with what the pipelines read."""
 
-from itertools import product
+from itertools import count, product
+from random import Random
+from unittest.mock import patch
 
+import numpy as np
+import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
+from tailrace.bridge.arrays.cutting import RankContract
+from tailrace.protocol.arrays import boxes
 from tailrace.protocol.arrays.declaration import Block
 from tailrace.protocol.control.jobs import Read, Steps
 from tailrace.protocol.wire import documents, tiles
@@ -46,6 +52,10 @@ def elements(reads):
 
 @given(contracts())
 def test_each_pipeline_gets_all_that_it_reads_once_and_no_tile_that_it_does_not_need(terms):
+    assert_each_gets_its_own_once(terms)
+
+
+def assert_each_gets_its_own_once(terms):
     divided = tiles.divide(terms, BLOCKS)
     for each in terms:
         wanted = set(elements(each.reads))
@@ -84,3 +94,53 @@ def test_a_long_lag_of_a_corner_does_not_keep_the_whole_block_alive():
     corner = Read("x", ((0, 3, 1), (0, 3, 1)))
     divided = tiles.divide([term(1, [WHOLE]), term(2, [corner], depth=40)], BLOCKS)
     assert {tile.readers: tile.reads for tile in divided} == {(1,): [WHOLE], (2,): [corner]}
+
+
+def lines(axis, number, side=4000):
+    whole = [(0, side, 1), (0, side, 1)]
+    picked = sorted(Random(axis).sample(range(side), number))
+    return [Read("x", (*whole[:axis], (n, n + 1, 1), *whole[axis + 1 :])) for n in picked]
+
+
+def points(seed, number, side=4000):
+    places = (divmod(n, side) for n in Random(seed).sample(range(side**2), number))
+    return [Read("x", ((i, i + 1, 1), (j, j + 1, 1))) for i, j in places]
+
+
+LARGE = {"x": Block((4000, 4000), (0, 0), (4000, 4000), "uint8")}
+ALL = [Read("x", ((0, 4000, 1), (0, 4000, 1)))]
+CROSSING = {
+    "rows, columns and the whole": [lines(0, 100), lines(1, 100), ALL],
+    "many rows and columns": [lines(0, 999), lines(1, 999)],
+    "two sets of probes": [points(0, 3000), points(1, 3000)],
+    "a pipeline for each line": [
+        [read] for pair in zip(lines(0, 500), lines(1, 500), strict=True) for read in pair
+    ],
+    "combs": [[Read("x", ((0, 3991, n), (0, 3991, n)))] for n in (2, 3, 5, 7, 19)] + [ALL],
+}
+
+
+@pytest.mark.parametrize("name", CROSSING)
+def test_jobs_together_cost_a_rank_little_more_than_each_alone(name, monkeypatch):
+    terms = [term(n, reads, priority=-n) for n, reads in enumerate(CROSSING[name], 1)]
+    calls, intersect = count(), boxes.intersect
+
+    def counted(a, b):
+        assert next(calls) < 2_000_000
+        return intersect(a, b)
+
+    monkeypatch.setattr(boxes, "intersect", counted)
+    cut = RankContract(terms, LARGE).largest
+    sent = cut.copy({"x": np.zeros((4000, 4000), "uint8")}, memoryview(bytearray(cut.size_bytes)), 0, 0)
+    assert sum(len(copy.parts) for copy, _ in sent) <= sum(map(len, CROSSING[name])) + 1024
+
+
+@given(contracts(), st.integers(0, 4), st.integers(0, 4))
+def test_a_pipeline_that_is_crowded_out_of_sharing_still_gets_each_element_once(terms, reads, fragments):
+    with patch.multiple(tiles, MOST_SHARED_READS=reads, MOST_FRAGMENTS=fragments):
+        assert_each_gets_its_own_once(terms)
+
+
+def test_pipelines_that_read_the_same_boxes_share_them_however_many_there_are():
+    rows = lines(0, 999)
+    assert tiles.divide([term(1, rows), term(2, rows)], LARGE) == [((1, 2), rows)]

@@ -186,6 +186,31 @@ def test_what_cannot_fit_is_refused_with_the_figures(options, words):
     assert words in plan(**options).shortfall
 
 
+def of_first_rank(*boxes, lists=()):
+    return reading(reads={0: [Read("x", ((0, 1, 1), span), lists=lists) for span in boxes]})
+
+
+def probes(count, first=0):
+    return of_first_rank(*((n, n + 1, 1) for n in range(first, first + 2 * count, 2)))
+
+
+def test_the_boxes_of_all_jobs_together_must_fit_in_the_put_timeout():
+    jobs = [probes(10_000, first) for first in range(0, 5 * MB, MB)]
+    assert not plan(jobs[:3]).shortfall
+    assert "cut out 50,000 boxes" in (refusal := plan(jobs).shortfall) and "Make that 0.25 s" in refusal
+
+
+def test_an_element_that_a_list_picks_counts_for_more_than_its_bytes():
+    assert not plan([of_first_rank((0, 9 * MB, 1))]).shortfall
+    assert "pick 9,000,000 elements" in plan([of_first_rank((0, 9 * MB, 1), lists=("", "list"))]).shortfall
+
+
+def test_the_plan_counts_a_copy_that_is_sent_because_sharing_would_make_many_boxes():
+    slices = of_first_rank(*((n, n + 500, 1) for n in range(0, MB, 1000)))
+    _, demand = placed([slices, of_first_rank((0, MB, 1))])
+    assert (demand.piece[0], demand.whole[0]) == (MB, 1.5 * MB)
+
+
 def test_only_as_many_steps_run_at_once_as_their_values_have_room_for():
     gathering = reading(scratch_bytes={COORDINATOR: 20 * MB})
     assert memory_plan.steps_at_once(*placed()) == {0: memory_plan.MAX_CREDITS}

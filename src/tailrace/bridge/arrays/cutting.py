@@ -57,7 +57,7 @@ class Cut:
         blocks = first_blocks(declared)
         reads = [read for tile in divided for read in tile.reads]
         self.arrays = {read.array for read in reads}
-        self.nbytes = tiles.read_bytes(pushdown.distinct(reads) if len(divided) > 1 else reads, blocks)
+        self.nbytes = tiles.read_bytes(tiles.counted_once(divided), blocks)
         """The contracted bytes, each counted once."""
         self.bulk_bytes = tiles.read_bytes([read for read in reads if not read.summary], blocks)
         """The bytes of elements, with the separate copies that some pipelines get. Summaries do not count."""
@@ -69,9 +69,9 @@ class Cut:
         self.deferrable = {
             key
             for key, block in all_blocks(declared).items()
-            if array_name(key) in self.arrays and _may_wait(block, array_name(key), reads)
+            if array_name(key) in self.arrays and _may_wait(block, array_name(key), divided)
         }
-        """The blocks that `put` can leave for later if lent: all their elements are read, or none is sent."""
+        """The blocks that `put` can put off if lent: a pipeline gets all of one, or none gets any."""
         counts = Counter(pipeline for tile in divided for pipeline in tile.readers)
         self._extents: list[_Extent] = []
         for tile in divided:
@@ -141,17 +141,23 @@ class Cut:
 def _by_block(reads: list[Read], declared: Declaration) -> Iterator[tuple[BlockKey, Block, Read]]:
     """The reads, grouped by array and by form. One that spans several blocks is divided among them."""
     for form, wanted in documents.by_form(reads).items():
-        for key, block in blocks_of(declared, form.array).items():
-            for box in boxes.within(sorted(wanted), block.box):
+        held = blocks_of(declared, form.array)
+        for key, block in held.items():
+            for box in sorted(wanted) if len(held) == 1 else boxes.within(sorted(wanted), block.box):
                 yield key, block, form.read(box)
 
 
-def _may_wait(block: Block, name: str, reads: list[Read]) -> bool:
-    own = [read for read in reads if read.array == name]
-    if all(read.summary for read in own):
-        return True
-    wanted = boxes.disjoint(boxes.within((read.box for read in own if not read.lists), block.box))
-    return sum(map(boxes.size, wanted)) == prod(block.shape)
+def _may_wait(block: Block, name: str, divided: Sequence[Tile]) -> bool:
+    given: Counter[tuple[int, str]] = Counter()
+    """By pipeline and type: how many of the block's elements it gets. Its tiles do not overlap."""
+    has_elements = False
+    for readers, reads in divided:
+        for form, found in documents.by_form(read for read in reads if read.array == name).items():
+            has_elements |= not form.summary
+            if not (form.summary or form.lists):
+                count = sum(map(boxes.size, boxes.within(found, block.box)))
+                given.update({(pipeline, form.narrowed): count for pipeline in readers})
+    return not has_elements or prod(block.shape) in given.values()
 
 
 class RankContract:

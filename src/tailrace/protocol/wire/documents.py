@@ -21,6 +21,12 @@ LEAST_SLOTS = 4
 """By default a rank has room for this many pieces: two offers, the current step and one lag."""
 COPY_BYTES_PER_S = 1e9
 """A cautious rate for a rank's copy, which has to fit inside `put_timeout`."""
+PARTS_PER_S = 200_000
+LISTED_PER_S = 40e6
+"""The same for the boxes that it cuts out, and the elements that it picks by lists of indices.
+
+A rank works at over twice these rates, so that its bytes and its boxes fit in the timeout together.
+"""
 
 
 class Run(Struct, frozen=True):

@@ -1,26 +1,32 @@
 """Dividing a rank's piece into tiles by who reads them, so that each can be sent and dropped by itself.
 
-Pipelines share the elements that they have in common. The exception is a pipeline that would otherwise keep a
-far larger tile alive on its own: it gets a second copy of its few elements.
+Pipelines share the elements that they have in common, with two exceptions. One that would otherwise keep a
+far larger tile alive on its own gets a second copy of its few elements. So does one whose share would take
+long to work out, or would break into many boxes, as rows do where they cross columns.
 
 Summaries have tiles of their own, unless all their readers wait for a tile of elements anyway.
 """
 
-from collections.abc import Mapping, Sequence
+from collections import Counter
+from collections.abc import Collection, Iterator, Mapping, Sequence
 from typing import NamedTuple
 
 from msgspec import Struct
 from msgspec.structs import replace
 
 from tailrace.protocol.arrays import boxes
-from tailrace.protocol.arrays.declaration import Block
+from tailrace.protocol.arrays.declaration import Block, Layout
 from tailrace.protocol.control.jobs import Read, Steps
-from tailrace.protocol.wire import documents
+from tailrace.protocol.wire import documents, pushdown
 
 MINOR_SHARE = 1 / 64
 """A pipeline that reads no more than this share of what the largest one does gets its own copy."""
 LAGGING_SHARE = 1 / 2
 """Replaces `MINOR_SHARE` for a pipeline that keeps several earlier steps."""
+MOST_SHARED_READS = 512
+"""No more different reads of an array are compared with each other, since that work is quadratic."""
+MOST_FRAGMENTS = 1024
+"""Sharing adds no more boxes than this to a piece. Each costs `put` about as much as copying 10 kB."""
 
 
 class Term(Struct, frozen=True, array_like=True):
@@ -46,11 +52,11 @@ def own_copy_share(depth: int) -> float:
     return LAGGING_SHARE if depth > 1 else MINOR_SHARE
 
 
-def read_bytes(reads: Sequence[Read], blocks: Mapping[str, Block]) -> int:
+def read_bytes(reads: Sequence[Read], blocks: Mapping[str, Block | Layout]) -> int:
     return sum(documents.sent_bytes(read, blocks[read.array].dtype) for read in reads)
 
 
-def divide(terms: Sequence[Term], blocks: Mapping[str, Block]) -> list[Tile]:
+def divide(terms: Sequence[Term], blocks: Mapping[str, Block | Layout]) -> list[Tile]:
     """The tiles of a step that these terms ask for, the most urgent first."""
     summaries: dict[Read, list[int]] = {}
     for term in terms:
@@ -62,16 +68,13 @@ def divide(terms: Sequence[Term], blocks: Mapping[str, Block]) -> list[Tile]:
         (term for term in terms if term.reads), key=lambda term: (-term.priority, -sizes[term.pipeline])
     )
     tiles: dict[tuple[int, ...], list[Read]] = {}
+    sharing = _Sharing()
     while rest:
         largest = max(sizes[term.pipeline] for term in rest)
-        apart = [term for term in rest if sizes[term.pipeline] <= own_copy_share(term.depth) * largest]
-        sharing, rest = [term for term in rest if term not in apart], apart
-        taken: list[Read] = []
-        for term in sharing:
-            if fresh := _without(term.reads, taken):
-                readers = tuple(sorted(each.pipeline for each in sharing if _overlap(each.reads, fresh)))
-                tiles.setdefault(readers, []).extend(fresh)
-                taken += term.reads
+        apart = {t.pipeline for t in rest if sizes[t.pipeline] <= own_copy_share(t.depth) * largest}
+        for readers, reads in sharing.among([term for term in rest if term.pipeline not in apart]):
+            tiles.setdefault(readers, []).extend(reads)
+        rest = [term for term in rest if term.pipeline in apart]
     for read, pipelines in summaries.items():
         tiles.setdefault(tuple(sorted(pipelines)), []).append(read)
     priority = {term.pipeline: term.priority for term in terms}
@@ -79,19 +82,67 @@ def divide(terms: Sequence[Term], blocks: Mapping[str, Block]) -> list[Tile]:
     return [Tile(readers, tiles[readers]) for readers in ordered]
 
 
-def _without(reads: list[Read], taken: list[Read]) -> list[Read]:
-    for other in taken:
-        reads = [
-            replace(read, box=box)
-            for read in reads
-            for box in (boxes.subtract(read.box, other.box) if _are_alike(read, other) else [read.box])
-        ]
-    return reads
+def counted_once(divided: Sequence[Tile]) -> list[Read]:
+    """The tiles' reads without second copies, unless telling those apart is beyond the limits of sharing."""
+    reads = [read for tile in divided for read in tile.reads]
+    if len(divided) < 2:
+        return reads
+    sharing, taken, once = _Sharing(), dict[Read, None](), [read for read in reads if read.summary]
+    for tile in divided:
+        elements = [read for read in tile.reads if not read.summary]
+        if (fresh := sharing.without(elements, taken)) is None:
+            return reads
+        once += fresh
+        taken |= dict.fromkeys(elements)
+    return pushdown.distinct(once)
 
 
-def _overlap(some: list[Read], others: list[Read]) -> bool:
-    return any(_are_alike(a, b) and boxes.intersect(a.box, b.box) is not None for a in some for b in others)
+class _Sharing:
+    """Shares out the elements of one piece, within `MOST_SHARED_READS` and `MOST_FRAGMENTS`."""
+
+    def __init__(self) -> None:
+        self._compared: Counter[str] = Counter()
+        self._spare_boxes = MOST_FRAGMENTS
+
+    def among(self, terms: list[Term]) -> Iterator[Tile]:
+        """The tiles of these terms. An element goes into the tile of the first that reads it."""
+        alike: dict[tuple[Read, ...], list[int]] = {}
+        for term in terms:
+            alike.setdefault(tuple(term.reads), []).append(term.pipeline)
+        taken: dict[Read, list[int]] = {}
+        shares = []
+        for reads, pipelines in alike.items():
+            if len(alike) == 1 or (fresh := self.without(reads, taken)) is None:
+                yield Tile(tuple(sorted(pipelines)), list(reads))
+                continue
+            shares.append(fresh)
+            for read in reads:
+                taken.setdefault(read, []).extend(pipelines)
+        for fresh in filter(None, shares):
+            met = (read for read in taken if any(_overlap(read, other) for other in fresh))
+            yield Tile(tuple(sorted({pipeline for read in met for pipeline in taken[read]})), fresh)
+
+    def without(self, reads: Sequence[Read], taken: Collection[Read]) -> list[Read] | None:
+        """What is left of the reads, or None if that is beyond the limits."""
+        fresh = [read for read in reads if read not in taken]
+        counts = Counter(read.array for read in fresh)
+        if any(self._compared[array] + count > MOST_SHARED_READS for array, count in counts.items()):
+            return None
+        self._compared.update(counts)
+        for other in taken:
+            fresh = [rest for read in fresh for rest in _subtract(read, other)]
+            if len(fresh) - len(reads) > self._spare_boxes:
+                return None
+        self._spare_boxes -= max(0, len(fresh) - len(reads))
+        return fresh
 
 
-def _are_alike(a: Read, b: Read) -> bool:
-    return a.array == b.array and a.narrowed == b.narrowed and a.lists == b.lists
+def _subtract(read: Read, other: Read) -> list[Read]:
+    if not _overlap(read, other):
+        return [read]
+    return [replace(read, box=box) for box in boxes.subtract(read.box, other.box)]
+
+
+def _overlap(a: Read, b: Read) -> bool:
+    are_alike = a.array == b.array and a.narrowed == b.narrowed and a.lists == b.lists
+    return are_alike and boxes.intersect(a.box, b.box) is not None

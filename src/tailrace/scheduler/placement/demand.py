@@ -9,6 +9,7 @@ import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
+from tailrace.protocol.arrays import boxes
 from tailrace.protocol.arrays.boxes import Box
 from tailrace.protocol.control.jobs import COORDINATOR, AnalysisSpec, Read, Steps
 from tailrace.protocol.wire import documents, pushdown, tiles
@@ -74,6 +75,12 @@ class Demand:
             apart = own <= tiles.own_copy_share(spec.depth) * largest
             self.pinned[pipeline] = np.where(apart, own, self.piece_from(priority))
             self.whole += np.where(apart, own, 0)
+        efforts = [_effort(run, claims, sent, rank) for rank in samples]
+        self.whole = np.maximum(self.whole, np.array([each.size_bytes for each in efforts])[kind_of.ravel()])
+        self.most_parts = max(each.parts for each in efforts)
+        """The most boxes that one rank cuts out of its blocks."""
+        self.most_listed = max(each.listed for each in efforts)
+        """The most elements that one rank picks by lists of indices."""
 
     def piece_from(self, priority: int) -> Bytes:
         """At most what each rank sends for the pipelines of this priority and above."""
@@ -121,6 +128,32 @@ class Demand:
     def pinned_by(self, claims: Sequence[Claim]) -> Bytes:
         """The tiles of a step that stay alive while only these pipelines lease it."""
         return np.minimum(self.whole, sum(self.pinned[claim.pipeline] for claim in claims))
+
+
+class _Effort(NamedTuple):
+    """What one rank does on a step that all pipelines ask for."""
+
+    size_bytes: int
+    parts: int
+    listed: int
+
+
+def _effort(run: Run, claims: Sequence[Claim], sent: Sequence[AnalysisSpec], rank: int) -> _Effort:
+    """Divides the rank's piece as the rank will. `sent` has each claim's reads of the changing arrays."""
+    terms = [
+        tiles.Term(claim.pipeline, 0, spec.steps, reads, claim.priority, spec.depth)
+        for claim, spec in zip(claims, sent, strict=True)
+        if (reads := spec.reads.get(rank))
+    ]
+    reads = [read for tile in tiles.divide(terms, run.layouts) for read in tile.reads]
+    elements = [read for read in reads if not read.summary]
+    static = {r for claim in claims for r in claim.spec.reads.get(rank, ()) if run.layouts[r.array].static}
+    parts = 0
+    for read in (*reads, *static):
+        held = run.layouts[read.array].boxes_of(rank)
+        parts += len(boxes.within(held, read.box)) if len(held) > 1 else 1
+    listed = sum(boxes.size(read.box) for read in elements if read.lists)
+    return _Effort(tiles.read_bytes(elements, run.layouts), parts, listed)
 
 
 def _kinds_of_rank(spec: AnalysisSpec, run: Run) -> list[int]:

@@ -20,7 +20,14 @@ from tailrace.protocol.control import clocks, memory
 from tailrace.protocol.control.jobs import COORDINATOR, AnalysisSpec
 from tailrace.protocol.control.placement import Member, Placement
 from tailrace.protocol.wire import documents
-from tailrace.protocol.wire.documents import COPY_BYTES_PER_S, LEAST_SLOTS, MOST_STEPS, buffer_slots
+from tailrace.protocol.wire.documents import (
+    COPY_BYTES_PER_S,
+    LEAST_SLOTS,
+    LISTED_PER_S,
+    MOST_STEPS,
+    PARTS_PER_S,
+    buffer_slots,
+)
 from tailrace.scheduler.placement.demand import Bytes, Claim, Demand
 
 MAX_CREDITS = MOST_STEPS
@@ -330,12 +337,19 @@ def _why_beyond_ranks(demand: Demand, slots: int, rank: int) -> str:
             f"rank {rank} would send {_mb(demand.whole[rank])} a step, and its buffer_bytes is "
             f"{run.buffer_bytes[rank]}. Raise that, or read less."
         )
-    if (passed_bytes := max(demand.whole.max(), demand.passed.max())) > COPY_BYTES_PER_S * run.put_timeout_s:
-        return (
-            f"a rank would copy {_mb(passed_bytes)} a step, which may not fit in its put_timeout of "
-            f"{run.put_timeout_s:g} s. Make that {passed_bytes / COPY_BYTES_PER_S:.3g} s, or read less."
-        )
-    return ""
+    passed_bytes = max(demand.whole.max(), demand.passed.max())
+    picking_s = demand.most_parts / PARTS_PER_S + demand.most_listed / LISTED_PER_S
+    # The two are not added up, or a lower job's boxes could leave an alert no time for its pass.
+    if (needed_s := passed_bytes / COPY_BYTES_PER_S) > run.put_timeout_s:
+        work = f"copy {_mb(passed_bytes)}"
+    elif (needed_s := picking_s) > run.put_timeout_s:
+        work = f"cut out {demand.most_parts:,} boxes and pick {demand.most_listed:,} elements by lists"
+    else:
+        return ""
+    return (
+        f"a rank would {work} a step, which may not fit in its put_timeout of "
+        f"{run.put_timeout_s:g} s. Make that {ceil(round(needed_s * 1e3, 6)) / 1e3:g} s, or read less."
+    )
 
 
 def _sharing_slots(budget: Budget, demand: Demand) -> Budget:
