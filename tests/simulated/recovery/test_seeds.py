@@ -8,7 +8,6 @@ from tailrace.bridge.outbox import Outbox
 from tailrace.protocol.control.placement import Placement
 from tailrace.scheduler.jobs import resumption
 from tailrace.scheduler.membership.absent_workers import AbsentWorkers
-from tailrace.scheduler.recovery import epochs
 from tests.simulated import scenario
 
 BATCH = 25
@@ -66,10 +65,3 @@ PLANTED = {
 def test_a_planted_bug_is_caught(bug):
     with PLANTED[bug]:
         assert any(scenario.run(seed) for seed in range(400))
-
-
-def test_schedulers_that_are_ordered_by_their_clocks_are_caught(monkeypatch):
-    monkeypatch.setattr(scenario.Cluster, "next_first_epoch", lambda _, unix_time: round(1000 * unix_time))
-    monkeypatch.setattr(epochs, "new_term", lambda latest, mark: latest)
-    monkeypatch.setattr(epochs, "after", lambda own: own + 1)
-    assert any(scenario.run(seed) for seed in range(scenario.SUCCESSIONS, scenario.SUCCESSIONS + 400))

@@ -1,0 +1,33 @@
+# 112: A firewall's refusals make living workers pass for dead
+
+State: partly fixed. Harm: lost. Found by the core tester.
+
+## How it showed
+
+For 8 s a firewall answered with ICMP "port unreachable" between the scheduler's machine and the other two. The scheduler gave their workers up, and the states were forfeited.
+
+## Cause
+
+The kernel reports that message as `ECONNREFUSED`, just as it does a reset, and any refusal counted as a death.
+
+## Fix
+
+- After a refusal, a second socket dials with `IP_RECVERR`. An ICMP message lands in its queue of errors, and a reset does not (`sockets.answers_with_reset`). Only a reset counts.
+- A firewall can send resets too. So while most machines are missing, their refusals count only once a rank or a worker from some other machine has kept a link to the scheduler for 3.4 s (`Sealing._may_be_walled_off`).
+
+**What remains:** a firewall that sends resets between the scheduler's side and the rest, if that side has half of the workers' machines or more and no rank. It sees the ranks' links reset, and the other machine refuse. That is what it sees when the simulation and that machine have both crashed, and then it must publish. So it aborts the run, and the simulation goes on in a new one.
+
+## Test
+
+`tests/unit/net/test_refusals.py` uses a real firewall, with IPv4 and IPv6. `tests/simulated/recovery/test_evidence.py` has the firewall that resets, and the three ways in which real deaths are then believed. The case passes.
+
+One test had to change. `test_no_epoch_begins_without_both_coordinators_until_they_are_known_to_be_dead` demanded that two refusals among three machines be believed with nobody else in reach. It now has a rank connected, and asserts the same.
+
+## Cost
+
+A refused dial takes a second round trip. If most machines really die at once, the failover takes some 4 s longer. With no simulation running, it waits for a simulation, a new worker or `give-up`.
+
+## What did not work
+
+- The simulator's firewall at first stood anywhere. 8 seeds of 300 failed, and none once it spared a scheduler with one of two machines. The one that we traced had its run aborted in the way described above.
+- Telling a reset from an orderly close would not settle that case. A killed rank with unread bytes sends a reset too.

@@ -1,0 +1,25 @@
+# 127: A dead simulation goes unnoticed if its workers are retired
+
+State: partly fixed. Harm: stops. Found by the core tester.
+
+## How it showed
+
+A simulation was killed, and its workers were replaced within 5 s. The run stayed open for good.
+
+## Cause
+
+Only the workers that had seen the links close knew of the deaths, and that left with them.
+
+## Fix
+
+A worker's `Report` names the ranks whose links have closed, and `Install` hands that to their new primaries.
+
+**What remains:** no worker sees a death if a child of a raw `clone` keeps the rank's sockets, or if the rank holds the GIL from before both of its holders left until it dies. The run then ends with the next simulation, or `give-up ranks`. Neither was attempted.
+
+## Test
+
+`test_the_death_of_ranks_is_noticed_although_the_workers_that_saw_it_leave` in `tests/simulated/recovery/test_evidence.py`, which fails without the fix. The case passes.
+
+## Cost
+
+A report and an install may list ranks.

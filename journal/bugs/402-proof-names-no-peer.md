@@ -1,0 +1,29 @@
+# 402: A proof of the token is good at any process
+
+State: partly fixed. Harm: hole. Found by reading the code.
+
+## How it showed
+
+Whoever took a dead scheduler's port could pass a dialler's handshake on to a worker, and so get in.
+
+## Cause
+
+The proof covered both greetings, but not whom the dialler meant.
+
+## Fix
+
+The proof covers a name. A worker's is its advertised address. A scheduler's is its address as the contact file's `name` has it, which stays right if `host` and `port` are changed to a tunnel's.
+
+**What remains:** one who is given `tcp://host:port` can only name "the scheduler", since that address may be a tunnel's. Such a proof is no good at a worker. It can still be passed to a living scheduler elsewhere with the same token, which is all that a tunnel does. And traffic after the handshake is not signed, as the manual says.
+
+## Test
+
+`tests/unit/net/test_handshake.py` relays the bytes between two ends.
+
+## Cost
+
+None measured.
+
+## What did not work
+
+Naming a scheduler by its first epoch was not built. A copy of the contact file would stop working after a restart on the same port.
