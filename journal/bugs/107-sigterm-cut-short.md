@@ -17,7 +17,7 @@ Each was there to let a whole cluster stop quickly.
 
 A worker stays while another could take its data, which is any worker that is neither dead nor leaving too. There is no timeout.
 
-- **With a scheduler,** it leaves once it has handed everything over, or the placement is `closing`. That needs every worker to be leaving, and none to be silent.
+- **With a scheduler,** it leaves once it has handed everything over, or the placement is `closing`. That needs every worker to be leaving, and none to be silent or about to join.
 - **Without one,** it probes the workers that it knows (`worker/cluster/departure.py`), and leaves if each refuses the connection or answers that it is leaving too.
   So a whole cluster stops in about 3 s, as before.
 - **A silent peer counts as a taker,** with one exception: the scheduler is known to have ended, and no peer has answered for 10 s that it stays. One fault cannot cause both.
