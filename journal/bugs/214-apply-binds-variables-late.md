@@ -34,5 +34,4 @@ A callable that refers to a script's class is pickled three times at the call.
 Always copying classes was rejected on paper, since a published dataclass would no longer equal the analyst's own. The first fix
 passed for `apply` and failed for `map_blocks`, which is how Dask's part was found.
 
-`evaluate` loads the program in the analyst's process, and so pinned the first threshold in the same way: three calls in a loop
-gave 53, 53 and 53. It now restores the classes. Not examined: a cluster's result that holds an instance loads its class too.
+Loading a program or a result did the same to a class: see [812](812-loading-rewinds-the-analysts-class.md).

@@ -14,7 +14,6 @@ from tailrace.executor.packing import PackedState
 from tailrace.executor.runner import Emitted, Runner
 from tailrace.graph import Analysis, VirtualArray, compile_job, source
 from tailrace.graph.rules import labelling
-from tailrace.graph.rules.freezing import restoring_classes
 from tailrace.protocol.arrays import dlpack, index_lists
 from tailrace.protocol.arrays.declaration import Block, assemble
 from tailrace.protocol.arrays.labels import Labels
@@ -51,8 +50,7 @@ def evaluate(
     sources = {name: source("", layout).labelled(recording.labels(name)) for name, layout in layouts.items()}
     analyses = recipe(_VirtualArrays(sources))
     job = compile_job("evaluate", analyses, deadline_s=None, share=False)
-    with restoring_classes():
-        return {spec.name: list(_results(pushdown.unreduced(spec), recording)) for spec in job.analyses}
+    return {spec.name: list(_results(pushdown.unreduced(spec), recording)) for spec in job.analyses}
 
 
 class _VirtualArrays(dict[str, VirtualArray]):

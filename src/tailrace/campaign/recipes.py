@@ -20,6 +20,7 @@ from tailrace.graph.ir.expressions import Expression
 from tailrace.graph.ir.fields import Source
 from tailrace.graph.ir.tasks import Graph
 from tailrace.graph.rules import foreign
+from tailrace.graph.rules.settings import with_settings
 from tailrace.protocol.arrays.declaration import check_name
 from tailrace.protocol.control.jobs import FOREVER, AnalysisSpec, JobSpec
 from tailrace.protocol.state.public_calls import observed_by
@@ -42,7 +43,7 @@ class _Arrays(dict[str, VirtualArray]):
 
 def pack(recipe: Recipe) -> bytes:
     """The recipe as it travels to the workers, with the digests of its source texts."""
-    pickled = foreign.sent(bytecode.dumps, recipe, "the recipe")
+    pickled = foreign.sent(bytecode.dumps, with_settings(recipe, recipe), "the recipe")
     return bytecode.dumps((pickled, texts_behind(recipe), texts_behind(recipe, as_before=True)))
 
 

@@ -22,6 +22,14 @@ def _reduce_code(code: CodeType) -> tuple[Callable[..., CodeType], tuple[Any, ..
 class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
     dispatch_table = ChainMap({CodeType: _reduce_code}, cloudpickle.Pickler.dispatch_table)
 
+    def reducer_override(self, item: Any) -> Any:
+        reduced = super().reducer_override(item)
+        if not isinstance(item, type) or reduced is NotImplemented or len(reduced) < 3:
+            return reduced
+        make, arguments, members, _, _, set_members = reduced
+        pythons.note_sent(item)
+        return make, arguments, (set_members, members), None, None, pythons.load_class
+
 
 def dumps(value: Any, buffer_callback: Callable[[pickle.PickleBuffer], bool] | None = None) -> bytes:
     """In place of `cloudpickle.dumps`, for whatever another process will open."""

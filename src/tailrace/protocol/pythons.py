@@ -6,9 +6,16 @@ of `load_code`, so a program, a state or a result checks the version wherever it
 
 import marshal
 import sys
+from collections.abc import Callable
 from types import CodeType
+from typing import Any
+from weakref import WeakSet
 
 VERSION = f"{sys.version_info.major}.{sys.version_info.minor}"
+
+_LOADED_CLASSES: WeakSet[type] = WeakSet()
+_OWN_CLASSES: WeakSet[type] = WeakSet()
+"""Of the classes that travel by value: those from another process, and those defined in this one."""
 
 
 class WrongPythonError(RuntimeError):
@@ -24,6 +31,22 @@ def load_code(version: str, marshalled: bytes, constants: tuple[object, ...] = (
         raise WrongPythonError(mismatch(version, VERSION))
     code: CodeType = marshal.loads(marshalled)
     return code.replace(co_consts=constants or code.co_consts)
+
+
+def note_sent(sent: type) -> None:
+    if sent not in _LOADED_CLASSES:
+        _OWN_CLASSES.add(sent)
+
+
+def load_class(loaded: type, state: tuple[Callable[[type, Any], object], Any]) -> None:
+    """Gives a class its pickled members, unless it has come home. Pickles name this function too.
+
+    The analyst's own class would get back its old attributes, and methods that never see a variable change.
+    """
+    if loaded not in _OWN_CLASSES:
+        _LOADED_CLASSES.add(loaded)
+        set_members, members = state
+        set_members(loaded, members)
 
 
 def mismatch(made_by: str, run_by: str) -> str:

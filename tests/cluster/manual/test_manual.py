@@ -124,10 +124,12 @@ def noticing_readers(kind, ending):
 
 def run_analyst(code, names):
     client, ending = names["client"], Event()
+    # A peek reads results too, but the run must go on for the next one.
+    reading = Event() if "client.peek" in code else ending
     with (
         simulation(names["address"], ending) as (start, _),
-        noticing_readers(RunJob, ending),
-        noticing_readers(RecipeJob, ending),
+        noticing_readers(RunJob, reading),
+        noticing_readers(RecipeJob, reading),
     ):
         arrays = client.arrays()
         # Each example has a run of its own, so the arrays of the page's earlier ones are moved to it.

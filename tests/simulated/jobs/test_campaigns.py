@@ -25,7 +25,7 @@ def test_every_surviving_step_counts_once(seed):
     Campaign(seed).play()
 
 
-def _without_history(self, original, old, new, partitions, with_history):
+def _without_history(self, original, old, new, partitions, with_history, is_unchanged):
     original(self, old, new, partitions)
 
 

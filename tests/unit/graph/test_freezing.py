@@ -1,13 +1,19 @@
 """An analyst's function keeps the values that its variables had when the call was written."""
 
+import pickle
+import sys
 from dataclasses import dataclass
 from functools import partial
+from importlib import import_module
 
+import cloudpickle
 import dask
 import numpy as np
 import pytest
 
 from tailrace import evaluate
+from tailrace.executor import bytecode
+from tailrace.graph.rules.freezing import frozen
 from tests.unit.harness import Simulation
 
 DATA = np.arange(64.0).reshape(1, 8, 8)
@@ -94,6 +100,7 @@ def test_a_class_that_has_not_changed_stays_the_analysts_own():
         lambda x, box: x.map_blocks(lambda block, box: block > box[0][0], box=(box,), dtype=bool),
         lambda x, box: x.map_blocks(partial(np.less, box), dtype=bool),
         lambda x, box: x.map(partial(np.less, box), elementwise=True),
+        lambda x, box: x.map(dask.delayed(lambda step: {"all": step}))["all"] > box,
     ],
 )
 def test_a_container_keeps_its_contents(call):
@@ -101,3 +108,45 @@ def test_a_container_keeps_its_contents(call):
     for box[0] in LEVELS:
         analyses.append(call(SIM["x"], box))
     assert_each_has_its_level(analyses)
+
+
+def test_a_constant_in_what_map_returns_keeps_its_contents():
+    table = np.zeros(1)
+    analysis = SIM["x"].map(lambda step: {"peak": step.max(), "table": table})
+    table += 1
+    assert SIM.values(analysis)[0]["table"] == 0
+
+
+def test_a_result_that_holds_an_instance_leaves_its_class_as_it_is_now():
+    script = {"__name__": "__main__", "level": 10}
+    exec(SCRIPT, script)
+    result = bytecode.dumps([script["Counter"](), script["Settings"]()])
+    script["level"] = script["Settings"].level = 50
+    counter, settings = pickle.loads(result)
+    assert (counter(30), type(settings), settings.level) == (False, script["Settings"], 50)
+
+
+@pytest.fixture
+def own_module(tmp_path, monkeypatch):
+    text = "LEVEL = 1\nCALLS = []\ndef above(x):\n    CALLS.append(1)\n    return x > LEVEL\n"
+    (tmp_path / "own_settings.py").write_text(text)
+    monkeypatch.syspath_prepend(tmp_path)
+    yield import_module("own_settings")
+    del sys.modules["own_settings"]
+
+
+@pytest.mark.parametrize("callable_", ["own.above", "lambda x: x > own.LEVEL", "lambda x: own.above(x)"])
+def test_a_setting_that_the_workers_would_not_have_is_refused(own_module, callable_):
+    f = eval(callable_, {"__name__": "__main__", "own": own_module})
+    assert f(3)
+    unchanged = bytecode.dumps(frozen(f))
+    own_module.LEVEL = 5
+    changed = bytecode.dumps(frozen(f))
+    cloudpickle.register_pickle_by_value(own_module)
+    by_value = bytecode.dumps(frozen(f))
+    cloudpickle.unregister_pickle_by_value(own_module)
+    assert not pickle.loads(changed)(3)
+    del sys.modules["own_settings"]  # As on a worker, it is imported afresh.
+    assert pickle.loads(unchanged)(3) and not pickle.loads(by_value)(3)
+    with pytest.raises(ValueError, match=r"own_settings\.LEVEL was 5 .* but is 1"):
+        pickle.loads(changed)

@@ -364,6 +364,7 @@ class Traced(Shaped, Derived):
 
 
 def lazy_leaves(result: Any, maker: str) -> tuple[Any, list[Any]]:
+    result = nested.apply(lambda leaf: leaf.copy() if isinstance(leaf, np.ndarray) else leaf, result)
     skeleton, collections = nested.split(result, LAZY)
     if not collections:
         raise TypeError(

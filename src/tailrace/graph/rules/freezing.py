@@ -9,13 +9,10 @@ import builtins
 import dis
 import io
 import pickle
-from collections.abc import Iterator
-from contextlib import contextmanager
 from dataclasses import dataclass
 from functools import lru_cache
 from types import CellType, CodeType, FunctionType
 from typing import Any
-from weakref import WeakSet
 
 import cloudpickle
 import numpy as np
@@ -23,31 +20,13 @@ import numpy as np
 from tailrace.executor.kernels.elementwise import same
 from tailrace.graph.rules.axis_arrays import AxisArray
 from tailrace.graph.rules.foreign import sent
-
-_SCRIPT_CLASSES: WeakSet[type] = WeakSet()
-"""Those that any copy has referred to."""
+from tailrace.graph.rules.settings import with_settings
 
 
 def frozen(value: Any) -> Any:
     """A deep copy. One that holds a script's class is wrapped until it is pickled, and can only be called."""
     written = _Pickled(value, with_classes=False)
-    return _WithClasses(value, written) if written.classes else written.load()
-
-
-@contextmanager
-def restoring_classes() -> Iterator[None]:
-    """Undoes what loading a program in the analyst's own process does to the script's classes.
-
-    That replaces their methods with copies, which would never again see a global variable change.
-    """
-    before = [(each, dict(vars(each))) for each in _SCRIPT_CLASSES]
-    try:
-        yield
-    finally:
-        for each, members in before:
-            for name, member in members.items():
-                if vars(each).get(name) is not member:
-                    setattr(each, name, member)
+    return with_settings(_WithClasses(value, written) if written.classes else written.load(), value)
 
 
 def is_unfinished(function: FunctionType) -> bool:
@@ -121,7 +100,6 @@ class _WithClasses:
     def __init__(self, value: Any, written: _Pickled) -> None:
         self._copy, self._classes = written.load(), written.classes
         self._as_written = _Pickled(value, with_classes=True)
-        _SCRIPT_CLASSES.update(self._as_written.classes)
         self._classes_then = _Pickled(self._classes, with_classes=True).data
 
     def __call__(self, *args: Any, **keywords: Any) -> Any:
