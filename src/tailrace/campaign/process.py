@@ -2,6 +2,7 @@
 
 import socket
 import sys
+from contextlib import suppress
 
 from tailrace.campaign.helper_tasks import HelperTask
 from tailrace.executor.process import Inbox, send_frame, set_up_after_fork
@@ -10,11 +11,12 @@ RECURSION_LIMIT = 50_000
 """Digests recurse through all of an analyst's code that a function can reach, which can go this deep."""
 
 
-def main(store: socket.socket, arena_fd: int, activity_fd: int, limit_bytes: int) -> None:
+def main(store: socket.socket, arena_fd: int, activity_fd: int) -> None:
     set_up_after_fork()
     sys.setrecursionlimit(RECURSION_LIMIT)
     inbox, helper = Inbox(store, memoryview(b"")), HelperTask()
-    while True:
-        for message, payload in inbox.take(wait=True):
-            for output in helper.receive(message, payload):
-                send_frame(store, [output])
+    with suppress(ConnectionError):  # The store has hung up.
+        while True:
+            for message, payload in inbox.take(wait=True):
+                for output in helper.receive(message, payload):
+                    send_frame(store, [output])

@@ -1,13 +1,21 @@
 """Words an exception for the analyst whose task raised it."""
 
+import errno
 import linecache
 import sys
+import threading
 import traceback
 
+from tailrace.executor import children
 from tailrace.protocol.control import clocks
 
 _LIBRARIES = {"cloudpickle", "dask", "numpy", "scipy", "tailrace", "toolz", *sys.stdlib_module_names}
 """A failure is reported at the innermost line of code that lies outside these packages."""
+MOST_CHARACTERS = 1000
+"""The longest reason. Every failed step keeps one, and readers are sent hundreds in a message."""
+
+shortage = threading.Event()
+"""Set once a task has run out of memory, threads or files. A leak would then fail every later step too."""
 
 
 class ClockError(ValueError):
@@ -24,9 +32,31 @@ class ClockError(ValueError):
 def explain(error: BaseException) -> str:
     """Describes an exception in text that any message can carry.
 
-    Surrogates, as in a file name that is not UTF-8, are escaped.
+    Surrogates, as in a file name that is not UTF-8, are escaped. Every exception that comes out of an
+    analyst's code passes through here, so this is also where a forked child ends and a shortage is noted.
     """
-    return _describe(error).encode(errors="backslashreplace").decode()
+    children.end_if_forked(error)
+    if _is_shortage(error):
+        shortage.set()
+    text, half = _describe(error), MOST_CHARACTERS // 2
+    if len(text) > MOST_CHARACTERS:  # The end names the line.
+        text = f"{text[:half]} [{len(text) - 2 * half:,} characters left out] {text[-half:]}"
+    return text.encode(errors="backslashreplace").decode()
+
+
+def _is_shortage(error: BaseException) -> bool:
+    """Whether it is one of Python's three ways to say so, or was raised while one was being handled."""
+    seen: list[BaseException] = []
+    cause: BaseException | None = error
+    while cause is not None and all(cause is not each for each in seen):
+        seen.append(cause)
+        cause = cause.__context__
+    return any(
+        isinstance(each, MemoryError)
+        or (isinstance(each, OSError) and each.errno in (errno.ENOMEM, errno.EMFILE))
+        or (type(each) is RuntimeError and "can't start new thread" in str(each))
+        for each in seen
+    )
 
 
 def _describe(error: BaseException) -> str:

@@ -1,26 +1,26 @@
 """An executor's process: runs one analysis' tasks on the store's shared memory."""
 
-import fcntl
 import gc
 import mmap
-import multiprocessing
 import os
 import resource
 import select
-import signal
 import socket
+import threading
 import time
 from collections.abc import Callable, Iterable
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future
+from contextlib import suppress
 from itertools import groupby
 from typing import cast
 
 import numpy as np
 import psutil
 
+from tailrace.executor import children, failures
 from tailrace.executor.runner import Runner
 from tailrace.net import frames
-from tailrace.net.activity import IDLE, LOADING, Activity
+from tailrace.net.activity import IDLE, LOADING, SPOILED_STATUS, Activity
 from tailrace.protocol.state_machine import Message, Payload
 from tailrace.protocol.wire import tasks
 
@@ -28,6 +28,12 @@ UNTOUCHED_BYTES = 104 << 20
 """The margin added to an executor's memory limit.
 
 The kernel limits address space, of which BLAS and thread stacks reserve more than they use.
+"""
+TASK_STACK_BYTES = 64 << 20
+STACK_BYTES = 8 << 20
+"""The stacks of the thread that runs the tasks, and of those that it starts.
+
+They count against the limit whole, so they cannot follow `ulimit -s`, which sites set to gigabytes.
 """
 NICENESS = 2
 """Executors run at a lower priority than their store, since a silent store is taken for a failed one."""
@@ -38,30 +44,66 @@ JOIN_BYTES = 64 << 10
 """Payloads up to this size are copied into one write with their neighbours."""
 
 
-def main(store: socket.socket, arena_fd: int, activity_fd: int, limit_bytes: int) -> None:
+class MemoryLimit:
+    """Keeps the kernel's limit on this process at what the store allows, which changes with its share."""
+
+    def __init__(self, activity: Activity) -> None:
+        self._activity, self._applied_bytes = activity, -1
+        self._base_bytes: int = psutil.Process().memory_info().data + TASK_STACK_BYTES + UNTOUCHED_BYTES
+        self._site_bytes, self._hard_bytes = resource.getrlimit(resource.RLIMIT_DATA)
+
+    def follow(self) -> None:
+        if (limit_bytes := self._activity.limit_bytes()) != self._applied_bytes:
+            self._applied_bytes, allowed = limit_bytes, self._base_bytes + limit_bytes
+            if self._site_bytes != resource.RLIM_INFINITY:
+                allowed = min(allowed, self._site_bytes)
+            resource.setrlimit(resource.RLIMIT_DATA, (allowed, self._hard_bytes))
+
+
+def main(store: socket.socket, arena_fd: int, activity_fd: int) -> None:
     set_up_after_fork()
     arena = memoryview(mmap.mmap(arena_fd, 0, prot=mmap.PROT_READ))
-    allowed = psutil.Process().memory_info().data + limit_bytes + UNTOUCHED_BYTES
-    if (site_limit := resource.getrlimit(resource.RLIMIT_DATA)[0]) != resource.RLIM_INFINITY:
-        allowed = min(allowed, site_limit)
-    resource.setrlimit(resource.RLIMIT_DATA, (allowed, allowed))
-    activity, runner = Activity(activity_fd), Runner()
-    inbox = Inbox(store, arena)
+    activity = Activity(activity_fd)
+    inbox, runner, limit = Inbox(store, arena), Runner(activity), MemoryLimit(activity)
     gc.freeze()  # A full collection would walk all of Dask, and copy the pages that it shares.
-    while True:
-        with ThreadPoolExecutor(1, "tailrace-tasks") as thread:
-            thread.submit(_run_tasks, store, inbox, runner, activity).result()
+    with suppress(ConnectionError):  # The store has hung up.
+        while True:
+            _in_new_thread(lambda: _run_tasks(store, inbox, runner, activity, limit))
 
 
 def set_up_after_fork() -> None:
     """Prepares a process that a store has started, which is an executor or a helper process."""
-    _die_with_store()
-    signal.signal(signal.SIGINT, signal.SIG_IGN)
+    children.adopt()
+    threading.stack_size(STACK_BYTES)
     os.nice(NICENESS)
     np.random.seed()  # Forked from one process, all executors would draw the same numbers.
 
 
-def _run_tasks(store: socket.socket, inbox: "Inbox", runner: Runner, activity: Activity) -> None:
+def _in_new_thread(work: Callable[[], None]) -> None:
+    """Waits for the work, and raises what it raises.
+
+    A thread pool would not do: a `multiprocessing` child that is forked from its thread exits with status 1.
+    """
+    done = Future[None]()
+
+    def run() -> None:
+        threading.stack_size(STACK_BYTES)
+        try:
+            work()
+            done.set_result(None)
+        except BaseException as error:
+            children.end_if_forked(error)
+            done.set_exception(error)
+
+    threading.stack_size(TASK_STACK_BYTES)
+    (thread := threading.Thread(target=run, name="tailrace-tasks")).start()
+    thread.join()
+    done.result()
+
+
+def _run_tasks(
+    store: socket.socket, inbox: "Inbox", runner: Runner, activity: Activity, limit: MemoryLimit
+) -> None:
     """Returns when the executor is promoted, because only a new thread can be less nice than this one."""
     activity.take_over()
     cpu_ns = time.process_time_ns()
@@ -69,6 +111,7 @@ def _run_tasks(store: socket.socket, inbox: "Inbox", runner: Runner, activity: A
         if idle := runner.next_step() is None:
             activity.mark(IDLE)
         for message, payload in inbox.take(wait=idle):
+            limit.follow()
             if type(message) is tasks.Load:
                 activity.mark(LOADING)
             runner.receive(message, payload)
@@ -81,13 +124,21 @@ def _run_tasks(store: socket.socket, inbox: "Inbox", runner: Runner, activity: A
                 if type(outputs[-1][0]) is tasks.Finished:
                     before, cpu_ns = cpu_ns, time.process_time_ns()
                     activity.charge(cpu_ns - before)
+                    if failures.shortage.is_set():
+                        activity.mark(IDLE)
+                        os._exit(SPOILED_STATUS)
     activity.step_down()
 
 
 def _timer(seconds: float) -> Callable[[], bool]:
-    """A test of whether that much time has passed."""
+    """A test of whether that much time has passed, which the runner makes after each task."""
     deadline = time.monotonic() + seconds
-    return lambda: time.monotonic() > deadline
+
+    def has_passed() -> bool:
+        children.end_if_forked()
+        return time.monotonic() > deadline
+
+    return has_passed
 
 
 class Inbox:
@@ -112,15 +163,8 @@ class Inbox:
 
 
 def send_frame(store: socket.socket, outputs: Iterable[tuple[Message, Payload]]) -> None:
+    children.end_if_forked()
     parts = (part for each, load in outputs for part in (frames.head(each, len(load)), load))
     for large, run in groupby(parts, key=lambda part: len(part) > JOIN_BYTES):
         for data in run if large else [b"".join(run)]:
             store.sendall(data)
-
-
-def _die_with_store() -> None:
-    """The kernel raises SIGIO when the store's end of the pipe closes, even if a task holds the GIL."""
-    parent = multiprocessing.parent_process()
-    assert parent
-    fcntl.fcntl(parent.sentinel, fcntl.F_SETOWN, os.getpid())
-    fcntl.fcntl(parent.sentinel, fcntl.F_SETFL, os.O_ASYNC)

@@ -10,7 +10,7 @@ from collections import Counter, defaultdict
 from collections.abc import Callable
 from copy import deepcopy
 from dataclasses import dataclass, field
-from typing import Any, TypeAlias
+from typing import Any, Protocol, TypeAlias
 
 import numpy as np
 
@@ -57,9 +57,20 @@ UNPLANNED_BYTES = 4 << 20
 That is their results, and what their values for other workers take beyond the compiler's estimates.
 """
 
+SPENT = -1
+"""Among the values for another worker, in the place of a task's number: the step's `spent_ticks`."""
+
 Emitted: TypeAlias = list[tuple[Output, Payload]]
 _Arrival: TypeAlias = tuple[int, int, int]
 """PIECE, a step and a rank; TIMESTAMP, a step and 0; or RECALL, a step and a partition."""
+
+
+class Stopwatch(Protocol):
+    """Times the step that is being worked on, for its deadline."""
+
+    def count_from(self, spent_ticks: int) -> None: ...
+
+    def spent_ticks(self) -> int: ...
 
 
 @dataclass(slots=True)
@@ -94,10 +105,13 @@ class _Step:
     opened: dict[int, packing.PackedState] = field(default_factory=dict)
     """By partition: the packed state that it started from, until the new state is packed."""
     remark: str = ""
+    spent_ticks: int = 0
+    """The longest chain of work that has led to here, on any workers. Waiting for inputs does not count."""
 
 
 class Runner:
-    def __init__(self) -> None:
+    def __init__(self, stopwatch: Stopwatch | None = None) -> None:
+        self._stopwatch = stopwatch
         self._emitted: Emitted = []
         self._reset(Load(-1, -1, [], -1))
 
@@ -317,9 +331,13 @@ class Runner:
     def _advance(self, step: _Step, out_of_time: Callable[[], bool]) -> None:
         while step.inbox:
             for number, value in packing.unpack(step.inbox.pop()).items():
-                if number not in step.received:
+                if number == SPENT:
+                    step.spent_ticks = max(step.spent_ticks, value)
+                elif number not in step.received:
                     step.received.add(number)
                     self._provide(step, number, value)
+        if self._stopwatch:
+            self._stopwatch.count_from(step.spent_ticks)
         tasks = nbytes = 0
         while step.ready and tasks < BATCH_TASKS and nbytes < BATCH_BYTES:
             task = step.ready.pop()
@@ -328,8 +346,12 @@ class Runner:
             nbytes += task.nbytes
             if out_of_time():
                 break
+        if self._stopwatch:
+            step.spent_ticks = self._stopwatch.spent_ticks()
         if not step.ready:
             for worker in list(step.outbox):
+                if step.spent_ticks:
+                    step.outbox[worker][SPENT] = step.spent_ticks
                 values = packing.pack(step.outbox.pop(worker), "a value that goes to another worker")
                 self._emit(Value(self._load.epoch, step.number, worker), values)
                 self._charge(step, len(values) - step.estimates.pop(worker))

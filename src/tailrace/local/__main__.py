@@ -3,6 +3,7 @@
 import json
 import logging
 import os
+import select
 import shutil
 import sys
 import threading
@@ -11,14 +12,18 @@ from pathlib import Path
 
 from tailrace.errors import ClusterError
 
+CHECK_S = 0.5
+
 
 def _end_with_parent() -> None:
-    while os.read(0, 1):
+    """The parent's pipe closes at once, but only if the parent has left no forked child with a copy of it."""
+    while os.getppid() == parent and not select.select([0], [], [], CHECK_S)[0]:
         pass
     shutil.rmtree(folder, ignore_errors=True)
     os._exit(1)
 
 
+parent = os.getppid()
 role, options, folder = sys.argv[1], json.loads(sys.argv[2]), sys.argv[3]
 if "contact_file" in options:
     options["contact_file"] = Path(options["contact_file"])

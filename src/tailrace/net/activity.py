@@ -1,4 +1,4 @@
-"""Shared words between a store and an executor: what it is working on, what that costs, and its demotion.
+"""Shared words between a store and an executor: what it is working on, what that costs, and what it may take.
 
 An ordinary user may make a thread nicer, but never less nice again. On Linux niceness belongs to a thread,
 so an executor runs its tasks in a thread that it can replace: a new one starts as nice as the main thread.
@@ -15,6 +15,8 @@ from tailrace.net.system.memfd import memfd
 
 IDLE = -1
 LOADING = -2
+SPOILED_STATUS = os.EX_TEMPFAIL
+"""An executor exits with this to be replaced, since a task has run out of something that may have leaked."""
 SETTLED_STEPS = 3
 COSTED_STEPS = 12
 """Steps that overlap are charged each other's time, so only the mean of several tells their cost."""
@@ -22,10 +24,11 @@ NICEST = 19
 MOST_DEMOTION = 24
 """Beyond the highest niceness lies SCHED_IDLE, which weighs about as much as a niceness of 26 would."""
 
-# The executor writes the first eight words, and the store the last two.
-_STEP_CHANGES, _STEP, _BATCHES, _COST_NS, _THREAD, _BASE_NICENESS, _BUSY_NS, _FINISHED = range(8)
-_DEMOTION, _PROMOTIONS = range(8, 10)
-_SIZE_BYTES = 10 * 8
+# The executor writes the first eight words, and the store the last four.
+_BEGAN_AT, _STEP, _BATCHES, _COST_NS, _THREAD, _BASE_NICENESS, _BUSY_NS, _FINISHED = range(8)
+_DEMOTION, _PROMOTIONS, _TICKS, _LIMIT_BYTES = range(8, 12)
+_SIZE_BYTES = 12 * 8
+_MOST_BYTES = 1 << 62
 
 
 def _scheduled_ns() -> int:
@@ -53,8 +56,19 @@ class Activity:
         """Notes the step whose tasks run next, or LOADING or IDLE. Call it before each batch of tasks."""
         self._words[_BATCHES] += 1
         if step != self._words[_STEP]:
-            self._words[_STEP_CHANGES] += 1
+            self.count_from(0)
             self._words[_STEP] = step
+
+    def count_from(self, spent_ticks: int) -> None:
+        """Notes for how many of the stores' ticks the marked step has been worked on already."""
+        self._words[_BEGAN_AT] = self._words[_TICKS] - spent_ticks
+
+    def spent_ticks(self) -> int:
+        """For how many ticks the marked step has been worked on by now. The store asks this too."""
+        return self._words[_TICKS] - self._words[_BEGAN_AT]
+
+    def limit_bytes(self) -> int:
+        return self._words[_LIMIT_BYTES]
 
     def charge(self, cpu_ns: int) -> None:
         """Takes note of a finished step's CPU time."""
@@ -82,9 +96,15 @@ class Activity:
 
     # The store's side.
 
-    def read(self) -> tuple[int, int]:
-        """How often the step has changed, and the step."""
-        return self._words[_STEP_CHANGES], self._words[_STEP]
+    def step(self) -> int:
+        return self._words[_STEP]
+
+    def tick(self) -> None:
+        """Time is counted by the store, so a pause of the whole machine counts against no deadline."""
+        self._words[_TICKS] += 1
+
+    def allow(self, limit_bytes: int) -> None:
+        self._words[_LIMIT_BYTES] = min(limit_bytes, _MOST_BYTES)
 
     def batches(self) -> int:
         """How often `mark` has been called. The count stands still for as long as a task runs."""

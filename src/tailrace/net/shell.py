@@ -192,16 +192,22 @@ class Shell(Generic[M]):
         self.carry_out(actions)
 
     def carry_out(self, actions: list[Action]) -> None:
+        """The machine counts on every action, so an error from the system costs only the link that met it."""
         written: dict[Link, Connection] = {}
         for action in actions:
-            if type(action) is Send:
-                if to := self.connections.get(action.link):
-                    self.send(action.link, to, action.message, action.payload)
-                    written[action.link] = to
-            elif type(action) is Dial:
-                self.dial(*action)
-            elif type(action) is Hangup:
-                self.hangup(action.link)
+            try:
+                if type(action) is Send:
+                    if to := self.connections.get(action.link):
+                        self.send(action.link, to, action.message, action.payload)
+                        written[action.link] = to
+                elif type(action) is Dial:
+                    self.dial(*action)
+                elif type(action) is Hangup:
+                    self.hangup(action.link)
+            except OSError as error:
+                logger.warning("a connection is given up: %s", error)
+                if isinstance(action, Send | Dial):
+                    self._fail(action.link, str(error))
         for link, to in written.items():
             self.drain(link, to)
         for action in actions:
@@ -220,6 +226,12 @@ class Shell(Generic[M]):
 
     def schedule_tick(self) -> None:
         self._timer = self._loop.call_later(TICK_S, self._tick)
+
+    def _fail(self, link: Link, reason: str) -> None:
+        if link in self.connections:
+            self.connections[link].fail(reason)
+        else:
+            self.lost(link, reason, Ending.UNKNOWN)
 
     def _tick(self) -> None:
         self.schedule_tick()

@@ -33,6 +33,7 @@ from tailrace.protocol.wire.messages import (
     Attach,
     Beat,
     Copy,
+    Died,
     Padding,
     ShardCopy,
     StateCopy,
@@ -41,7 +42,7 @@ from tailrace.protocol.wire.messages import (
     Wait,
     WorkerStats,
 )
-from tailrace.worker.execution import cpu_shares, executors, memory_shares
+from tailrace.worker.execution import cpu_shares, executors, memory_shares, starting
 from tailrace.worker.execution.batches import Batches
 from tailrace.worker.execution.executors import Executor
 from tailrace.worker.ingest.intake import LARGE_BYTES, Intake
@@ -150,6 +151,8 @@ class _StoreShell(Shell[Store]):
         self._batches = Batches()
         self._cpu_s: dict[Link, float] = {}
         self._executors: dict[Link, Executor] = {}
+        self._unstarted: dict[Link, Died] = {}
+        """The links for which no process could be made. The state machine hears of them on the next tick."""
         self._priorities: dict[Link, int] = {}
         """The priority of each executor and helper process."""
         self._obstacle = ""
@@ -242,15 +245,20 @@ class _StoreShell(Shell[Store]):
 
     def dial(self, link: Link, address: str, use: Use) -> None:
         if address == HELPER:
-            self._fork(link, Executor(self._arena.fd, self._shares.task_bytes, None, executors.HELPER_MODULE))
+            self._fork(link, None, executors.HELPER_MODULE)
         elif address != EXECUTOR:
             super().dial(link, address, use)
         elif driver := next(
             (each for each in self.machine.pipelines.drivers.values() if each.link == link), None
         ):
-            self._fork(link, Executor(self._arena.fd, self._shares.task_bytes, driver.analysis.deadline_s))
+            self._fork(link, driver.analysis.deadline_s, executors.MODULE)
 
-    def _fork(self, link: Link, executor: Executor) -> None:
+    def _fork(self, link: Link, deadline_s: float | None, module: str) -> None:
+        try:
+            executor = Executor(self._arena.fd, self._shares.task_bytes, deadline_s, module)
+        except OSError as error:
+            self._unstarted[link] = executors.not_started(error)
+            return
         self._executors[link] = executor
         self.spawn(self.connect(link, None, dialled=True).adopt(executor.socket))
         self.spawn(executor.start())
@@ -258,6 +266,8 @@ class _StoreShell(Shell[Store]):
     def send(self, link: Link, to: Connection, message: Message, payload: Payload) -> None:
         if isinstance(message, Order):
             self._priorities[link] = memory_shares.priority_of(message, self.machine.view.placement)
+        if isinstance(message, tasks.Load | tasks.Begin) and link in self._executors:
+            self._executors[link].allow(self._shares.task_bytes)
         if isinstance(message, tasks.Arrived) and isinstance(payload, memoryview):
             to.send(message, payload, self._arena.offset(payload))
             if (executor := self._executors.get(link)) and executor.is_demoted:
@@ -285,6 +295,7 @@ class _StoreShell(Shell[Store]):
 
     def hangup(self, link: Link) -> None:
         super().hangup(link)
+        self._unstarted.pop(link, None)
         if link in self._executors:
             self._executors.pop(link).kill()
 
@@ -303,10 +314,13 @@ class _StoreShell(Shell[Store]):
         for link, executor in list(self._executors.items()):
             executor.watch()
             if executor.is_dead:
-                self._reap(link)
+                self.connections[link].close()
+                self._report_death(link, self._executors.pop(link).death())
+        while self._unstarted:
+            self._report_death(*self._unstarted.popitem())
         is_check_due = self.machine.ticks % executors.CHECK_TICKS == 0
         if is_check_due and any(executor.is_starting for executor in self._executors.values()):
-            executors.wake_fork_server()
+            starting.wake_fork_server()
         self._share_cpu()
         self._report_stuck()
         if self.machine.ticks % MEMORY_CHECK_TICKS == 0:
@@ -335,10 +349,8 @@ class _StoreShell(Shell[Store]):
             for executor in memory_shares.victims(usages, max(share_bytes, left_bytes)):
                 executor.kill(f"ran out of memory at {usages[executor].size_bytes >> 20} MiB")
 
-    def _reap(self, link: Link) -> None:
-        death = self._executors.pop(link).death()
+    def _report_death(self, link: Link, death: Died) -> None:
         logger.warning("an executor %s", death.cause)
-        self.connections[link].close()
         self.received(link, death, b"")
         super().lost(link, death.cause, Ending.CLOSED)
 

@@ -1,11 +1,10 @@
 """Starting, watching and ending executor processes. Each is forked from one that has Dask loaded."""
 
 import asyncio
-import multiprocessing
 import os
 import signal
 import socket
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import suppress
 from importlib import import_module
 from multiprocessing.connection import Connection
@@ -13,10 +12,11 @@ from multiprocessing.connection import Connection
 import psutil
 
 from tailrace.errors import ClusterError
-from tailrace.net.activity import IDLE, LOADING, Activity
+from tailrace.net.activity import IDLE, LOADING, SPOILED_STATUS, Activity
 from tailrace.protocol.control.memory import EXECUTOR_BASE_BYTES
 from tailrace.protocol.state_machine import TICK_S
 from tailrace.protocol.wire.messages import Died
+from tailrace.worker.execution import descendants, starting
 
 CHECK_TICKS = 5
 """The interval at which a long task is checked for being stopped or stuck."""
@@ -40,22 +40,19 @@ MODULE = "tailrace.executor.process"
 HELPER_MODULE = "tailrace.campaign.process"
 PRELOADED = ["tailrace.analyses.alerts", "tailrace.analyses.derivatives", "tailrace.analyses.pca.api"]
 
-_context = multiprocessing.get_context("forkserver")
 _starter = ThreadPoolExecutor(1, "tailrace-starter")
 """The fork server starts one process at a time, so more threads would only take the GIL from the store."""
+_counter = ThreadPoolExecutor(1, "tailrace-counter")
+"""It counts the memory of the executors' children, which would take the store's own thread too long."""
 
 
 def prepare() -> None:
     """Returns once executors can be forked without delay."""
     os.environ.update(KEEP_FREED_MEMORY)
-    # The fork server is started as `python -c`, which would else import from the current folder.
-    os.environ["PYTHONSAFEPATH"] = "1"
-    _context.set_forkserver_preload(
-        ["tailrace.worker.execution.forkserver", MODULE, HELPER_MODULE, *PRELOADED, __name__]
-    )
-    first = _context.Process(target=int)
+    starting.preload([MODULE, HELPER_MODULE, *PRELOADED, __name__])
+    first = starting.context.Process(target=int)
     try:
-        first.start()
+        starting.start(first)
     except OSError as error:  # The fork server listens on a socket there, whose path has 107 bytes at most.
         raise ClusterError(
             f"executors cannot start: {error}. If TMPDIR is long, set it to a short path such as /tmp"
@@ -63,46 +60,45 @@ def prepare() -> None:
     first.join()
 
 
-def wake_fork_server() -> None:
-    """Resumes the fork server in case a signal has stopped it, since no executor can start without it."""
-    for child in psutil.Process().children():
-        with suppress(psutil.Error):
-            child.resume()
+def _main(module: str, store: socket.socket, arena: Connection, activity: Connection) -> None:
+    import_module(module).main(store, arena.fileno(), activity.fileno())
 
 
-def _main(
-    module: str, store: socket.socket, arena: Connection, activity: Connection, limit_bytes: int
-) -> None:
-    import_module(module).main(store, arena.fileno(), activity.fileno(), limit_bytes)
+def not_started(error: Exception) -> Died:
+    return Died(None, f"could not start a process: {error}", False)
 
 
 class Executor:
     def __init__(
         self, arena_fd: int, limit_bytes: int, deadline_s: float | None, module: str = MODULE
     ) -> None:
-        """`module` has the process' `main`."""
+        """`module` has the process' `main`. Raises OSError if the store has no room for another process."""
+        starting.check_files()
         self.socket, theirs = socket.socketpair()
         self._activity = Activity()
+        self.allow(limit_bytes)
         self._deadline_s = deadline_s
         # Wrapped like this, plain descriptors are passed on to the child.
         self._passed = (theirs, Connection(os.dup(arena_fd)), Connection(os.dup(self._activity.fd)))
-        self._process = _context.Process(target=_main, args=(module, *self._passed, limit_bytes))
+        self._process = starting.context.Process(target=_main, args=(module, *self._passed))
         self._handle: psutil.Process | None = None
-        self._seen, self._ticks = self._activity.read(), 0
         self._batch, self._batch_ticks = 0, 0
         """The batch of tasks that was last seen running, and for how many ticks it has been."""
         self._stuck_s = 0.0
         self._last_cpu_s: float | None = None
         self._disconnected_ticks: int | None = None
-        self._inherited_bytes = 0
+        self._inherited_bytes = self._children_bytes = 0
+        self._counting: Future[int] | None = None
         self._death: Died | None = None
 
     async def start(self) -> None:
         """Starts the process from a thread, since that takes a second if the fork server must restart."""
-        with suppress(OSError, EOFError, psutil.Error):  # Its socket closes, which reports the death.
-            await asyncio.wrap_future(_starter.submit(self._process.start))
+        try:
+            await asyncio.wrap_future(_starter.submit(starting.start, self._process))
             self._handle = psutil.Process(self._process.pid)
             self._inherited_bytes = self._anonymous_bytes()
+        except (OSError, EOFError, psutil.Error) as error:  # Its socket closes, which reports the death.
+            self._death = self._death or not_started(error)
         for passed in self._passed:
             passed.close()
         if self._death:
@@ -123,8 +119,13 @@ class Executor:
         return self._handle is not None and self._process.exitcode is not None
 
     def own_bytes(self) -> int:
-        """Memory that it shares neither with the store nor with the process it was forked from."""
-        return EXECUTOR_BASE_BYTES + max(0, self._anonymous_bytes() - self._inherited_bytes)
+        """Memory that it shares neither with the store nor with the fork server, and that of its children."""
+        grown_bytes = max(0, self._anonymous_bytes() - self._inherited_bytes)
+        return EXECUTOR_BASE_BYTES + grown_bytes + self._children_bytes
+
+    def allow(self, limit_bytes: int) -> None:
+        """Sets how much memory it may take, from its next batch of tasks on."""
+        self._activity.allow(limit_bytes)
 
     def cost_s(self) -> float:
         """Its CPU time for a step, or 0 until it has finished a few."""
@@ -168,31 +169,40 @@ class Executor:
         if self._batch_ticks % CHECK_TICKS == 0:
             with suppress(psutil.Error):
                 self._check()
-        mark = self._activity.read()
-        self._ticks = self._ticks + 1 if mark == self._seen else 0
-        self._seen, step = mark, mark[1]
-        if self._deadline_s is not None and step != IDLE:
+            self._count_children()
+        self._activity.tick()
+        if self._deadline_s is not None and (step := self._activity.step()) != IDLE:
             deadline_s = max(self._deadline_s, LOAD_DEADLINE_S) if step == LOADING else self._deadline_s
-            if self._ticks * TICK_S > deadline_s:
+            if self._activity.spent_ticks() * TICK_S > deadline_s:
                 self.kill(f"overran its deadline of {deadline_s:g} s", final=True)
 
     def kill(self, cause: str = "", *, final: bool = False) -> Died:
-        step = self._activity.read()[1]
+        step = self._activity.step()
         self._death = self._death or Died(None if step in (IDLE, LOADING) else step, cause, final)
         if self._handle:
-            with suppress(psutil.Error):
-                # Itself first: it would take a child's death for the child's answer, and finish the step.
-                for process in (self._handle, *(self._handle.children(recursive=True) if cause else ())):
-                    with suppress(psutil.NoSuchProcess):
-                        process.kill()
+            # Itself first: it would take a child's death for the child's answer, and finish the step.
+            children = descendants.of(self._handle.pid) if self._handle.is_running() else ()
+            for process in (self._handle, *children):
+                with suppress(psutil.Error, OSError):
+                    process.kill()
+            with suppress(OSError):  # Its process group has the children that have lost their parents.
+                os.killpg(self._handle.pid, signal.SIGKILL)
         return self._death
 
     def death(self) -> Died:
         """Returns the cause of death, and kills whatever is left of the process."""
         code = self._process.exitcode if self._handle else None
+        if code == SPOILED_STATUS and self._activity.step() == IDLE:
+            return self.kill("ran out of memory, threads or files")
         if code and code < 0:
             return self.kill(f"was killed by {SIGNALS.get(-code, 'a signal')} ({signal.strsignal(-code)})")
         return self.kill("ended its process" if code is None else f"exited with status {code}")
+
+    def _count_children(self) -> None:
+        if self._counting and self._counting.done():
+            self._children_bytes, self._counting = self._counting.result(), None
+        if self._handle and not self._counting:
+            self._counting = _counter.submit(descendants.private_bytes, self._handle.pid)
 
     def _check(self) -> None:
         """Looks at an executor that has not moved on since the last check."""
@@ -201,7 +211,7 @@ class Executor:
         status = psutil.Process(self._activity.thread() or self._handle.pid).status()
         if status == psutil.STATUS_STOPPED:
             self._handle.resume()  # A debugger's stop has another status, and is left alone.
-        elif self._activity.read()[1] == IDLE and status != psutil.STATUS_TRACING_STOP:
+        elif self._activity.step() == IDLE and status != psutil.STATUS_TRACING_STOP:
             self._stuck_s = 0.0
         else:
             cpu_s, period_s = self.cpu_s(), CHECK_TICKS * TICK_S

@@ -1,0 +1,73 @@
+"""The fork server, and starting processes from it however long the worker has lived."""
+
+import errno
+import multiprocessing
+import os
+import resource
+import tempfile
+from collections.abc import Sequence
+from contextlib import suppress
+from multiprocessing import forkserver, util
+from multiprocessing.process import BaseProcess
+from typing import Any
+
+import psutil
+
+SPARE_FILES = 64
+"""The file descriptors that executors leave to the store, which needs them to get over a failover."""
+OWN_FILES = "/proc/self/fd/"
+
+context = multiprocessing.get_context("forkserver")
+
+
+def preload(modules: Sequence[str]) -> None:
+    # The fork server is started as `python -c`, which would else import from the current folder.
+    os.environ["PYTHONSAFEPATH"] = "1"
+    context.set_forkserver_preload(["tailrace.worker.execution.forkserver", *modules])
+
+
+def check_files() -> None:
+    """Raises OSError unless the store can spare the file descriptors for another process."""
+    most = resource.getrlimit(resource.RLIMIT_NOFILE)[0]
+    if psutil.Process().num_fds() + SPARE_FILES > most:
+        raise OSError(errno.EMFILE, f"a worker has too few of its {most} open files left. Raise `ulimit -n`")
+
+
+def start(process: BaseProcess) -> None:
+    """Starts the process, even if a site's cleaner has removed the current or the temporary folder."""
+    try:
+        os.getcwd()
+    except OSError:
+        os.chdir("/")
+    if not _is_own_folder(util.get_temp_dir()):
+        own: Any = multiprocessing.current_process()
+        own._config["tempdir"] = tempfile.tempdir = None
+    _hold_socket()
+    process.start()
+
+
+def wake_fork_server() -> None:
+    """Resumes the fork server in case a signal has stopped it, since no executor can start without it."""
+    for child in psutil.Process().children():
+        with suppress(psutil.Error):
+            child.resume()
+
+
+def _is_own_folder(path: str) -> bool:
+    with suppress(OSError):
+        return os.lstat(path).st_uid == os.getuid()
+    return False
+
+
+def _hold_socket() -> None:
+    """Has the fork server's socket named by a file descriptor, which goes on working when its path is gone.
+
+    `multiprocessing` has no public way to say where its fork server listens.
+    """
+    server: Any = forkserver._forkserver
+    before = server._forkserver_address
+    server.ensure_running()
+    if not server._forkserver_address.startswith(OWN_FILES):
+        server._forkserver_address = f"{OWN_FILES}{os.open(server._forkserver_address, os.O_PATH)}"
+        if before and before.startswith(OWN_FILES):
+            os.close(int(before.removeprefix(OWN_FILES)))
