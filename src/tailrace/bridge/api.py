@@ -156,6 +156,9 @@ class Bridge:
         Its contents are undefined. `put` takes it back, so ask again for each step.
         For a name that was declared with a list of blocks, this is a list with an array for each.
         """
+        # This cuts the stall for 48 MB from 32 ms to 0.22. It is off unless asked for, since the solver must
+        # write into our array, and an alert then waits for the transfer: 180 ms in place of 6.4. Use it if
+        # the solver computes the block anew for each step. See journal/headline-figures.md and summaries.md.
         self._check_process()
         held = self._arguments.require(name)
         if order not in ("C", "F"):
@@ -169,6 +172,9 @@ class Bridge:
         self,
         arrays: Mapping[str, ArrayLike],
         time: float | None = None,
+        # True gains `accepted` before `put` returns, if there is time. It is off in a large run, where the
+        # median stall rose from 3.7 ms to 103, and the traffic doubled. Turn it on if the simulation must
+        # know that a step is safe before it goes on. See journal/accepted.md.
         wait: bool | None = None,
         *,
         checkpoint: bool = False,

@@ -129,6 +129,9 @@ def cluster(workers: int, memory_limit: int | None) -> None:
 @options.host
 @options.interface
 @options.port(default=0)
+# This lets a cluster go on without an operator when both holders of something are silent. The time that it
+# saves was not measured. It is off because it forfeits a last copy that a silent worker may yet bring back.
+# Turn it on for unattended runs where new steps matter more than old states. See journal/evidence.md.
 @seconds("--lost-timeout", default=None, help="Give up a silent worker after this long. By default, never.")
 @seconds("--rank-timeout", default=5, help="How long a rank whose links closed has to return.")
 def scheduler(

@@ -72,6 +72,9 @@ class VirtualArray(ArrayMethods, Labelled):
         With `elementwise`, `f` is a NumPy function that treats each element apart. It runs on the workers,
         on any matching parts of its arguments, and slices pass through it.
         """
+        # With `elementwise`, a later slice shrinks what the ranks send. That gain was not measured. It is off
+        # by default, since it is a claim about `f` that we can only sample. Turn it on for a function such as
+        # `scipy.special.erf`. See journal/one-graph-for-all-steps.md.
         if elementwise:
             safe = partial(guards.call_on_copies, frozen(f)) if foreign.is_foreign(f) else frozen(f)
             result = dispatch.apply_elementwise(safe, self, *others)

@@ -33,6 +33,9 @@ def without_copies(function: Callable[..., Any]) -> Callable[..., Any]:
     That lets it update a large state in place. It still gets a copy of what another task reads too, and the
     simulation's own data stays read-only.
     """
+    # Without the copies, a stencil on 81 MB took 102 ms of CPU in place of 127. It is off unless asked for,
+    # since a function that keeps or reuses an array could change what other steps read. Use it for a large
+    # state that is updated in place. See journal/one-graph-for-all-steps.md.
     return _WithoutCopies(function)
 
 
