@@ -12,7 +12,7 @@ The proof covered both greetings, but not whom the dialler meant.
 
 ## Fix
 
-The proof covers a name. A worker's is its advertised address. A scheduler's is its address as the contact file's `name` has it, which stays right if `host` and `port` are changed to a tunnel's.
+The proof covers a name. A worker's is its advertised address. A scheduler's is a digest of its address, the contact file's `name`, which stays right if `host` and `port` are changed to a tunnel's.
 
 **What remains:** one who is given `tcp://host:port` can only name "the scheduler", since that address may be a tunnel's. Such a proof is no good at a worker. It can still be passed to a living scheduler elsewhere with the same token, which is all that a tunnel does. And traffic after the handshake is not signed, as the manual says.
 
@@ -25,5 +25,7 @@ The proof covers a name. A worker's is its advertised address. A scheduler's is 
 None measured.
 
 ## What did not work
+
+The name was at first the plain address. An existing test replaces the host throughout the file, as a user might, and so changed the name too.
 
 Naming a scheduler by its first epoch was not built. A copy of the contact file would stop working after a restart on the same port.

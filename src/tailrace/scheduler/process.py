@@ -53,7 +53,8 @@ def serve(
         )
         machine.predecessor = predecessor
         shell = _SchedulerShell(machine, token, file_limit)
-        shell.names = [own.name, SCHEDULER]  # Those who have no contact file cannot know its name.
+        # Those who have no contact file cannot know its name.
+        shell.names = [own.name, own.address, SCHEDULER]
         shell.start()
         server = await asyncio.get_running_loop().create_server(
             shell.accept, sock=listener, backlog=loops.BACKLOG

@@ -5,6 +5,7 @@ epoch that the next scheduler must exceed.
 """
 
 import asyncio
+import hashlib
 import logging
 import os
 import secrets
@@ -74,7 +75,7 @@ def succeed(earlier: Contact | None, host: str, port: int, token: str) -> Contac
         host,
         port,
         token,
-        name=contact.join(host, port),
+        name=hashlib.sha256(contact.join(host, port).encode()).hexdigest()[:16],
         cluster=(earlier and earlier.cluster) or secrets.token_hex(8),
         epoch=epochs.new_term(earlier.epoch if earlier else 0, secrets.randbits(epochs.MARK_BITS)),
     )
