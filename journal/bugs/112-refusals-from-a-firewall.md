@@ -19,7 +19,7 @@ The kernel reports that message as `ECONNREFUSED`, just as it does a reset, and 
 
 ## Test
 
-`tests/unit/net/test_refusals.py` uses a real firewall, with IPv4 and IPv6. `tests/simulated/recovery/test_evidence.py` has the firewall that resets, and the three ways in which real deaths are then believed. The case passes.
+`tests/unit/net/test_refusals.py` uses a real firewall, with IPv4 and IPv6. `tests/simulated/recovery/test_evidence.py` has the firewall that resets, and the three ways in which real deaths are then believed. What remains has a test there that is expected to fail. The case passes.
 
 One test had to change. `test_no_epoch_begins_without_both_coordinators_until_they_are_known_to_be_dead` demanded that two refusals among three machines be believed with nobody else in reach. It now has a rank connected, and asserts the same.
 

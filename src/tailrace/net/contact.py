@@ -27,7 +27,7 @@ class Contact(msgspec.Struct, frozen=True):
     port: Annotated[int, msgspec.Meta(ge=0, le=65535)]
     token: str
     name: str = SCHEDULER
-    """Whom the token is proved to. It is a digest of the address, and stays if that is changed to a tunnel's."""
+    """Whom the token is proved to. It is a digest of the address, which stays right through a tunnel."""
     cluster: str = ""
     """The id that each scheduler hands on to the next. One that finds no file makes a new one."""
     epoch: Annotated[int, msgspec.Meta(ge=0, le=1 << 62)] = 0

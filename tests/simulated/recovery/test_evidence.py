@@ -36,6 +36,14 @@ def test_a_firewall_that_resets_every_link_of_the_schedulers_machine_costs_no_st
     assert story.finish() == []
 
 
+@pytest.mark.xfail(strict=True, reason="bug 112")
+def test_a_firewall_that_resets_every_link_of_one_of_two_machines_with_the_scheduler_ends_no_run():
+    story = Story()
+    story.world.wall_off([story.cluster.scheduler, story.cluster.workers[0]])
+    story.world.run(LONG_S)
+    assert not story.aborted
+
+
 @pytest.mark.parametrize("witness", ["ranks", "a new worker", "the operator"])
 def test_the_death_of_most_machines_is_believed_once_another_machine_reaches_the_scheduler(witness):
     story = Story(workers=3)
