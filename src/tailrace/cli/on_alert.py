@@ -22,20 +22,22 @@ class AlertCommand:
     ) -> None:
         """`live_from` has the first step that counts, by run and analysis. Earlier alerts are history."""
         self._command, self._live_from = command, live_from
-        self._firing: dict[str, set[tuple[Any, ...]]] = {}
+        self._firing: dict[str, dict[int, set[tuple[Any, ...]]]] = {}
+        """By analysis and job, since a replaced job's last results may come among its successor's first."""
         self._may_alert = set(analyses)
         self._pool = ThreadPoolExecutor(COMMANDS_AT_ONCE)
         self._runs: list[Future[bool]] = []
 
-    def see(self, analysis: str, result: Result, details: object) -> None:
+    def see(self, job_id: int, analysis: str, result: Result, details: object) -> None:
         """A step without a value neither begins an alert nor ends one."""
         if result.status != "ok" or result.step < self._live_from.get((result.run, analysis), 0):
             return
         alerts = _alerts(result.value)
         firing = {path for path, alert in alerts.items() if alert.fired}
-        if firing - self._firing.get(analysis, set()):
+        by_job = self._firing.setdefault(analysis, {})
+        if firing - by_job.get(job_id, next(reversed(by_job.values()), set())):
             self._runs.append(self._pool.submit(self._run, b"".join([*to_json(details), b"\n"])))
-        self._firing[analysis] = firing
+        by_job[job_id] = firing
         if not alerts and analysis in self._may_alert:
             self._may_alert.remove(analysis)
             if not self._may_alert:

@@ -2,11 +2,14 @@
 
 import time
 from collections.abc import Iterable, Iterator
+from contextlib import suppress
+from typing import TypeAlias
 
 from tailrace.cli.json_lines import print_json
 from tailrace.cli.on_alert import AlertCommand
 from tailrace.cli.text import note, say
-from tailrace.client import Client, Job, Result
+from tailrace.client import Client, Job, Result, deadlines
+from tailrace.client.client import open_job
 from tailrace.client.recipe_job import RecipeJob
 from tailrace.client.streams import merged, with_gaps
 from tailrace.dashboard.views.figures import latest_jobs
@@ -14,10 +17,14 @@ from tailrace.dashboard.views.values import summary
 from tailrace.errors import ClusterError, JobRefused, ResultsMissed
 from tailrace.net.waiting import Waiting
 from tailrace.protocol.control.jobs import FOREVER
+from tailrace.protocol.control.placement import Campaign, JobEntry
 from tailrace.protocol.control.status import JobStatus
 
 POLL_S = 0.25
 JSON_FIELDS = ("step", "time", "status", "value", "reason", "run")
+
+_Streams: TypeAlias = dict[tuple[Job, str], Iterator[Result | ResultsMissed]]
+"""By job and analysis."""
 
 
 def print_results(
@@ -35,13 +42,16 @@ def print_results(
         note(f"Waiting for results of {_listed(reading)}")
     history = _published(job, status) if was_there and start is None else {}
     command = AlertCommand(on_alert, reading, history) if on_alert else None
-    for analysis, result in merged({each: _past_refusals(job, each, start) for each in reading}):
+    successors = _Successors(client, job, analyses, start)
+    for (source, analysis), result in merged(_streams(job, reading, start), successors.new_streams):
         if isinstance(result, ResultsMissed):
             note(f"{analysis}: steps {result.steps[0]} to {result.steps[-1]} are no longer retained")
             continue
         details = {"job": name, "analysis": analysis} | {key: getattr(result, key) for key in JSON_FIELDS}
+        if successors.followed.index(source) > successors.followed.index(job):
+            job = source
         if command:
-            command.see(analysis, result, details)
+            command.see(source.id, analysis, result, details)
         if as_json:
             print_json(details)
         else:
@@ -49,6 +59,61 @@ def print_results(
     if command and (failures := command.finish()):
         raise ChildProcessError(f"the --on-alert command failed for {failures} of the alerts")
     fail_if_aborted(job)
+
+
+class _Successors:
+    """Finds the jobs that replace the watched one. Each is read at once, since the old one may hang."""
+
+    def __init__(self, client: Client, job: Job, analyses: list[str], start: int | None) -> None:
+        self._client, self._analyses, self._start = client, analyses, max(0, start or 0)
+        self.followed = [job]
+        self._seen = {job.id, *(each.id for each in self._namesakes() if not _is_coming(each))}
+
+    def new_streams(self, wait: bool) -> _Streams:
+        """With `wait`, it waits for a recipe that has yet to have a run, and so has no analyses."""
+        while True:
+            with suppress(TimeoutError), deadlines.within(0):  # Results come without the scheduler too.
+                self._client.jobs()
+            if not self._is_replaced():
+                return {}
+            unseen = [each for each in self._namesakes() if each.id not in self._seen]
+            streams = {key: stream for each in unseen for key, stream in self._follow(each).items()}
+            if streams or not wait or not any(map(_is_coming, unseen)):
+                return streams
+            time.sleep(POLL_S)
+
+    def _follow(self, entry: JobEntry | Campaign) -> _Streams:
+        job = open_job(self._client.directory, entry)
+        runs = job.known_runs() if isinstance(job, RecipeJob) else [job]
+        if not runs:
+            return {}
+        self._seen.add(job.id)
+        self.followed.append(job)
+        own = runs[-1].analyses
+        reading = sorted(set(self._analyses or own).intersection(own))
+        if not reading:
+            raise ValueError(f"job {job.name!r} was replaced by one that has only {_listed(own)}")
+        note(f"Job {job.name!r} is being replaced. Waiting for results of {_listed(reading)}")
+        return _streams(job, reading, self._start)
+
+    def _namesakes(self) -> list[JobEntry | Campaign]:
+        return [
+            each for each in self._client.directory.placement.listed() if each.name == self.followed[0].name
+        ]
+
+    def _is_replaced(self) -> bool:
+        placement = self._client.directory.placement
+        replaced = {job.replaces for job in placement.jobs}
+        replaced.update(each.id for each in placement.campaigns if each.state == "replaced")
+        return any(job.id in replaced for job in self.followed)
+
+
+def _is_coming(entry: JobEntry | Campaign) -> bool:
+    return entry.is_active if isinstance(entry, Campaign) else False
+
+
+def _streams(job: Job, analyses: list[str], start: int | None) -> _Streams:
+    return {(job, each): _past_refusals(job, each, start) for each in analyses}
 
 
 def _past_refusals(job: Job, analysis: str, start: int | None) -> Iterator[Result | ResultsMissed]:
@@ -69,7 +134,7 @@ def fail_if_aborted(job: Job) -> None:
 
 def _published(job: Job, status: JobStatus) -> dict[tuple[str, str], int]:
     """By run and analysis: the step before which the results were there when the status was taken."""
-    runs = [each.run for each in job.runs()] if isinstance(job, RecipeJob) else []
+    runs = [each.run for each in job.runs()]
     earlier = runs[: runs.index(status.run)] if status.run in runs else []
     ends = {(run, analysis): FOREVER for run in earlier for analysis in job.analyses}
     return ends | {(status.run, each.name): each.committed for each in status.analyses}

@@ -10,7 +10,7 @@ from typing import TYPE_CHECKING, Any, Self
 
 from numpy.typing import ArrayLike
 
-from tailrace.client import peeks, submission
+from tailrace.client import deadlines, peeks, submission
 from tailrace.client.captures.handle import require_memory
 from tailrace.client.cluster_status import Survey
 from tailrace.client.directory import Directory
@@ -23,7 +23,7 @@ from tailrace.net.waiting import Waiting, logger
 from tailrace.protocol.arrays.declaration import check_name
 from tailrace.protocol.control import steering
 from tailrace.protocol.control.jobs import JobSpec
-from tailrace.protocol.control.placement import PEEK_PRIORITY, Campaign, Placement
+from tailrace.protocol.control.placement import PEEK_PRIORITY, Campaign, JobEntry, Placement
 from tailrace.protocol.control.status import SchedulerStatistics, Status
 from tailrace.protocol.state_machine import TICK_S
 from tailrace.protocol.wire import documents, fragments
@@ -121,13 +121,15 @@ class Client:
         compiled = partial(compile_job, f"peek-{secrets.token_hex(4)}", {"peek": reactions.one_look(x)}, None)
         if reactions.has_scan(x):
             lender = job.name if isinstance(job, Job) else job
-            spec = peeks.with_state_of_job(self._directory, self._placement(), compiled, lender)
+            with deadlines.within(timeout):
+                spec = peeks.with_state_of_job(self._directory, self._placement(), compiled, lender)
         else:
             spec = compiled()
         began = None
         while True:  # The scheduler drops a peek whose client it has not heard for a while.
             with peeks.holding(self._directory, job_id := _new_id()):
-                peek = self._start(m.Submit(job_id, PEEK_PRIORITY), spec)
+                with deadlines.within(timeout):
+                    peek = self._start(m.Submit(job_id, PEEK_PRIORITY), spec)
                 began = began or time.monotonic()
                 try:
                     value = peeks.first_value(peek, timeout, began)
@@ -138,7 +140,7 @@ class Client:
                         "The scheduler lost touch with this client, so the peek is submitted again"
                     )
                 else:
-                    return peeks.read_out(peek, value)
+                    return peeks.read_out(peek, value, timeout)
 
     def job(self, name: str) -> Job:
         """The latest job of that name, running or not."""
@@ -150,7 +152,7 @@ class Client:
     def jobs(self) -> list[Job]:
         listed = self._placement().listed()
         return [
-            RecipeJob(self._directory, each) if isinstance(each, Campaign) else RunJob(self._directory, each)
+            open_job(self._directory, each)
             for each in listed
             if isinstance(each, Campaign) or not each.is_peek
         ]
@@ -207,6 +209,7 @@ class Client:
         """Returns the placement, waiting if a new scheduler has yet to learn the jobs from its workers."""
         deadline, waiting = time.monotonic() + self._directory.timeout_s, Waiting()
         while (overview := loops.call(self._directory.describe())).placement and not overview.placement.epoch:
+            deadlines.raise_if_late(overview.waiting_for)
             if time.monotonic() >= deadline:
                 raise ClusterError(f"the cluster is still waiting for {overview.waiting_for}")
             waiting.note(overview.waiting_for)
@@ -214,19 +217,24 @@ class Client:
         return self._directory.placement
 
 
+def open_job(directory: Directory, entry: JobEntry | Campaign) -> Job:
+    return RecipeJob(directory, entry) if isinstance(entry, Campaign) else RunJob(directory, entry)
+
+
 def wait_for_run(client: Client, timeout: float | None) -> documents.Run:
     """Waits until a run is open."""
-    began, waiting = time.monotonic(), Waiting()
-    while not (overview := loops.call(client._directory.describe_run())).open_run:
-        if overview.rejected:
-            raise ValueError(overview.rejected)
-        if timeout is not None and time.monotonic() - began >= timeout:
-            raise TimeoutError(
-                f"no run after {timeout:g} s: the cluster is waiting for {overview.waiting_for}"
-            )
-        waiting.note(overview.waiting_for or "the next run")
-        time.sleep(TICK_S)
-    return loops.call(client._directory.run(overview.open_run))
+    waiting = Waiting()
+    with deadlines.within(timeout):
+        while not (overview := loops.call(client.directory.describe_run())).open_run:
+            if overview.rejected:
+                raise ValueError(overview.rejected)
+            if deadlines.left_s() <= 0:
+                raise TimeoutError(
+                    f"no run after {timeout:g} s: the cluster is waiting for {overview.waiting_for}"
+                )
+            waiting.note(overview.waiting_for or "the next run")
+            time.sleep(TICK_S)
+        return loops.call(client.directory.run(overview.open_run))
 
 
 def _new_id() -> int:

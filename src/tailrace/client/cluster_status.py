@@ -27,6 +27,8 @@ from tailrace.protocol.wire.documents import Run
 class Survey:
     def __init__(self, directory: Directory) -> None:
         self._directory = directory
+        self._last_seen = "", RunState()
+        """A run and its latest state, which stands in while no worker of the present epoch answers."""
 
     async def status(self) -> Status:
         placement, waiting_for, absent = self._directory.placement, "", []
@@ -43,9 +45,10 @@ class Survey:
                 placement = self._directory.placement
                 stats = await self._probe(placement)
         current = [each for each in stats if each and each.run_state.schedule.epoch == placement.epoch]
-        run_state = max(
-            (each.run_state for each in current), key=lambda each: each.schedule.serial, default=RunState()
-        )
+        if current:
+            latest = max((each.run_state for each in current), key=lambda each: each.schedule.serial)
+            self._last_seen = placement.run, latest
+        run_state = self._last_seen[1] if self._last_seen[0] == placement.run else RunState()
         stall_s = max((each.stall_s for each in current), default=0.0)
         run = _run(await self._directory.run(placement.run), run_state, stall_s) if placement.run else None
         bottleneck = run_state.bottleneck if placement.fed() else ""
@@ -156,7 +159,7 @@ def _run(run: Run, run_state: RunState, stall_s: float) -> RunStatus:
         state,
         run.size,
         arrays,
-        schedule.reached,
+        max(schedule.reached, run.first_step),
         run_state.accepted,
         run_state.skipped,
         stall_s,

@@ -22,6 +22,8 @@ ROW_LABELS = {
     "since": np.float64,
 }
 """A missing `time` or `since` is NaN."""
+EXACT_IN_FLOATS = 2**53
+"""A float64 holds every integer up to this size."""
 
 
 class ValueField(NamedTuple):

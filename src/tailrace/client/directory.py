@@ -7,6 +7,7 @@ from typing import TypeVar
 
 from msgspec.structs import replace
 
+from tailrace.client import deadlines
 from tailrace.errors import ClusterError
 from tailrace.net.calls import PATIENCE_S, Caller
 from tailrace.net.waiting import Waiting
@@ -34,12 +35,14 @@ class Directory:
     async def ask(
         self, question: Message, kind: type[M], payload: Payload = b"", patience_s: float = PATIENCE_S
     ) -> tuple[M, Payload]:
-        """Asks the scheduler, again and again until the client's timeout."""
+        """Asks the scheduler, again and again until the client's timeout or the call's."""
         deadline, waiting = time.monotonic() + self.timeout_s, Waiting()
         while True:
+            patience_s = min(patience_s, max(PATIENCE_S, deadlines.left_s()))
             try:
                 return await self.caller.ask(SCHEDULER, question, kind, payload, patience_s)
             except ClusterError as error:
+                deadlines.raise_if_late(f"the scheduler at {self._scheduler} ({error})")
                 if time.monotonic() >= deadline:
                     raise ClusterError(
                         f"no scheduler at {self._scheduler} after {self.timeout_s:g} s: {error}"

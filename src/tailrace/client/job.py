@@ -56,6 +56,10 @@ class Job(ABC):
         self._directory, self.name, self.id = directory, name, job_id
 
     @property
+    def directory(self) -> Directory:
+        return self._directory
+
+    @property
     @abstractmethod
     def run(self) -> str:
         """The id of the simulation's run that it serves."""
@@ -68,7 +72,7 @@ class Job(ABC):
     @property
     @abstractmethod
     def aborted(self) -> str:
-        """Why the job's run was cut short. It is known once one of the job's analyses is read to its end."""
+        """Why the job's run was cut short. It is empty if it was not, or has not been so far."""
 
     @property
     @abstractmethod
@@ -79,6 +83,10 @@ class Job(ABC):
     @abstractmethod
     def spec(self) -> JobSpec:
         """The compiled job, as the cluster has it."""
+
+    def runs(self) -> list["Job"]:
+        """Its job for each run that the cluster retains, oldest first. A dict's job is its own only one."""
+        return [self]
 
     @abstractmethod
     def labels(self, analysis: str) -> dict[str, Labels]:
@@ -133,8 +141,8 @@ class Job(ABC):
 class Results(ABC):
     """An iterator that can go on after a TimeoutError, a ResultsMissed or a KeyboardInterrupt."""
 
-    def __init__(self, job: Job, analysis: str) -> None:
-        self._job, self._analysis = job, analysis
+    def __init__(self, job: Job, analysis: str, timeout_s: float | None) -> None:
+        self._job, self._analysis, self._timeout_s = job, analysis, timeout_s
         self._tabulated: list[Result] = []
         self.is_strict = True
         """If not, a value that cannot be loaded in this process gives a `failed` result, and no error."""
@@ -156,7 +164,12 @@ class Results(ABC):
     def to_xarray(self, wait: bool = True) -> "xr.Dataset":
         """Reads as `to_pandas` does."""
         rows = list(self._rows(wait))
-        return tables.to_xarray(rows, self._job.labels(self._analysis))
+        labels = {run: self._labels_in(run) for run in {row.run for row in rows}}
+        return tables.to_xarray(rows, labels_by_run=labels)
+
+    @abstractmethod
+    def _labels_in(self, run: str) -> dict[str, Labels]:
+        """Those of the results that it has read of this run."""
 
     @abstractmethod
     def _rows(self, wait: bool) -> Iterator[Result]:

@@ -9,6 +9,7 @@ from typing import Any
 
 from msgspec.structs import replace
 
+from tailrace.client import deadlines
 from tailrace.client.captures.handle import Capture
 from tailrace.client.directory import Directory
 from tailrace.client.items import ItemLostError, ItemReader
@@ -110,12 +111,13 @@ def was_dropped(placement: Placement, peek: Job) -> bool:
     return placement.run == peek.run and not is_listed
 
 
-def read_out(peek: Job, value: Any) -> Any:
+def read_out(peek: Job, value: Any, timeout_s: float | None) -> Any:
     """Returns a peek's value. A large one comes as a capture, and is fetched from the workers."""
     if not isinstance(value, Capture):
         return value
-    peek.cancel()  # Its shards stay, and no more steps are sent for it while they are read.
-    return value.read()[0]
+    with deadlines.within(timeout_s):
+        peek.cancel()  # Its shards stay, and no more steps are sent for it while they are read.
+    return value.read(timeout_s)[0]
 
 
 def first_value(job: Job, timeout_s: float | None, began: float) -> Any:

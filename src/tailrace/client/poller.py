@@ -2,11 +2,12 @@
 
 import asyncio
 import time
-from collections.abc import Callable, Coroutine
-from typing import Any
+from collections.abc import Callable
 
+from msgspec import msgpack
 from msgspec.structs import replace
 
+from tailrace.client import deadlines
 from tailrace.client.directory import Directory
 from tailrace.errors import ClusterError
 from tailrace.net.frames import allocate
@@ -22,16 +23,8 @@ OVERDUE_S = 2 * TIMEOUTS.beat * TICK_S
 
 
 class Poller:
-    def __init__(
-        self,
-        directory: Directory,
-        pipeline: Pipeline,
-        timeout_s: float | None,
-        at_end: Callable[[str, int], Coroutine[Any, Any, None]],
-    ) -> None:
-        """`at_end` gets the address of the worker that said that the results end, and the step where."""
-        self._directory, self._pipeline = directory, pipeline
-        self._timeout_s, self._at_end = timeout_s, at_end
+    def __init__(self, directory: Directory, pipeline: Pipeline, timeout_s: float | None) -> None:
+        self._directory, self._pipeline, self._timeout_s = directory, pipeline, timeout_s
         self._waiting = Waiting()
         self._avoided = ""
         """The address of the coordinator that last failed to answer."""
@@ -43,17 +36,19 @@ class Poller:
 
     async def latest(self) -> int:
         """The step before which every result is written."""
+        return (await self.look(FOREVER)).latest or 0
+
+    async def look(self, step: int) -> m.Records:
+        """How things stand for a reader at `step`. It waits for a coordinator, but for no result."""
         self.restart_timeout()
-        poll = m.Poll(self._pipeline.id, FOREVER, wait=False)
-        return (await self._ask(poll, lambda answer: answer.latest is not None))[0].latest or 0
+        poll = m.Poll(self._pipeline.id, step, wait=False)
+        return (await self._ask(poll, lambda answer: answer.latest is not None))[0]
 
     async def records(self, step: int) -> tuple[m.Records, Payload]:
         """The next answer that has news for a reader at `step`, with the whole of its values."""
         answer, values = await self._ask(m.Poll(self._pipeline.id, step), lambda answer: answer.is_news(step))
         if len(values) < sum(answer.sizes):
             answer, values = await self._rest_of_value(answer, values)
-        if answer.ended:
-            await self._at_end(self._asked, answer.end)
         return answer, values
 
     async def _rest_of_value(self, first: m.Records, part: Payload) -> tuple[m.Records, Payload]:
@@ -68,7 +63,8 @@ class Poller:
             self.restart_timeout()
             poll = m.Poll(self._pipeline.id, step, filled)
             answer, part = await self._ask(poll, lambda answer: answer.is_news(step))
-            if answer.records != first.records:
+            # Records are compared as bytes, because one whose time is NaN does not equal itself.
+            if msgpack.encode(answer.records) != msgpack.encode(first.records):
                 return replace(answer, records=[], sizes=[], ended=False), b""
 
     async def _ask(self, poll: m.Poll, suffices: Callable[[m.Records], bool]) -> tuple[m.Records, Payload]:
@@ -98,6 +94,7 @@ class Poller:
                 asking.cancel()
             if ask_elsewhere and self._asked in self._coordinators():
                 await self._relocate()
+            deadlines.raise_if_late(f"the workers that hold {self._pipeline.name!r}")
             if self._timeout_s is not None and time.monotonic() - self._began >= self._timeout_s:
                 raise TimeoutError(f"{self._pipeline.name!r} had no result within {self._timeout_s:g} s")
 

@@ -4,10 +4,10 @@ import os
 import pickle
 from collections import deque
 from collections.abc import Iterator
-from contextlib import suppress
 from functools import cached_property
 from typing import TYPE_CHECKING
 
+from tailrace.client import deadlines
 from tailrace.client.captures.handle import Capture
 from tailrace.client.captures.remote import RemoteShards
 from tailrace.client.directory import Directory
@@ -33,6 +33,8 @@ class RunJob(Job):
     def __init__(self, directory: Directory, entry: JobEntry) -> None:
         super().__init__(directory, entry.name, entry.id)
         self._entry, self._aborted = entry, ""
+        self._unended = set(entry.by_name())
+        """The analyses that the run's end may still cut short, as far as their readers have seen."""
 
     @property
     def run(self) -> str:
@@ -44,7 +46,16 @@ class RunJob(Job):
 
     @property
     def aborted(self) -> str:
-        return self._aborted
+        listed = (job for job in self._directory.placement.jobs if job.id == self.id)
+        if (entry := next(listed, self._entry)).is_over:
+            return self._aborted or entry.aborted
+        if self._aborted or not self._unended:
+            return self._aborted
+        poller = Poller(self._directory, entry.pipelines[0], self._directory.timeout_s)
+        try:
+            return loops.call(poller.look(FOREVER)).aborted
+        except TimeoutError:
+            raise ClusterError(f"no worker says whether the run of job {self.name!r} was aborted") from None
 
     @cached_property
     def contract(self) -> "Contract":
@@ -61,9 +72,12 @@ class RunJob(Job):
 
     def results(self, analysis: str, start: int | None = None, timeout: float | None = None) -> Results:
         pipeline = self._entry.by_name()[self._known(analysis)]
-        return RunResults(
-            self, pipeline, start or 0, Poller(self._directory, pipeline, timeout, self._explain_end)
-        )
+        return RunResults(self, pipeline, start or 0, timeout)
+
+    def count_published(self, analysis: str, timeout_s: float | None) -> int:
+        pipeline = self._entry.by_name()[self._known(analysis)]
+        answer = loops.call(Poller(self._directory, pipeline, timeout_s).look(0))
+        return len(pipeline.steps.between(answer.step, answer.latest or 0))
 
     def captures(self) -> dict[str, list[Capture]]:
         sources = {
@@ -90,21 +104,13 @@ class RunJob(Job):
     def __repr__(self) -> str:
         return f"Job({self.name!r}, analyses={self.analyses})"
 
-    async def _explain_end(self, coordinator: str, end: int) -> None:
-        """Sets `aborted` and logs a warning if the run was aborted.
-
-        Its results would otherwise look like those of a complete run.
-        """
-        with suppress(ClusterError):
-            run_state = (await self._directory.probe(coordinator)).run_state
-            await self._directory.describe_once()
-            placement = self._directory.placement
-            aborted = next((job.aborted for job in placement.jobs if job.id == self.id), "")
-            if placement.run == self.run and end >= run_state.end:  # The job's entry may not say so yet.
-                aborted = run_state.schedule.aborted
-            if aborted and not self.aborted:
-                self._aborted = aborted
-                logger.warning("The run of job %r was aborted: %s", self.name, aborted)
+    def note_end(self, pipeline: Pipeline, answer: m.Records) -> None:
+        """Logs a warning if the run was aborted, whose results would otherwise look like a complete run's."""
+        if answer.aborted and not self._aborted:
+            self._aborted = answer.aborted
+            logger.warning("The run of job %r was aborted: %s", self.name, answer.aborted)
+        is_end_of_job = answer.end < pipeline.steps.stop
+        self._unended = set() if is_end_of_job else self._unended - {pipeline.name}
 
 
 class RunResults(Results):
@@ -112,9 +118,10 @@ class RunResults(Results):
 
     _job: RunJob
 
-    def __init__(self, job: RunJob, pipeline: Pipeline, step: int, poller: Poller) -> None:
-        super().__init__(job, pipeline.name)
-        self._pipeline, self._step, self._poller = pipeline, int(step), poller
+    def __init__(self, job: RunJob, pipeline: Pipeline, step: int, timeout_s: float | None) -> None:
+        super().__init__(job, pipeline.name, timeout_s)
+        self._pipeline, self._step = pipeline, int(step)
+        self._poller = Poller(job.directory, pipeline, timeout_s)
         self._ready: deque[tuple[m.Record, Payload]] = deque()
         self._ended = False
 
@@ -131,6 +138,10 @@ class RunResults(Results):
     def _rows(self, wait: bool) -> Iterator[Result]:
         self._tabulated.extend(self if wait else self.so_far())
         yield from self._tabulated
+
+    def _labels_in(self, run: str) -> dict[str, Labels]:
+        with deadlines.within(self._timeout_s):
+            return self._job.labels(self._analysis)
 
     def _next_before(self, stop: int) -> Result | None:
         """The next result, or None if the analysis has none left before the step `stop`."""
@@ -181,4 +192,6 @@ class RunResults(Results):
         for record, size in zip(answer.records, answer.sizes, strict=True):
             self._ready.append((record, values[used : used + size]))
             used += size
+        if answer.ended:
+            self._job.note_end(self._pipeline, answer)
         self._ended = answer.ended

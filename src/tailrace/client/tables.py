@@ -1,12 +1,12 @@
 """Results as pandas and xarray objects, with a row for each step. xarray needs the `tables` extra."""
 
-from collections.abc import Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from typing import TYPE_CHECKING, Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
-from tailrace.client.columns import ROW_LABELS, Axes, fields_of, row_labels, unmasked
+from tailrace.client.columns import EXACT_IN_FLOATS, ROW_LABELS, Axes, fields_of, row_labels, unmasked
 from tailrace.protocol.arrays.labels import Labels
 
 if TYPE_CHECKING:
@@ -21,6 +21,15 @@ class _Column(NamedTuple):
     cells: dict[int, Any]
     """By row. A step without a value has no cell."""
 
+    @property
+    def has_large_integers(self) -> bool:
+        """Whether it has integers that a float64 would round."""
+        arrays = (np.asarray(cell) for cell in self.cells.values() if not isinstance(cell, float))
+        return any(
+            array.dtype.kind in "iu" and ((array > EXACT_IN_FLOATS) | (array < -EXACT_IN_FLOATS)).any()
+            for array in arrays
+        )
+
 
 def to_pandas(results: Iterable["Result"]) -> "pd.DataFrame":
     """A frame indexed by step, with a column for each field of the value. An array stays in one cell."""
@@ -28,22 +37,30 @@ def to_pandas(results: Iterable["Result"]) -> "pd.DataFrame":
 
     rows = list(results)
     frame = pd.DataFrame(row_labels(rows))
-    for name, column in _columns(rows, {}).items():
+    for name, column in _columns(rows, None).items():
         cells = pd.Series(column.cells)
+        if cells.dtype.kind in "fc" and column.has_large_integers:
+            cells = pd.Series(column.cells, dtype=object)
         # Nullable types keep counts whole and flags boolean on the steps that have no value.
         frame[name] = cells.convert_dtypes() if cells.dtype.kind in "biu" else cells
     return frame.set_index("step")
 
 
-def to_xarray(results: Iterable["Result"], labels: Mapping[str, Labels] | None = None) -> "xr.Dataset":
+def to_xarray(
+    results: Iterable["Result"],
+    labels: Mapping[str, Labels] | None = None,
+    labels_by_run: Mapping[str, Mapping[str, Labels]] | None = None,
+) -> "xr.Dataset":
     """A dataset along `step`, with a variable for each field of the value.
 
-    A missing number is NaN. A missing flag is False, since NaN would count as true.
+    A missing number is NaN. A missing flag is False, since NaN would count as true. A field whose labels
+    differ from run to run goes on as `value#2`, as in a recording.
     """
     import xarray as xr
 
     rows = list(results)
-    along_step, columns = row_labels(rows), _columns(rows, labels or {})
+    along_step = row_labels(rows)
+    columns = _columns(rows, lambda run: (labels_by_run or {}).get(run, labels or {}))
     axes, variables = Axes(), {}
     for name, column in columns.items():
         stack = _stack(name, column, rows)
@@ -57,11 +74,18 @@ def to_xarray(results: Iterable["Result"], labels: Mapping[str, Labels] | None =
     return xr.Dataset(variables, {name: ("step", label) for name, label in along_step.items()} | coords)
 
 
-def _columns(rows: list["Result"], labels: Mapping[str, Labels]) -> dict[str, _Column]:
+def _columns(
+    rows: list["Result"], labels_in: Callable[[str], Mapping[str, Labels]] | None
+) -> dict[str, _Column]:
+    """Without `labels_in`, which gives a run's labels, each field has one column."""
     columns: dict[str, _Column] = {}
     for position, row in enumerate(rows):
-        for field in fields_of(row.value, labels):
-            columns.setdefault(field.name, _Column(field.labels, {})).cells[position] = unmasked(field.value)
+        for field in fields_of(row.value, labels_in(row.run) if labels_in else {}):
+            name, number, labels = field.name, 1, field.labels if labels_in else None
+            while name in columns and (position in columns[name].cells or columns[name].labels != labels):
+                number += 1
+                name = f"{field.name}#{number}"
+            columns.setdefault(name, _Column(labels, {})).cells[position] = unmasked(field.value)
     return columns
 
 
@@ -73,4 +97,8 @@ def _stack(name: str, column: _Column, rows: list["Result"]) -> NDArray[Any]:
             f"{name!r} has the shape {shape} on step {step} and {other_shape} on step {other_step}, "
             "but xarray needs one shape; use to_pandas, which keeps each array as it is"
         )
-    return np.array(list(column.cells.values()))
+    stack = np.array(cells := list(column.cells.values()))
+    becomes_float = stack.dtype.kind in "fc" or (stack.dtype.kind in "iu" and len(cells) < len(rows))
+    if becomes_float and column.has_large_integers:
+        return np.array([np.asarray(cell).tolist() for cell in cells], object)
+    return stack

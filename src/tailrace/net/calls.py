@@ -54,7 +54,7 @@ class Caller:
     def __init__(self, scheduler: str) -> None:
         self._locator = Locator(scheduler, longest_pause_s=0)  # Clients are few, and a user is waiting.
         self._idle: dict[str, list[_Channel]] = defaultdict(list)
-        self._closed = False
+        self.is_closed = False
 
     @property
     def token(self) -> str:
@@ -70,7 +70,7 @@ class Caller:
         patience_s: float = PATIENCE_S,
     ) -> tuple[M, Payload]:
         """Raises ClusterError if the link breaks, or if no byte comes for `patience_s`."""
-        if self._closed:
+        if self.is_closed:
             raise ValueError("the client is closed")
         ask_at = partial(self._ask_at, address, question, payload, patience_s)
         if address != SCHEDULER:
@@ -93,7 +93,7 @@ class Caller:
                 channel.connection.close()
 
     def close(self) -> None:
-        self._closed = True
+        self.is_closed = True
         self.forget(set())
 
     async def _ask_at(
@@ -127,7 +127,7 @@ class Caller:
                 task.cancel()
         channel.answer = asyncio.get_running_loop().create_future()
         self._idle[address].append(channel)
-        if self._closed:
+        if self.is_closed:
             self.close()
         return answer
 

@@ -6,9 +6,9 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from tailrace.client.columns import EXACT_IN_FLOATS
+
 TEXT = np.dtypes.StringDType()
-EXACT_IN_FLOATS = 2**53
-"""A float64 holds every integer up to this size."""
 
 
 def storable(value: Any) -> NDArray[Any]:

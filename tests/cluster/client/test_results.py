@@ -109,3 +109,14 @@ def test_the_analyst_hears_once_that_the_simulation_crashed(caplog):
     assert (code, len(out.splitlines())) == (1, 2)
     assert "rank 0 vanished" in err
     assert caplog.messages.count("The run of job 'doomed' was aborted: rank 0 vanished") == 1
+
+
+def test_a_value_that_comes_in_slices_may_have_nan_as_its_time(cluster, client):
+    field = np.arange(200_000.0)
+    arrays = {"x": tailrace.Block(field.shape, (0,), field.shape, float)}
+    with tailrace.Bridge(cluster.address, rank=0, size=1, arrays=arrays) as bridge:
+        job = client.submit({"all": client.array("x")})
+        assert bridge.wait_for_analysis(60)
+        bridge.put({"x": field}, time=np.nan).wait(60)
+    (result,) = job.results("all", timeout=60)
+    assert np.isnan(result.time) and np.array_equal(result.value, field)

@@ -89,3 +89,15 @@ def test_a_result_that_was_pickled_before_it_had_since_opens_whole():
     assert pickle.loads(pickled_by_0_4) == Result(3, 1.5, "ok", 2.0, "", "r", since=None)
     current = Result(3, 1.5, "ok", 2.0, "", "r", since=1)
     assert pickle.loads(pickle.dumps(current)) == current
+
+
+@pytest.mark.parametrize("large", [2**60 + 1, -(2**60) - 1, np.uint64(2**64 - 3), np.array([1, 2**60 + 1])])
+def test_large_integers_stay_exact_beside_missing_steps(large):
+    values = to_xarray(with_gaps(large, large + 1))["value"]
+    assert values.values[[1, 4]].tolist() == [np.asarray(each).tolist() for each in (large, large + 1)]
+    assert values.dropna("step").step.values.tolist() == [2, 8]
+
+
+def test_a_large_integer_stays_exact_beside_a_float():
+    assert to_xarray(with_gaps(2**60 + 1, 0.5))["value"].values[[1, 4]].tolist() == [2**60 + 1, 0.5]
+    assert to_pandas(with_gaps(2**60 + 1, 0.5))["value"].dropna().tolist() == [2**60 + 1, 0.5]

@@ -10,6 +10,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from tailrace.client import deadlines
 from tailrace.client.captures.shards import ShardSource, Sink, place
 from tailrace.net.system import limits
 from tailrace.protocol.state.captures import CaptureIndex, Event, ShardPlan
@@ -36,20 +37,25 @@ class Capture:
         return _size_bytes(self._source.plan, len(self.steps))
 
     def read(self, timeout: float | None = None) -> NDArray[Any]:
-        """The whole capture, with its steps on axis 0. Waits `timeout` seconds for steps still to come."""
-        plan, steps = self._source.plan, self._source.final_steps(self._event, timeout)
+        """The whole capture, with its steps on axis 0. Waits `timeout` seconds for steps or workers."""
+        plan, steps = self._completed(timeout)
         require_memory(_size_bytes(plan, len(steps)), "the capture", "write it to a file with save(path)")
         values = np.empty((len(steps), *plan.shape), plan.dtype)
-        self._source.deliver(self._event, steps, partial(place, values, steps))
+        self._source.deliver(self._event, steps, partial(place, values, steps), timeout)
         return values
 
     def save(self, path: str | PathLike[str], timeout: float | None = None) -> None:
         """Writes a new Zarr store that `xarray.open_zarr` opens. It holds only a few chunks in memory."""
         from tailrace.client.captures.files import writing  # It needs the `tables` extra.
 
-        steps = self._source.final_steps(self._event, timeout)
-        with writing(Path(path), self._source.plan, self.step, steps) as sink:
-            self._source.deliver(self._event, steps, sink)
+        plan, steps = self._completed(timeout)
+        with writing(Path(path), plan, self.step, steps) as sink:
+            self._source.deliver(self._event, steps, sink, timeout)
+
+    def _completed(self, timeout_s: float | None) -> tuple[ShardPlan, list[int]]:
+        with deadlines.within(timeout_s):
+            plan = self._source.plan
+        return plan, self._source.final_steps(self._event, timeout_s)
 
     def __repr__(self) -> str:
         return f"Capture(step={self.step})"
@@ -80,7 +86,7 @@ class HeldShards:
     def final_steps(self, event: Event, timeout_s: float | None) -> list[int]:
         return self.expected_steps(event)
 
-    def deliver(self, event: Event, steps: Sequence[int], sink: Sink) -> None:
+    def deliver(self, event: Event, steps: Sequence[int], sink: Sink, timeout_s: float | None) -> None:
         for step in steps:
             for shard, payload in self._shards[step]:
                 sink(step, shard.time, shard.parts, payload)

@@ -7,6 +7,7 @@ from contextlib import suppress
 from functools import cached_property
 from itertools import product
 
+from tailrace.client import deadlines
 from tailrace.client.captures.shards import Sink
 from tailrace.client.directory import Directory
 from tailrace.client.items import ItemLostError, ItemReader
@@ -47,20 +48,23 @@ class RemoteShards:
         return [*event.steps, *([] if self._ended else to_come[: event.owed])]
 
     def final_steps(self, event: Event, timeout_s: float | None) -> list[int]:
-        if self._is_open(event):
-            loops.call(self._catch_up())
+        with deadlines.within(timeout_s):
+            if self._is_open(event):
+                loops.call(self._catch_up())
+            left_s = None if timeout_s is None else deadlines.left_s()
         try:
-            loops.call(asyncio.wait_for(self._complete(event), timeout_s))
+            if self._is_open(event):
+                loops.call(asyncio.wait_for(self._complete(event), left_s))
         except TimeoutError:
             owed = self._latest(event).owed
             raise TimeoutError(f"the capture still lacks {owed} later steps after {timeout_s:g} s") from None
         self._require_held(event)
         return list(self._latest(event).steps)
 
-    def deliver(self, event: Event, steps: Sequence[int], sink: Sink) -> None:
+    def deliver(self, event: Event, steps: Sequence[int], sink: Sink, timeout_s: float | None) -> None:
         places = product(steps, self.plan.size_bytes)
         keys = (m.Key(m.Kind.SHARD, step, partition, self._pipeline.id) for step, partition in places)
-        loops.call(self._deliver(event, keys, sink))
+        loops.call(self._deliver(event, keys, sink, timeout_s))
 
     def _latest(self, event: Event) -> Event:
         return (self._watermark.capture_index and self._watermark.capture_index.event_at(event.step)) or event
@@ -111,7 +115,7 @@ class RemoteShards:
         return max(answer.step, answer.oldest, self._watermark.step)
 
     def _poller(self) -> Poller:
-        return Poller(self._directory, self._pipeline, None, lambda *_: asyncio.sleep(0))
+        return Poller(self._directory, self._pipeline, None)
 
     def _placed_pipeline(self) -> Pipeline:
         if (pipeline := self._directory.placement.pipelines().get(self._pipeline.id)) is None:
@@ -120,10 +124,13 @@ class RemoteShards:
             )
         return pipeline
 
-    async def _deliver(self, event: Event, keys: Iterator[m.Key], sink: Sink) -> None:
+    async def _deliver(
+        self, event: Event, keys: Iterator[m.Key], sink: Sink, timeout_s: float | None
+    ) -> None:
         async def take_turns() -> None:
             for key in keys:
-                copy, payload = await self._read(event, key)
+                with deadlines.within(timeout_s):
+                    copy, payload = await self._read(event, key)
                 await asyncio.to_thread(sink, key.step, copy.time, copy.parts, payload)
 
         readers = [asyncio.create_task(take_turns()) for _ in range(PARALLEL_READS)]
@@ -148,6 +155,7 @@ class RemoteShards:
                 raise CaptureLost(
                     f"the capture of step {event.step} was lost with both workers that held a part of it"
                 ) from None
+            deadlines.raise_if_late("the workers that hold the capture")
             await asyncio.sleep(TICK_S)
             await self._catch_up()
             self._require_held(event)

@@ -29,7 +29,8 @@ class ShardSource(Protocol):
     def final_steps(self, event: Event, timeout_s: float | None) -> list[int]:
         """Waits until the event has all the steps that it will get."""
 
-    def deliver(self, event: Event, steps: Sequence[int], sink: Sink) -> None: ...
+    def deliver(self, event: Event, steps: Sequence[int], sink: Sink, timeout_s: float | None) -> None:
+        """The timeout bounds the wait for each shard whose holders do not answer."""
 
 
 def place(

@@ -175,6 +175,12 @@ def surviving(segments: Sequence[Segment]) -> dict[str, int]:
     return stops
 
 
+def surviving_in(segments: Sequence[Segment], run: str) -> dict[str, int]:
+    """As `surviving`, while that run was the latest. One that is not among them stands for the last."""
+    count = next((n + 1 for n, segment in enumerate(segments) if segment.run == run), len(segments))
+    return surviving(segments[:count])
+
+
 def usable(history: History, analysis: str) -> list[Snapshot]:
     """The analysis' states that hold no step outside the latest run's history, the furthest last."""
     stops = surviving(history.segments)

@@ -671,6 +671,8 @@ class Records(Message):
     """The results before this step are written. None from a worker that cannot tell at the moment."""
     end: int = FOREVER
     """The step at which the results end, once that is known."""
+    aborted: str = ""
+    """With `end`: why the job's run was cut short, if it was."""
 
     def is_news(self, asked: int) -> bool:
         return bool(self.records) or self.ended or self.step != asked or self.oldest > self.step >= 0

@@ -101,11 +101,20 @@ class ResultStore:
         asked = poll.step if poll.step >= 0 else max(log.oldest, latest + poll.step * pipeline.steps.stride)
         step = max(first, asked)
         answer = m.Records(step, oldest=log.oldest, ended=step >= end, latest=latest, end=end)
+        answer.aborted = self._why_aborted(pipeline) if end != FOREVER or answer.ended else ""
         if not log.oldest <= step < end:
             return answer, nothing
         # Only the coordinator can say that a result is gone for good.
         answer.ask_elsewhere = pipeline.coordinators[0] != self._view.me and bool(log.gap_at(step, committed))
         return answer, takewhile(lambda found: found[0].start < end, self._visible_from(pipeline, step))
+
+    def _why_aborted(self, pipeline: Pipeline) -> str:
+        """A job that was cancelled or replaced before its run's end has not been cut short."""
+        if pipeline.ended or pipeline.draining:
+            jobs = self._view.placement.jobs
+            return next(job.aborted for job in jobs if any(each.id == pipeline.id for each in job.pipelines))
+        run_state = self._view.run_state
+        return run_state.schedule.aborted if run_state.cursors[pipeline.id].end >= run_state.end else ""
 
     def _is_dropped(self, pipeline: int, step: int) -> bool:
         return pipeline not in self._logs or step < self._logs[pipeline].oldest

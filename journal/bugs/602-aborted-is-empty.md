@@ -1,0 +1,33 @@
+# 602: `job.aborted` is empty after an aborted run
+
+State: partly fixed. Harm: wrong. Found by the clients' tester.
+
+## How it showed
+
+A rank closed with `failure="blew up"`. `job.aborted` was empty until some results had been read to their end, and stayed empty if the scheduler was down at that moment.
+
+Already known: `sys.exit(1)` outside `with Bridge(...)` shows as a clean close.
+
+## Cause
+
+The property only returned what a reader had noted at its end. To note it, the reader asked a worker and the scheduler two more questions, and ignored any failure of those.
+
+## Fix
+
+The coordinator's answer that ends the results now says why the run was aborted, so a reader cannot get the one without the other. If no reader has reached the end, the property asks the coordinator. It raises `ClusterError` if none answers within the client's timeout. A recipe answers for its latest run, and no longer for the last one that it happened to have seen.
+
+**Still open:** `sys.exit(1)` outside `with`. Python tells `atexit` handlers nothing of the status.
+
+## Test
+
+`test_a_job_knows_that_its_run_was_aborted_unread_and_without_the_scheduler` in `tests/cluster/client/test_runs_and_outages.py`.
+
+## Cost
+
+A field in `Records`. Asking a job that runs costs a round trip to a worker, and so needs an open client.
+
+## What did not work
+
+The first version filled the field in only if the poll began at the end. A batch of records can reach the end too, so a reader that came late still heard nothing. The bug's case passed with that version, and the test did not.
+
+Wrapping `sys.exit` was considered and not tried. It misses `raise SystemExit`, and would abort a run whose script catches the exception.

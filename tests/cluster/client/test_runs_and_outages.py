@@ -1,0 +1,165 @@
+"""What a client says across runs and replacements, and while the scheduler or the workers are away."""
+
+import json
+import os
+import signal
+from contextlib import contextmanager
+
+import numpy as np
+import pytest
+
+import tailrace
+from tests.cluster.commands import Command
+from tests.promises.harness.company import gated
+from tests.system import PATIENCE_S, eventually
+
+
+@pytest.fixture
+def cluster():
+    with tailrace.LocalCluster(workers=2) as cluster:
+        yield cluster
+
+
+@contextmanager
+def simulation(cluster, first_step=0, **labels):
+    """Yields the bridge, and a function that puts one step for each of its arguments."""
+    arrays = {"u": tailrace.Block((2,), (0,), (2,), float, **labels)}
+    with tailrace.Bridge(cluster.address, rank=0, size=1, arrays=arrays, first_step=first_step) as bridge:
+
+        def put(*values):
+            for value in values:
+                assert bridge.wait_for_analysis(PATIENCE_S)
+                assert bridge.put({"u": np.full(2, value, float)}).wait(PATIENCE_S) == "accepted"
+
+        yield bridge, put
+
+
+@contextmanager
+def paused(processes):
+    pids = [pid for process in processes for pid in process.pids]
+    for pid in pids:
+        os.kill(pid, signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        for pid in pids:
+            os.kill(pid, signal.SIGCONT)
+
+
+def field(arrays):
+    return {"u": arrays["u"]}
+
+
+def test_a_job_knows_that_its_run_was_aborted_unread_and_without_the_scheduler(cluster, client):
+    with simulation(cluster) as (bridge, put):
+        jobs = [
+            client.submit(field(client.arrays())),
+            client.submit(field),
+            client.submit(field(client.arrays())),
+        ]
+        put(0, 1)
+        assert [job.aborted for job in jobs] == ["", "", ""]
+        with tailrace.Client(cluster.address) as other:
+            unread, cancelled = other.job(jobs[0].name), jobs.pop()
+            cancelled.cancel()
+            bridge.close(failure="blew up")
+            eventually(lambda: all("blew up" in job.aborted for job in jobs))
+            cluster.scheduler.kill()
+            assert len(list(unread.results("u", timeout=PATIENCE_S))) == 2
+    assert "blew up" in unread.aborted and not cancelled.aborted
+
+
+def test_a_recipes_table_keeps_each_runs_labels_and_a_negative_start_reaches_earlier_runs(cluster, client):
+    job = client.submit(field)
+    for steps, r, units in ((0, 1, 2), [0, 1], "V"), ((3, 4), [10, 20], "kV"), ((5,), [0, 1], "V"):
+        with simulation(cluster, steps[0], dims=("r",), coords={"r": r}, units=units) as (_, put):
+            put(*steps)
+    table = job.results("u").to_xarray()
+    found = {
+        each.attrs["units"]: (each[each.dims[1]].values.tolist(), each.dropna("step").step.values.tolist())
+        for each in table.data_vars.values()
+    }
+    assert found == {"V": ([0, 1], [0, 1, 2, 5]), "kV": ([10, 20], [3, 4])}
+    for count in range(1, 8):
+        assert [each.step for each in job.results("u", start=-count).so_far()] == [*range(6)][-count:]
+
+
+def test_a_table_so_far_goes_past_a_run_that_hangs_and_gets_its_rows_later(cluster, client, tmp_path):
+    gate = tmp_path / "gate"
+    gate.touch()
+
+    def recipe(arrays):
+        u = arrays["u"]
+        return {"u": (gated(u, gate) if u.units == "hangs" else u).max(axis=1)}
+
+    job = client.submit(recipe)
+    results = job.results("u", timeout=PATIENCE_S / 4)
+    with simulation(cluster, units="hangs") as (_, put):
+        put(0)
+    with simulation(cluster, 1) as (_, put):
+        put(1, 2)
+    assert len(list(job.latest().results("u"))) == 2
+    assert results.to_pandas(wait=False).value.tolist() == [1, 2]
+    gate.unlink()
+    assert results.to_pandas().value.tolist() == [0, 1, 2]
+
+
+def test_a_calls_timeout_holds_while_the_scheduler_is_away(cluster):
+    """The client's own timeout would raise ClusterError."""
+    with tailrace.Client(cluster.address, timeout=30) as client, simulation(cluster) as (_, put):
+        u, job = client.array("u"), client.submit(field)
+        put(7)
+        next(job.results("u"))
+        with paused([cluster.scheduler]):
+            assert next(job.results("u", timeout=PATIENCE_S)).value.tolist() == [7, 7]
+            for call in client.array, lambda _, timeout: client.peek(u, timeout), job.results:
+                with pytest.raises(TimeoutError):
+                    call("unknown", timeout=0.1)
+
+
+def test_a_captures_timeout_holds_and_the_status_keeps_its_counts_while_the_workers_are_away(
+    cluster, client, tmp_path
+):
+    with simulation(cluster) as (_, put):
+        u = client.array("u")
+        job = client.submit({"kept": tailrace.capture(u, when=u.max(axis=1) > 0, after=1)})
+        put(0, 1, 0, 1)
+        eventually(lambda: len(job.captures()["kept"]) == 2 and client.status().run.accepted == 4)
+        complete, lacking = job.captures()["kept"]
+        assert complete.read(timeout=0).shape == (2, 2)
+        with paused(cluster.workers):
+            with pytest.raises(TimeoutError):
+                lacking.read(timeout=0.1)
+            with pytest.raises(TimeoutError):
+                complete.save(tmp_path / "capture.zarr", timeout=0.1)
+            status = client.status()
+    assert (status.state, status.run.step, status.run.accepted) == ("recovering", 4, 4)
+
+
+@pytest.mark.parametrize("is_recipe", [False, True])
+def test_watch_follows_a_replacement_at_once_though_the_old_job_hangs(cluster, client, tmp_path, is_recipe):
+    gate, mail = tmp_path / "gate", tmp_path / "mail"
+
+    def submit(array_of, **options):
+        def recipe(arrays):
+            return {"hot": tailrace.alert(array_of(arrays["u"]), above=1)}
+
+        client.submit(recipe if is_recipe else recipe(client.arrays()), name="job", **options)
+
+    with Command("watch", cluster.address, "job", "--on-alert", f"cat >> {mail}") as watch:
+        with simulation(cluster) as (_, put):
+            submit(lambda u: gated(u, gate))
+            put(0)
+            watch.line("quiet")
+            gate.touch()
+            put(0)
+            submit(lambda u: u, replace=True)
+            # The steps that were already on offer still go to the old job.
+            eventually(lambda: put(0) or any(each.state == "running" for each in client.status().jobs[1:]))
+            first_step = client.status().jobs[-1].first_step
+            put(*[0] * max(0, first_step - client.status().run.step), 5)
+            watch.line("FIRED")
+            gate.unlink()
+        client.job("job").cancel()
+        assert watch.wait() == 0
+    assert [json.loads(line)["value"]["peak"] for line in mail.read_text().splitlines()] == [5]
