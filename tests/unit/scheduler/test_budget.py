@@ -81,6 +81,13 @@ def test_each_job_is_charged_for_its_own_copy_of_a_static_array():
     assert "static arrays" in shortfall([1, 2, 3, 4, 5, 6])
 
 
+def test_large_results_are_charged_to_the_workers_that_may_come_to_hold_them():
+    analyses = [reading(1, result_bytes=50 * MB)] * 6
+    assert "results" in plan(analyses, limits=[500 * MB] * 2).shortfall
+    assert not plan(analyses[:2], limits=[500 * MB] * 2).shortfall
+    assert not plan(analyses, limits=[500 * MB] * 16).shortfall
+
+
 def test_a_recipe_has_room_for_a_restored_state_beside_the_whole_of_its_next():
     def room(**changes):
         state = {"state_bytes": dict.fromkeys(range(RANKS), 5 * MB), "snapshots": 1}

@@ -125,14 +125,18 @@ def _compile(analyses: Mapping[str, Reaction], is_resumable: bool) -> AnalysisSp
         shards=shard_plan,
         states=resumable.with_history(states, graph, tasks, expressions) if is_resumable else states,
         renewed_bytes=renewed_bytes,
+        result_bytes=min(MAX_RESULT_BYTES, sum(map(_result_bytes, arrays.values()))),
         index_lists={digest: graph.index_lists[digest] for digest in listed},
     )
 
 
+def _result_bytes(array: VirtualArray) -> int:
+    return sum(x.nbytes for x in nested.split(array.step, Expression)[1])
+
+
 def _result(graph: Graph, name: str, array: VirtualArray) -> Task:
     skeleton, expressions = nested.split(array.step, Expression)
-    nbytes = sum(x.nbytes for x in expressions)
-    if nbytes > MAX_RESULT_BYTES:
+    if (nbytes := _result_bytes(array)) > MAX_RESULT_BYTES:
         raise ValueError(f"analysis {name!r}: {program.too_large(nbytes)}")
     values = [gather(graph, _published(x), tuple(map(range, x.shape)), 0, COORDINATOR) for x in expressions]
     return graph.add(CALL, (nested.fill, skeleton), values, 0, COORDINATOR)

@@ -229,6 +229,8 @@ class AnalysisSpec(Struct, frozen=True):
     """For a recipe's analysis: a digest of what it computes, whatever the decomposition."""
     index_lists: dict[str, bytes] = {}
     """By digest: the lists that its reads name."""
+    result_bytes: int = 0
+    """The size of a step's result, as far as that is known before it is computed."""
 
 
 class JobSpec(Struct, frozen=True):

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from tailrace.protocol.control.placement import JobEntry, Pipeline, Watermark
 from tailrace.protocol.control.progress_report import ProgressReport
 from tailrace.protocol.control.run_state import Cursor, RunState, Skip
+from tailrace.protocol.wire.documents import LEAST_SLOTS
 from tailrace.scheduler.flow.credit import UNREADY, active_pipelines, kept_lags, outgrows_slots, top_pipelines
 from tailrace.scheduler.placement.memory_plan import Budget
 
@@ -186,7 +187,9 @@ def _guarded_slots(run_state: RunState, running: Sequence[JobEntry], budget: Bud
     active = active_pipelines(run_state, running)
     top = top_pipelines(active, budget)
     bulky = [level for level in active.values() if any(each.id not in budget.summarised for each in level)]
-    may_fill = len(bulky) > 1 or (bulky and outgrows_slots(top, active, budget))
+    may_fill = len(bulky) > 1 or (
+        bulky and (budget.slots < LEAST_SLOTS or outgrows_slots(top, active, budget))
+    )
     return budget.slots if may_fill and len(active) > 1 else 0
 
 

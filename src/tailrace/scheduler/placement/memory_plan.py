@@ -140,6 +140,7 @@ class _Loads:
         shares = [memory.divide(limit) for limit in self.limits.tolist()]
         self.data: Bytes = np.array([share.data_bytes for share in shares], np.float64)
         self.tasks: Bytes = np.array([share.task_bytes for share in shares], np.float64)
+        self.results: Bytes = np.array([share.result_bytes for share in shares], np.float64)
         self.common: Bytes = np.array([share.common_bytes for share in shares], np.float64)
         self.working = (self._weights > 0) | self._stands_by
         machines = [member.machine for member in placement.members]
@@ -220,7 +221,16 @@ class _Loads:
                 state += self.of_partitions({COORDINATOR: round(spec.manifest.nbytes, -6)}, copies=2)
                 tasks += 3 * spec.manifest.nbytes / max(1, self._count - 1)
             scratch = np.maximum(scratch, self.of_partitions(spec.scratch_bytes, copies=1))
-        return state, tasks + scratch
+        return state + self._large_results(), tasks + scratch
+
+    def _large_results(self) -> Bytes:
+        """What the results on each worker may take beyond their own share of its memory.
+
+        Both coordinators of a pipeline keep its latest result, and the next one arrives beside that.
+        """
+        sizes = sorted((claim.spec.result_bytes for claim in self._demand.claims), reverse=True)
+        pipelines = ceil(len(sizes) * self._after_loss[1].max()) + 1
+        return np.maximum(0, 2 * sum(sizes[:pipelines]) - self.results)
 
     def second_copy(self, sizes: Bytes) -> Bytes:
         return self.of_ranks(sizes, copies=2) - self.of_ranks(sizes, copies=1)
@@ -304,8 +314,8 @@ def _plan(loads: _Loads, demand: Demand, *, is_tight: bool = False) -> Budget:
         shortfall = (
             f"a worker would need a memory limit of {_mb(needed_bytes)} and has {_mb(loads.limits[tight])}: "
             f"a step of {_mb(step[tight])} (with cover for a lost {loads.covered}), {for_hang}"
-            f"{_mb(lagged[tight])} of earlier steps and {_mb(state[tight])} of state "
-            f"and static arrays must fit in {_mb(data[tight])} of it. {way_out}"
+            f"{_mb(lagged[tight])} of earlier steps and {_mb(state[tight])} of state, "
+            f"static arrays and results must fit in {_mb(data[tight])} of it. {way_out}"
         )
     elif tasks[cramped] > loads.tasks[cramped]:
         shortfall = (
