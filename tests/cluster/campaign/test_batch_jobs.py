@@ -305,3 +305,20 @@ def test_a_refused_replacement_leaves_the_recipe_whole(cluster, client, keeping,
             put(bridge, range(2, 4))
         simulate(cluster.address, range(2, 6))
         eventually(lambda: values(tmp_path / "kept") == sums(6))
+
+
+def test_a_replacement_that_the_run_never_reaches_claims_no_later_step(cluster, client, tmp_path):
+    def analyses(arrays):
+        return {"sum": tailrace.scan(lambda total, now: (total + now,) * 2, 0.0, arrays["u"][:, 0])}
+
+    client.submit(analyses, name="edge")
+    with bridge_at(cluster.address, 0) as bridge:
+        put(bridge, range(3))
+        job = client.submit(analyses, name="edge", replace=True)
+    assert not list(job.latest().results("sum", timeout=60))
+    eventually(lambda: client.status().jobs[-1].state == "waiting")
+    job.save(tmp_path)
+    job.cancel()
+    job = client.submit(analyses, name="edge", resume=tmp_path)
+    simulate(cluster.address, [4])
+    assert "left out" in next(job.results("sum", timeout=60)).reason

@@ -10,7 +10,7 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from tailrace.protocol.control.jobs import JobSpec
+from tailrace.protocol.control.jobs import FOREVER, JobSpec
 from tailrace.protocol.control.placement import (
     RESUMED,
     Attempt,
@@ -21,7 +21,7 @@ from tailrace.protocol.control.placement import (
     Watermark,
 )
 from tailrace.protocol.state import lineage
-from tailrace.protocol.state.snapshots import Clock, History, RestoreSource
+from tailrace.protocol.state.snapshots import Clock, History, RestoreSource, Snapshot
 from tailrace.protocol.state_machine import Payload
 from tailrace.protocol.wire import documents
 from tailrace.protocol.wire.campaign_messages import Compiled, Pin, Pinned, Propose
@@ -260,7 +260,7 @@ class Campaigns:
                 ended = [
                     each
                     for pipeline in job.pipelines
-                    for each in restore_sources.states_of(job, pipeline, pipeline.resume)
+                    for each in self._states_of(job, pipeline, pipeline.resume)
                 ]
                 history = History(campaign.history.segments, [*campaign.history.snapshots, *ended])
                 self._table.put_campaign(replace(campaign, history=history))
@@ -318,6 +318,12 @@ class Campaigns:
     def _watermark(self, pipeline: Pipeline) -> Watermark:
         return self._registry.admission.run_state.watermark_of(pipeline)
 
+    def _states_of(self, job: JobEntry, pipeline: Pipeline, watermark: Watermark) -> Iterator[Snapshot]:
+        """A replacement may have been due to begin past its run's end, and its state says nothing of that."""
+        run, run_state = self._registry.run, self._registry.admission.run_state
+        end = run_state.end if run and run.id == job.run else FOREVER
+        return restore_sources.states_of(job, pipeline, replace(watermark, step=min(watermark.step, end)))
+
     def _with_live_states(self, campaign: Campaign, reached: int) -> History:
         """The campaign's history with its running pipelines' states, as if the run were at step `reached`."""
         run, history = self._registry.run, campaign.history
@@ -325,7 +331,7 @@ class Campaigns:
         live = [
             each
             for job, pipeline in pipelines
-            for each in restore_sources.states_of(job, pipeline, self._watermark(pipeline))
+            for each in self._states_of(job, pipeline, self._watermark(pipeline))
         ]
         states = [*history.snapshots, *live]
         # Noting each checkpoint as it comes would change the placement, which all workers must then be sent.
