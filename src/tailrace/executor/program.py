@@ -7,8 +7,10 @@ executor therefore unpickles its own partitions' tasks and what they use, and no
 import io
 import pickle
 from collections.abc import Callable, Iterable, Iterator, Mapping
+from contextlib import contextmanager
 from enum import Enum
 from functools import cache
+from importlib.metadata import version
 from typing import Any, TypeAlias
 
 from msgspec import msgpack
@@ -36,6 +38,8 @@ SHARD    (dtype, boxes): the partition's shard of a capture. The inputs are the 
 
 Record: TypeAlias = tuple[int, int, tuple[Any, ...], tuple[int, ...], tuple[int, ...], int]
 """A task's number, kind, details and inputs, the other partitions that use it, and its estimated bytes."""
+
+DASK_VERSION = version("dask")
 
 REMARK = -1
 """In a resumed state, in the place of a slot's number: the reason that the first step's result is to have."""
@@ -91,8 +95,9 @@ def dump(partitions: Mapping[int, list[Record]]) -> Program:
 
     pickled = {}
     for partition, records in partitions.items():
-        # The modules come first, so that they are in place when a function is looked up in one.
-        Pickler(file := io.BytesIO(), pickle.HIGHEST_PROTOCOL).dump((own_modules.to_send(), records))
+        (file := io.BytesIO()).write(f"{DASK_VERSION}\n".encode())
+        # The modules come before the tasks, so that they are in place when a function is looked up in one.
+        Pickler(file, pickle.HIGHEST_PROTOCOL).dump((own_modules.to_send(), records))
         pickled[partition] = file.getvalue()
     return Program(pickled, uses, {number: bytecode.dumps(value) for number, value in shared.values()})
 
@@ -110,8 +115,25 @@ def load(
 
     for partition in partitions:
         if partition in program.tasks:
-            for record in Unpickler(io.BytesIO(program.tasks[partition])).load()[1]:
+            file = io.BytesIO(program.tasks[partition])
+            with _naming_versions(file.readline().decode().strip()):
+                _, records = Unpickler(file).load()
+            for record in records:
                 yield partition, record
+
+
+@contextmanager
+def _naming_versions(compiled_with: str) -> Iterator[None]:
+    """Tasks refer to Dask's private functions, which another version may lack."""
+    try:
+        yield
+    except (AttributeError, ImportError, TypeError) as error:
+        if compiled_with == DASK_VERSION:
+            raise
+        raise RuntimeError(
+            f"the job was compiled with Dask {compiled_with}, and does not load with this worker's Dask "
+            f"{DASK_VERSION}. Install one version on both, or submit a recipe ({error})"
+        ) from None
 
 
 def _shared(number: int) -> Any:

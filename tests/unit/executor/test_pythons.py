@@ -1,11 +1,12 @@
-"""Bytecode never runs under another minor version of Python."""
+"""Bytecode never runs under another minor version of Python, and a refusal names the versions."""
 
 import pickle
 
+import dask
 import numpy as np
 import pytest
 
-from tailrace.executor import bytecode
+from tailrace.executor import bytecode, program
 from tailrace.protocol import pythons
 
 
@@ -45,3 +46,15 @@ def test_every_kind_of_literal_travels():
 
     x = np.arange(4)
     np.testing.assert_equal(pickle.loads(bytecode.dumps(literals))(x), literals(x))
+
+
+def test_a_program_that_another_dask_cannot_load_names_both_versions(monkeypatch):
+    packed, mine = (
+        program.dump({0: [(0, program.CALL, (dask.is_dask_collection,), (), (), 0)]}).pack(),
+        dask.__version__,
+    )
+    monkeypatch.setattr(program, "DASK_VERSION", "2099.1")
+    assert len(list(program.load(packed, [0]))) == 1
+    monkeypatch.delattr(dask.base, "is_dask_collection")
+    with pytest.raises(RuntimeError, match=f"Dask {mine}, .* Dask 2099.1"):
+        list(program.load(packed, [0]))

@@ -12,6 +12,7 @@ from msgspec import msgpack
 
 import tailrace
 from tailrace.campaign import recipes
+from tailrace.graph.rules import labelling
 from tailrace.net import frames
 from tailrace.protocol.control import steering
 from tailrace.protocol.control.placement import Watermark
@@ -121,22 +122,18 @@ def with_a_float_size(arrays):
     return {"sum": arrays["x"].map(lambda x: tailrace.reduce_chunks(np.sum, np.add, x, nbytes=1e3))}
 
 
-def with_a_number_for_a_unit(arrays):
-    weights = xarray.DataArray([0, 3], dims="rho", coords={"rho": ("rho", [0.1, 0.4], {"units": 1})})
-    return {"weighted": arrays["x"][:, :2] * weights}
-
-
 @pytest.mark.parametrize("as_recipe", [False, True])
-@pytest.mark.parametrize("recipe", [of_every_kind, with_a_float_size, with_a_number_for_a_unit])
+@pytest.mark.parametrize("recipe", [of_every_kind, with_a_float_size])
 def test_ordinary_input_is_taken(recipe, as_recipe):
     cluster = running_cluster()
     send(cluster, opened(recipe, cluster), as_recipe=as_recipe)
     assert [job.name for job in cluster.placement.running()] == ["job1", "job"]
 
 
-def test_a_rank_may_declare_a_number_for_a_unit():
+def test_a_rank_and_an_analyst_may_give_a_number_for_a_unit():
     coords = {"r": ("r", [0.1, 0.4], {"units": np.int32(1)})}
     assert tailrace.Block((2,), (0,), (2,), "float32", dims=("r",), coords=coords).units == {"r": "1"}
+    assert labelling.of_constant(xarray.DataArray([0, 3], dims="r", coords=coords), "r").units == "1"
 
 
 def test_recipes_that_together_outgrow_their_room_on_the_workers_are_refused():
