@@ -13,6 +13,7 @@ from tailrace.analyses.arguments import require_numbers
 from tailrace.analyses.pca.moments import precise
 from tailrace.executor.failures import ClockError
 from tailrace.graph import VirtualArray, map_chunks, scan, without_copies
+from tailrace.graph.dask import scans
 from tailrace.protocol.control import clocks
 from tailrace.protocol.state.public_calls import public_call
 
@@ -32,7 +33,9 @@ def time_average(x: VirtualArray, *, version: int | str | None = None) -> Virtua
     require_numbers("time_average", x)
     if x.static:
         raise TypeError("a static array has no time axis, and so no time_average")
-    return scan(_advance, _initial, (x, x.time), version=version).altered(axes=x.axes, units=x.units)
+    mean = scan(_advance, _initial, (x, x.time), version=version)
+    scans.mark_elementwise(mean.expression, x.expression)
+    return mean.altered(axes=x.axes, units=x.units)
 
 
 def _initial(first: tuple[da.Array, da.Array]) -> State:

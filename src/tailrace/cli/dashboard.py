@@ -16,7 +16,7 @@ from tailrace.net import contact
 
 
 @contextmanager
-def of_cluster(client: Client, address: str, host: str, port: int) -> Iterator[str]:
+def of_cluster(client: Client, host: str, port: int) -> Iterator[str]:
     """Serves the page, and yields the link to print."""
     with Monitor(client) as monitor, serving(monitor, monitor.token, host, port) as url:
         yield _printable(url, monitor.token())

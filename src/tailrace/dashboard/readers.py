@@ -12,6 +12,7 @@ from tailrace.dashboard.model.panel import HeldCapture, Panel
 from tailrace.dashboard.views import plots
 from tailrace.dashboard.views.axes import Legend
 from tailrace.errors import CaptureLost, ClusterError, ResultsMissed
+from tailrace.protocol.state import lineage, snapshots
 
 POLL_S = 0.25
 RETRY_S = 1.0
@@ -39,12 +40,13 @@ class PanelReader:
         """Between runs it waits for the status to name a new one, and so asks the scheduler nothing."""
         panel, read = self._panel, set[str]()
         while self._is_wanted():
-            if panel.ended:
-                self._closed.wait(POLL_S)
-                continue
             try:
+                if panel.ended:
+                    self._show_history_of(None)
+                    self._closed.wait(POLL_S)
+                    continue
                 latest = panel.latest_run
-                runs = self._job.runs() if isinstance(self._job, RecipeJob) else [self._job]
+                runs = self._job.runs()
                 self._runs = [job for job in runs if panel.analysis in job.analyses]
                 read &= {job.run for job in runs}
                 for job in (each for each in self._runs if each.run not in read):
@@ -57,8 +59,20 @@ class PanelReader:
                 log.debug("Cannot open job %r: %s", panel.job, error)
                 self._closed.wait(RETRY_S)
 
+    def _show_history_of(self, run: str | None) -> None:
+        """Has the panel show what a recording shows while that run is the latest.
+
+        None stands for a last run that has no job, since it has superseded steps all the same.
+        """
+        if isinstance(self._job, RecipeJob):
+            segments = lineage.without_strangers(self._job.known_campaign().history.segments)
+            if segments and (run or segments[-1].unserved):
+                with self._lock:
+                    self._board.go_on_with(self._panel, snapshots.surviving_in(segments, run or ""))
+
     def _read_run(self, job: Job) -> None:
         panel = self._panel
+        self._show_history_of(job.run)
         panel.legend = Legend.of(job.schema(panel.analysis))
         if panel.legend.captures and not self._lists_captures:
             self._lists_captures = True
@@ -102,7 +116,9 @@ class PanelReader:
         try:
             for capture in job.captures().get(self._panel.analysis, []):
                 steps = capture.steps
-                found.append(HeldCapture(job.run, capture.step, steps[0], steps[-1], capture.nbytes))
+                found.append(
+                    HeldCapture(str(self._job.id), job.run, capture.step, steps[0], steps[-1], capture.nbytes)
+                )
         except CaptureLost:
             return []
         return found

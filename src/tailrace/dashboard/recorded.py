@@ -65,21 +65,20 @@ class _DiskReel(Reel):
 
 class _RecordedPanel(Panel):
     capacity = 16
-    reel: _DiskReel
 
     def __init__(self, job: str, analysis: str, results: RecordedResults) -> None:
         super().__init__(f"recorded {analysis}", job, analysis)
-        self.reel = _DiskReel(results)
+        self.disk = self.past.reel = _DiskReel(results)
 
     @property
     def unread_rows(self) -> range:
-        return range(self.reel.read_rows, len(self.reel.results.steps))
+        return range(self.disk.read_rows, len(self.disk.results.steps))
 
     def replay(self, strip: Strip) -> None:
         """Records the next batch of results."""
-        rows = self.unread_rows[: self.reel.results.batch_rows]
-        batch = self.reel.results.read(rows, whole=False)
-        first_in_strip = int(self.reel.results.steps[-STRIP_STEPS:][0])
+        rows = self.unread_rows[: self.disk.results.batch_rows]
+        batch = self.disk.results.read(rows, whole=False)
+        first_in_strip = int(self.disk.results.steps[-STRIP_STEPS:][0])
         for (is_missed, run), group in groupby(
             batch, lambda each: (each[0].status == manifest.MISSED, each[0].run)
         ):
@@ -92,7 +91,7 @@ class _RecordedPanel(Panel):
                 self.record(result, plots.draw(result.value, self.legend, whole=False) if is_ok else None)
                 if result.step >= first_in_strip:
                     strip.record(result.step, result.status, result.reason)
-        self.reel.read_rows, self.version = rows.stop, time.time_ns() // 1000
+        self.disk.read_rows, self.version = rows.stop, time.time_ns() // 1000
 
 
 class Recording:
@@ -152,7 +151,7 @@ class Recording:
         with self._lock:
             panels = {panel.analysis: panel for panel in self._panels}
             if not all(
-                name in results and panel.job == job and results[name].extends(panel.reel.results)
+                name in results and panel.job == job and results[name].extends(panel.disk.results)
                 for name, panel in panels.items()
             ):
                 panels, self._strip = {}, Strip()
@@ -160,7 +159,7 @@ class Recording:
                 panels.get(name) or _RecordedPanel(job, name, each) for name, each in results.items()
             ]
             for panel in self._panels:
-                panel.reel.results = results[panel.analysis]
+                panel.disk.results = results[panel.analysis]
         self._runs, self._counts, self._opened_ns = (
             len(about.runs),
             _counts(list(results.values())),
@@ -181,7 +180,7 @@ class Recording:
         banner = Condition("Recorded results", "neutral", f"from {directory}. This page watches no alert.")
         if unread := sum(len(panel.unread_rows) for panel in panels):
             banner = Condition("Still reading", "warning", f"{counted(unread, 'more result')} of {directory}")
-        held = [each.reel.results.steps[each.reel.results.rows_with_value] for each in panels if each.latest]
+        held = [each.disk.results.steps[each.disk.results.rows_with_value] for each in panels if each.latest]
         return BoardSnapshot(
             recorded=True,
             cluster=Condition("none", "neutral", "This is a recording"),

@@ -13,7 +13,7 @@ from tailrace.analyses.values import PCA, Alert
 from tailrace.client import Result
 from tailrace.dashboard.views.axes import Legend
 from tailrace.protocol.arrays.labels import Labels
-from tailrace.recording.manifest import ITEMS, ORDER, ROW, SUPERSEDED
+from tailrace.recording.manifest import BLANK_ROWS, ITEMS, ORDER, ROW, SUPERSEDED
 from tailrace.recording.schemas import SchemaChange
 
 if TYPE_CHECKING:
@@ -60,6 +60,7 @@ class RecordedResults:
         if self._may_be_pca:  # Nothing of a PCA is drawn over time, and its mean may be large.
             self._over_time = [name for name in names if self._fields[name] not in _PCA_ARRAYS]
         self._items = {name: variable.attrs.get(ITEMS, ()) for name, variable in self._variables.items()}
+        self._blank_rows = {name: each.attrs.get(BLANK_ROWS, []) for name, each in self._variables.items()}
         self._members = {field: self._member(field) for field in self._fields.values()}
         row_bytes = sum(8 * math.prod(self._variables[name].shape[1:]) for name in self._over_time)
         self.batch_rows = min(BATCH_ROWS, 1 + BATCH_BYTES // max(1, row_bytes))
@@ -80,17 +81,22 @@ class RecordedResults:
             legend = self._legends[changes[place]]
             value = None
             if status == "ok":
-                value = self._value({name: column[place] for name, column in columns.items()}, legend)
+                value = self._value(
+                    {name: column[place] for name, column in columns.items()}, stored[place], legend
+                )
             time, since = None if math.isnan(time) else time, None if math.isnan(since) else int(since)
             yield Result(step, time, status, value, reason, run, since), legend
 
-    def _value(self, row: dict[str, Any], legend: Legend) -> Any:
+    def _value(self, row: dict[str, Any], stored_row: int, legend: Legend) -> Any:
         cells: dict[str, Any] = {}
         items = {}
         for name, cell in row.items():
             field = self._fields[name]
             # A row has its value in only one of a field's variables.
-            if cell is not None and (field not in cells or _evidence(cell) > _evidence(cells[field])):
+            is_noted = any(start <= stored_row < stop for start, stop in self._blank_rows[name])
+            if cell is not None and (
+                field not in cells or (_evidence(cell), is_noted) > (_evidence(cells[field]), False)
+            ):
                 cells[field], items[field] = cell, self._items[name]
         if legend.captures:
             return cells.get("value")
@@ -176,4 +182,4 @@ def _inferred_legend(data: "xr.Dataset") -> Legend:
         )
     is_text = list(data.data_vars) == ["value"] and data["value"].dtype.kind in "TO"
     captures = is_text and any(str(cell).startswith("Capture(step=") for cell in data["value"].values.flat)
-    return Legend(labels, captures=captures, knows_origin=False)
+    return Legend(labels, captures=captures)

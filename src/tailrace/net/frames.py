@@ -9,6 +9,7 @@ from msgspec import msgpack
 
 from tailrace.errors import ClusterError
 from tailrace.protocol.state_machine import Message, Payload
+from tailrace.protocol.wire.documents import plain_text
 from tailrace.protocol.wire.messages import Wire
 
 PREFIX = struct.Struct("<IQq")
@@ -27,7 +28,7 @@ Parser: TypeAlias = Generator[int | memoryview, Payload, None]
 """Yields a number of bytes to be given, or a buffer to be filled."""
 Allocate: TypeAlias = Callable[[Message, int], memoryview]
 
-_encode = msgpack.Encoder().encode
+_encode = msgpack.Encoder(enc_hook=plain_text).encode
 _decode = msgpack.Decoder(Wire).decode
 
 

@@ -27,7 +27,17 @@ from tailrace.protocol.arrays.labels import Labels
 from tailrace.protocol.state.formats import DamagedError
 from tailrace.protocol.state.schemas import ResultSchema
 from tailrace.recording import manifest, schemas, shards, stores, values
-from tailrace.recording.manifest import DEFINITION, ITEMS, LARGE, MISSED, ORDER, ROW, SUPERSEDED, RecordedRun
+from tailrace.recording.manifest import (
+    BLANK_ROWS,
+    DEFINITION,
+    ITEMS,
+    LARGE,
+    MISSED,
+    ORDER,
+    ROW,
+    SUPERSEDED,
+    RecordedRun,
+)
 from tailrace.recording.stores import Commit
 from tailrace.recording.values import TEXT, missing
 
@@ -341,6 +351,8 @@ class Archive:
 
     def _write(self, array: _Array, rows: range, cells: Mapping[int, Any]) -> None:
         """Sets these rows. `cells` counts from the first, and a row without a cell is missing."""
+        if "#" in str(array.attrs.get(storage.TRUE_NAME)) and array.dtype.kind in "bfc":
+            _note_blank_rows(array, {rows.start + row: cell for row, cell in cells.items()})
         file_rows = (array.shards or array.chunks)[0]
         for first in range(rows.start - rows.start % file_rows, rows.stop, file_rows):
             own = range(max(first, rows.start), min(first + file_rows, rows.stop))
@@ -355,6 +367,17 @@ class Archive:
                 for row, cell in given.items():
                     block[row - own.start, ...] = cell
                 array[own.start : own.stop] = block
+
+
+def _note_blank_rows(array: _Array, cells: Mapping[int, Any]) -> None:
+    """Nothing else would tell a reader which of a field's variables has such a row's value."""
+    blank = [row for row, cell in cells.items() if (~cell if array.dtype == bool else np.isnan(cell)).all()]
+    if blank:
+        spans: Any = array.attrs.get(BLANK_ROWS, [])
+        for row in blank:
+            start = spans[-1][0] if spans and spans[-1][1] == row else row
+            spans = [*(spans if start == row else spans[:-1]), [start, row + 1]]
+        array.attrs[BLANK_ROWS] = spans
 
 
 def _dims(array: _Array) -> list[str]:

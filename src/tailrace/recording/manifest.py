@@ -27,6 +27,10 @@ ORDER = "tailrace_order"
 """The attribute that has a variable's place among the fields of its first value, unless that is 0."""
 LARGE = "tailrace_large"
 """The attribute of a variable that has integers which a float64 would round."""
+BLANK_ROWS = "tailrace_blank_rows"
+"""The attribute of a field's later variable that has the ranges of rows whose value is in that variable,
+although it is all NaN or False, as a missing one is.
+"""
 ITEMS = "tailrace_items"
 """The attribute of a variable that came from a tuple of numbers. It has their names."""
 

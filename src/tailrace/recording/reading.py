@@ -9,7 +9,7 @@ import numpy as np
 
 from tailrace import storage
 from tailrace.recording import manifest, stores
-from tailrace.recording.manifest import DEFINITION, LARGE, ROW, SUPERSEDED
+from tailrace.recording.manifest import BLANK_ROWS, DEFINITION, LARGE, ROW, SUPERSEDED
 from tailrace.recording.values import has_large_integers, missing
 
 if TYPE_CHECKING:
@@ -51,6 +51,7 @@ def _exact_values(data: "xr.Dataset", path: Path) -> dict[str, "xr.Variable"]:
 
     exact, has_value, keys = {}, data["status"].values == "ok", stores.read_commit(path).keys_by_name()
     for name, each in data.items():
+        each.attrs.pop(BLANK_ROWS, None)
         is_large = each.attrs.pop(LARGE, False)
         if each.dtype == bool and each.ndim == 1 and not has_value.all():
             exact[str(name)] = each.variable.copy(data=np.where(has_value, each.values, np.array(None)))

@@ -120,3 +120,22 @@ def test_a_value_that_comes_in_slices_may_have_nan_as_its_time(cluster, client):
         bridge.put({"x": field}, time=np.nan).wait(60)
     (result,) = job.results("all", timeout=60)
     assert np.isnan(result.time) and np.array_equal(result.value, field)
+
+
+def test_a_name_may_be_one_of_numpys_strings(cluster, client):
+    (name,) = np.array(["ion"])
+    with one_rank(cluster.address) as put:
+        top = client.array("phi").max(axis=(1, 2))
+        jobs = [
+            client.submit({name: tailrace.steer(name, top)}, name=name),
+            client.submit(lambda arrays: {name: tailrace.time_average(arrays["phi"][:, 0, 0], version=name)}),
+        ]
+        client.steer(name, 1.0)
+        step = put(3.0)
+        assert [next(job.results(name, start=step, timeout=60)).value for job in jobs] == [3, 3]
+
+
+def test_a_rolled_axis_is_not_described_as_a_range_of_the_simulations_indices(cluster, client):
+    with one_rank(cluster.address):
+        job = client.submit({"rolled": np.roll(client.array("phi"), 3, axis=2)})
+        assert job.schema("rolled").origin == ((0, 0, 8, 1), None)

@@ -439,3 +439,70 @@ def test_a_dashboard_that_follows_the_contact_file_to_a_new_token_refuses_the_ol
         os.replace(shutil.copy(other.address, f"{live.cluster.address}.new"), live.cluster.address)
         eventually(lambda: opens(viewing_token(other.token)))
         assert opens(other.token) and not opens(old) and not opens(viewing_token(old))
+
+
+@contextmanager
+def simulated(live, first_step, values, shape=(2, 2), clock_from=None):
+    """A run that has put a field of each value, with a checkpoint at every step."""
+    arrays = {"phi": tailrace.Block(shape, (0, 0), shape, "float64")}
+    with tailrace.Bridge(
+        live.cluster.address, rank=0, size=1, arrays=arrays, first_step=first_step
+    ) as bridge:
+        for time_now, value in enumerate(values, first_step if clock_from is None else clock_from):
+            assert bridge.wait_for_analysis(60)
+            bridge.put({"phi": np.full(shape, value, float)}, time=time_now, checkpoint=True).wait(60)
+        yield
+
+
+def test_the_page_follows_a_rollback_at_once_and_takes_back_a_forgotten_first_step(live, page):
+    page.goto(link(live.url, live.cluster.token))
+    live.client.submit(lambda arrays: {"hot": tailrace.alert(arrays["phi"][::5], above=1)})
+    stretches, series = page.locator("#alerts tbody td:nth-child(2)"), card(page, "hot").locator("figure")
+    with simulated(live, 0, [2] + [0] * 9 + [3]):
+        expect(stretches).to_have_text(["10", "0"])
+    with simulated(live, 7, [0]):  # The alert has no step in this run.
+        expect(stretches).to_have_text(["0"])
+        expect(page.locator("#alarm.bad")).to_have_count(0)
+    with simulated(live, 0, [0], clock_from=8):
+        expect(page.locator("#alerts-note")).to_have_text("None has fired.")
+    with simulated(live, 8, [0, 0, 0.5]):
+        expect(card(page, "hot").locator(".when")).to_contain_text("step 10")
+        expect(stretches).to_have_text(["0"])
+        expect(page.locator("#alerts-total")).to_have_text("fired on 1 step")
+        assert [(step, peak) for step, _, peak in saved_table(series)[1]] == [(0, 2), (5, 0), (10, 0.5)]
+
+
+def test_the_line_to_copy_saves_the_capture_that_was_clicked(live, page, tmp_path, monkeypatch):
+    def recipe(arrays, factors=(1, 10)):
+        phi = arrays["phi"]
+        return {f"times {n}": tailrace.capture(phi * n, when=phi.max(axis=(1, 2)) > 0) for n in factors}
+
+    def saved_by(row):
+        row.click()
+        expect(row).to_have_class(re.compile("chosen"))
+        shutil.rmtree("capture-1.zarr", ignore_errors=True)
+        exec(page.inner_text("#captures-code"), {"tailrace": tailrace, "address": live.cluster.address})
+        return xr.open_zarr("capture-1.zarr")["value"].max().values.item()
+
+    monkeypatch.chdir(tmp_path)
+    page.goto(link(live.url, live.cluster.token))
+    live.client.submit(recipe, name="job")
+    with simulated(live, 0, [0, 2]):
+        pass
+    with simulated(live, 0, [0, 3]):
+        live.client.submit(lambda arrays: recipe(arrays, [7]), name="job", replace=True)
+        rows = page.locator("#captures tbody tr")
+        expect(rows).to_have_count(4)
+        assert [saved_by(row) for row in rows.all()] == [3, 30, 2, 20]
+
+
+def test_a_saved_file_says_if_it_is_thinned(live, page):
+    page.goto(link(live.url, live.cluster.token))
+    live.client.submit(lambda arrays: {"picture": arrays["phi"], "row": arrays["phi"][:, 0]})
+    with simulated(live, 0, [1], shape=(40, 3000)):
+        expect(card(page, "row").locator("figure")).to_have_count(2)
+        expect(card(page, "picture").locator("figure")).to_have_count(1)
+        headings = [saved_table(each)[0][-1] for each in page.locator("#panels figure").all()]
+    assert headings[0] == "value (thinned: the extreme of up to 1 x 3 cells)"
+    assert re.fullmatch(r"value \(thinned: \d+ of 3000 points\)", headings[1])
+    assert headings[2] == "value (thinned: the extreme of up to 12 x 1 cells)"

@@ -270,3 +270,24 @@ def test_a_phone_shows_every_burst_and_what_is_left_out_and_a_tap_only_reads_a_v
 def test_a_directory_that_is_no_recording_is_refused(tmp_path):
     code, _, err = run("dashboard", tmp_path)
     assert code == 1 and "has no recording.json" in err
+
+
+def test_a_recording_keeps_each_steps_own_unit_slice_and_shape(tmp_path):
+    forms = [("V", (0, 3), (2, 3), 1.0), ("kV", (0, 3), (3, 4), np.nan), ("kV", (5, 8), (2, 3), np.nan)]
+    for first, (units, span, shape, value) in zip(range(0, 6, 2), forms, strict=True):
+        values = {"number": np.float64(first), "curve": np.ones(3), "picture": np.full(shape, value)}
+        for name, each in values.items():
+            labels = {"": Labels((None,) * each.ndim, units=units)}
+            job = Job(f"from {first}", {name: ok([each] * 2, first)}, labels, origin=((0, *span, 1),))
+            record_job(tmp_path, job, first)
+    recording = Recording(tmp_path)
+    series = recording.sheet("recorded number", Viewpoint()).plots
+    steps = {each.title: each.x.values[np.isfinite(each.lines[0].values)].tolist() for each in series}
+    assert steps == {"in V": [0, 1], "in kV": [2, 3, 4, 5]}
+    for first, (units, span, shape, _) in zip(range(0, 6, 2), forms, strict=True):
+        assert recording.sheet("recorded picture", Viewpoint(first)).plots[0].values.shape == shape
+        sheet = recording.sheet("recorded curve", Viewpoint(first))
+        _, waterfall = sheet.plots
+        assert (waterfall.title, waterfall.y.values.tolist()) == (f"in {units}", [*range(*span)])
+        assert waterfall.x.values[waterfall.counts > 0].tolist() == [first, first + 1]
+        assert (f"before {first}" in sheet.left_out) == (first > 0)

@@ -12,11 +12,12 @@ from tailrace import Result
 from tailrace.analyses.values import Alert
 from tailrace.dashboard.model import board
 from tailrace.dashboard.model.alerts import MOST_STRETCHES
+from tailrace.dashboard.model.panel import MOST_SET_ASIDE
 from tailrace.dashboard.views import plots
 from tailrace.dashboard.views.metrics import SnapshotCollector
 from tailrace.dashboard.views.sheets import Viewpoint
 from tailrace.dashboard.views.snapshots import STRIP_STEPS
-from tailrace.protocol.control.jobs import Steps
+from tailrace.protocol.control.jobs import FOREVER, Steps
 from tailrace.protocol.control.placement import PEEK_PRIORITY
 from tailrace.protocol.control.status import (
     AnalysisStatus,
@@ -405,3 +406,15 @@ def test_an_alert_that_the_replacement_lacks_counts_until_its_last_result():
     assert room.snapshot.banner.state == "ALERT"
     room.panel.finished_run = "run"
     assert room.snapshot.banner.state == "No alert is watching"
+
+
+def test_a_history_that_was_not_kept_is_not_passed_off_as_quiet():
+    room = Room()
+    for count in range(1, MOST_SET_ASIDE + 3):
+        room.run = replace(room.run, id=f"run {count}")
+        room.board.go_on_with(room.panel, {room.run.id: FOREVER})
+        for step in range(count + 1):
+            room.publish(step, alert(11))
+    assert len(room.panel.set_aside) == MOST_SET_ASIDE
+    room.board.go_on_with(room.panel, {"last": FOREVER, "run 1": 2})
+    assert (room.snapshot.alerts, room.snapshot.panels[0].known_from) == ([], 2)

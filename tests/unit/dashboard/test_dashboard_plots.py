@@ -5,6 +5,7 @@ from itertools import product
 import numpy as np
 import pytest
 
+import tailrace
 from tailrace import Result
 from tailrace.analyses.values import Alert
 from tailrace.dashboard.model import history
@@ -13,6 +14,7 @@ from tailrace.dashboard.model.panel import Panel
 from tailrace.dashboard.views import plots, thinning
 from tailrace.dashboard.views.axes import Legend
 from tailrace.dashboard.views.sheets import Viewpoint, compose
+from tailrace.dashboard.views.values import summary
 from tailrace.protocol.arrays.labels import Labels
 
 
@@ -160,9 +162,39 @@ def test_an_alert_is_marked_only_where_its_place_is_certain(origin, grids, index
 )
 def test_a_curve_lies_along_its_coordinates_if_they_can_be_put_in_order(coords, x, values):
     (curve,) = plots.draw(np.array([5, 6, 7]), Legend({"": Labels(("k",), {"k": coords})})).plots
-    assert (curve.x.name, curve.x.values.tolist(), curve.lines[0].values.tolist()) == ("k", x, values)
+    name = "k" if x == [-1, 0, 1] else "k within the result"
+    assert (curve.x.name, curve.x.values.tolist(), curve.lines[0].values.tolist()) == (name, x, values)
 
 
 def test_the_median_of_five_is_that_of_a_sort():
     groups = np.array(list(product([0, 1, 2, np.inf, np.nan], repeat=5)))
     np.testing.assert_array_equal(thinning._median_of_five(*groups.T), np.sort(groups)[:, 2])
+
+
+def test_an_alert_whose_index_lacks_a_reduced_axis_has_no_ring():
+    grids = frozenset([(8, 8, 16)])
+    picture = past(np.zeros((8, 8)), Legend(origin=((0, 0, 8, 1), (1, 0, 8, 1)), grids=grids))
+    alert = past(Alert(True, 1, 9.0, (3, 5), (True, True)), Legend(grids=grids))
+    (image,) = compose(picture, Viewpoint(), [alert]).plots
+    assert image.marks == []
+
+
+def test_a_place_is_global_or_says_that_it_is_not():
+    def recipe(arrays):
+        edge = arrays["n"][:, 48:]
+        watched = {"mean": tailrace.time_average(edge), "mapped": edge.map(lambda step: step * 1)}
+        return {name: tailrace.alert(x, above=1) for name, x in watched.items()}
+
+    field = np.zeros((1, 64, 2))
+    field[0, 50, 1] = 2
+    places = {name: summary(each[0].value) for name, each in tailrace.evaluate(recipe, {"n": field}).items()}
+    assert places["mean"].endswith("at (50, 1)")
+    assert places["mapped"].endswith("at (2, 1) within the watched array")
+
+
+@pytest.mark.parametrize(
+    ("at", "text"),
+    [(1.00012, "1.00012"), (0.1 + 0.2, "0.3"), (float(np.float32(0.1)), "0.1"), (123456, "123456")],
+)
+def test_a_coordinate_has_the_digits_that_tell_it_from_its_neighbours(at, text):
+    assert summary(Alert(True, 1, 9.0, (3,), (True,), coords={"r": at})).endswith(f"r = {text}")

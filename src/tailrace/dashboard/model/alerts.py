@@ -41,6 +41,7 @@ class AlertLog:
         self.stretch_count = 0
         """It includes the stretches that are too old to be held."""
         self.fired_steps = 0
+        """Those that a restart has gone back over are taken off again."""
         self._worst_excess = 0.0
 
     @property
@@ -57,14 +58,12 @@ class AlertLog:
 
     def forget_from(self, step: int, earlier: Mapping[int, Alert]) -> None:
         """A stretch that is cut short is folded again from the `earlier` steps that fired."""
-        self.close()
         while self.stretches and self.stretches[-1].latest.step >= step:
             cut = self.stretches.pop()
             self.stretch_count -= 1
             if cut.first_step < step:
                 for each in filter(lambda each: each >= cut.first_step, earlier):
                     self._extend(each, earlier[each], cut.maybe_earlier)
-                self.close()
 
     def close(self) -> None:
         if stretch := self.firing:

@@ -2,7 +2,7 @@
 
 import time
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from dataclasses import dataclass
 
 from tailrace.client import Result
@@ -29,6 +29,8 @@ WORKERS_SILENT_S = 8.0
 SCHEDULER_SILENT_S = 5.0
 FRAME_BYTES = 512 << 20
 """For the earlier pictures and curves of all analyses together."""
+SET_ASIDE_WEIGHT = 16
+"""The frames of a history that is not shown count so many times their size, and so are thinned first."""
 STALLS = "stalls"
 """The key of the one series that belongs to no analysis."""
 
@@ -87,6 +89,11 @@ class Board:
                 if other.step == result.step:
                     other.version = self._tick()
         self._make_room(panel)
+
+    def go_on_with(self, panel: Panel, stops: Mapping[str, int]) -> None:
+        if stops != panel.past.stops:
+            panel.go_on_with(stops)
+            panel.version = self._tick()
 
     def snapshot(self, now: float) -> BoardSnapshot:
         status, pace, workers_answer = self.status, self._pace, self._workers_answer(now)
@@ -188,11 +195,12 @@ class Board:
 
         The steps that the table of alerts links to are kept.
         """
-        reels = [panel.reel for panel in self._panels()]
+        reels = {panel.reel: 1 for panel in self._panels()}
+        reels |= {past.reel: SET_ASIDE_WEIGHT for panel in self._panels() for past in panel.set_aside}
         if len(grown.reel.frames) > MOST_FRAMES:
             full = grown.reel
         elif sum(reel.size_bytes for reel in reels) > FRAME_BYTES:
-            full = max(reels, key=lambda reel: reel.size_bytes)
+            full = max(reels, key=lambda reel: reel.size_bytes * reels[reel])
         else:
             return
         full.thin({stretch.worst.step for stretch in listed_stretches(self._panels())})

@@ -42,6 +42,11 @@ class _Table:
         self._most_rows = most_rows
         self._room = np.empty(64, [("step", np.int64), ("time", np.float64), *fields])
         self._count = 0
+        self._thinned_to = -1
+        """Rows up to this step have been thinned to make room."""
+
+    def __len__(self) -> int:
+        return self._count
 
     @property
     def _rows(self) -> NDArray[np.void]:
@@ -52,6 +57,7 @@ class _Table:
             rows = self._rows
             if self._count >= self._most_rows:
                 older, newer = np.array_split(rows, 2)
+                self._thinned_to = int(older["step"][-1])
                 rows = np.concatenate([self._thinned(older, self._most_rows // 4), newer])
             self._room, self._count = np.empty(min(2 * len(rows), self._most_rows), rows.dtype), len(rows)
             self._room[: len(rows)] = rows
@@ -81,17 +87,20 @@ class Series(_Table):
 
     def forget_from(self, step: int) -> None:
         self._count = int(np.searchsorted(self._rows["step"], step))
+        self._thinned_to = min(self._thinned_to, step - 1)
 
     def plot(self, title: str, span: Span, whole: bool = False) -> plots.Lines:
         """With `whole`, every row that is still held. Otherwise as many as a screen can show."""
-        rows = self._within(span)
-        rows = rows.copy() if whole or len(rows) <= SHOWN_POINTS else self._thinned(rows, 3 * SHOWN_POINTS)
+        held = self._within(span)
+        rows = held.copy() if whole or len(held) <= SHOWN_POINTS else self._thinned(held, 3 * SHOWN_POINTS)
+        is_thinned = len(rows) < len(held) or span.first <= self._thinned_to
         turns = np.flatnonzero(np.diff(rows["fired"], prepend=0, append=0))
         fired = list(
             zip(rows["step"][turns[::2]].tolist(), rows["step"][turns[1::2] - 1].tolist(), strict=True)
         )
         x = PlotAxis("step", rows["step"], times=rows["time"])
-        return plots.Lines("series", title, x, [plots.Line("", rows["value"])], fired=fired)
+        lines, thinned = [plots.Line("", rows["value"])], "some steps are left out" * is_thinned
+        return plots.Lines("series", title, x, lines, fired=fired, thinned=thinned)
 
     def _thinned(self, rows: NDArray[np.void], most_rows: int) -> NDArray[np.void]:
         """Keeps up to five rows of each stretch: the extremes of `value` and `fired`, and the first NaN."""
@@ -101,11 +110,13 @@ class Series(_Table):
 class Waterfall(_Table):
     """One curve over the steps. Where a column stands for several steps, it keeps what stands out."""
 
-    def __init__(self, first: plots.Band, capacity: int = 1) -> None:
+    def __init__(self, first: plots.Band, first_step: int, follows_other: bool, capacity: int = 1) -> None:
         """`capacity` multiplies the usual limit."""
         values = ("values", first.values.dtype, first.values.shape)
         super().__init__(capacity * WATERFALL_COLUMNS, ("last", np.int64), ("count", np.int64), values)
-        self._first = first
+        self._first, self.first_step = first, first_step
+        self.follows_other = follows_other
+        """Earlier steps had a curve with another axis or title."""
 
     def fits(self, band: plots.Band) -> bool:
         first = self._first
@@ -132,6 +143,7 @@ class Waterfall(_Table):
             values=rows["values"].T,
             block=(self._first.length, 1),
             logarithmic=curve.logarithmic,
+            thinned=plots.extremes_of(self._first.length, int(rows["count"].max(initial=1))),
             last_steps=rows["last"],
             counts=rows["count"],
         )
@@ -177,6 +189,12 @@ class Reel:
     def __init__(self) -> None:
         self.frames: list[Frame] = []
         self.size_bytes = 0
+
+    def __deepcopy__(self, _: object) -> "Reel":
+        """A frame never changes, so the copy shares them."""
+        duplicate = Reel()
+        duplicate._keep(list(self.frames))
+        return duplicate
 
     def add(self, result: Result, drawing: plots.Drawing) -> None:
         self.frames.append(frame := Frame.of(result, drawing))

@@ -1,24 +1,23 @@
 """What the dashboard remembers of one analysis."""
 
-import math
 from collections import deque
-from collections.abc import Container
-from typing import Any, NamedTuple
+from collections.abc import Mapping
+from copy import deepcopy
 
 from msgspec import Struct
 
 from tailrace.analyses.values import Alert
 from tailrace.client import Result
 from tailrace.dashboard.model.alerts import AlertLog
-from tailrace.dashboard.model.history import Frame, Reel, Series, Span, Waterfall
+from tailrace.dashboard.model.history import Frame, Reel, Span
+from tailrace.dashboard.model.past import NO_PROBLEM, Note, Past
 from tailrace.dashboard.views import plots
 from tailrace.dashboard.views.axes import Legend
 from tailrace.protocol.control.jobs import ResultStatus, Steps
 
 RECENT_RESULTS = 200
 REASON_CHARACTERS = 1000
-MOST_RESTARTS = 1000
-MOST_NOTES = 1000
+MOST_SET_ASIDE = 4
 GAP = plots.Drawing("", {}, [])
 """The drawing of a step that has no value."""
 
@@ -26,19 +25,14 @@ GAP = plots.Drawing("", {}, [])
 class HeldCapture(Struct, frozen=True):
     """A capture that the cluster holds. Its steps and its size include those that are still to come."""
 
+    job_id: str
+    """As text, since JavaScript would round the number."""
     run: str
     step: int
     """The step that triggered it."""
     first_step: int
     last_step: int
     size_bytes: int
-
-
-class Note(NamedTuple):
-    """What a step's result said about itself."""
-
-    step: int
-    text: str
 
 
 class Panel:
@@ -66,19 +60,13 @@ class Panel:
         """Whether no value has come since the failure in `problem`."""
         self.interrupted = False
         """No value has come since a step was missed or the run changed, as while a window fills again."""
-        self._problem = Note(-1, "")
-        self._notes: deque[Note] = deque(maxlen=MOST_NOTES)
-        """The reasons that came with values, such as that a state began afresh."""
-        self.known_from = 0
-        """Some results before this step were no longer retained when the dashboard asked for them."""
-        self.restarts: deque[int] = deque(maxlen=MOST_RESTARTS)
-        self.reel = Reel()
-        self.alerts: AlertLog | None = None
-        """None unless a value has shown that the analysis is an alert."""
-        self.superseded_firings = 0
-        """The number of steps on which the alert fired, and which a restart has since superseded."""
-        self.series: dict[str, Series] = {}
-        self.waterfalls: dict[str, Waterfall] = {}
+        self.past = Past(self.capacity)
+        """The history that is shown."""
+        self.set_aside: list[Past] = []
+        """Histories that a restart has cut short. It may have begun at the wrong step, so they may return."""
+        self.fired_steps = 0
+        """The number of steps on which the alert has fired, whether they are superseded or not."""
+        self._runs_read: set[str] = set()
         self.captures: list[HeldCapture] = []
         self._after_gap = False
         self.run: str | None = None
@@ -95,17 +83,21 @@ class Panel:
         return self.run not in (None, self.latest_run)
 
     @property
+    def reel(self) -> Reel:
+        return self.past.reel
+
+    @property
+    def alerts(self) -> AlertLog | None:
+        return self.past.alerts
+
+    @property
     def latest(self) -> Frame | None:
         return self.reel.at(Span().last)
 
     @property
     def problem(self) -> str:
         """The latest failure, which stays after the analysis has recovered."""
-        return self._problem.text
-
-    def note_at(self, step: int) -> str:
-        """The latest reason that came with a value, up to this step."""
-        return next((note.text for note in reversed(self._notes) if note.step <= step), "")
+        return self.past.problem.text
 
     def expect_run(self, run: str, steps: Steps, backlog_end: int) -> None:
         """The run's results before `backlog_end` were published before the dashboard learned of it."""
@@ -134,12 +126,15 @@ class Panel:
             self._plot(result.step, result.time, GAP)
             return
         if result.reason:
-            self._notes.append(Note(result.step, f"Step {result.step}: {result.reason}"[:REASON_CHARACTERS]))
+            self.past.notes.append(
+                Note(result.step, f"Step {result.step}: {result.reason}"[:REASON_CHARACTERS])
+            )
         self.failing = False
         alert = result.value if isinstance(result.value, Alert) else None
         if alert:
-            self.alerts = self.alerts or AlertLog(self.job, self.analysis)
-            self.alerts.record(result.step, alert, self._after_gap)
+            self.past.alerts = self.alerts or AlertLog(self.job, self.analysis)
+            self.past.alerts.record(result.step, alert, self._after_gap)
+            self.fired_steps += alert.fired
         self._after_gap = False
         self._plot(result.step, result.time, drawing, bool(alert and alert.fired))
         self.reel.add(result, drawing)
@@ -147,59 +142,46 @@ class Panel:
     def miss(self, run: str, steps: range) -> None:
         """Takes note of results that the cluster no longer retains."""
         self._enter(run, steps[0])
-        self.step, self.known_from, self._after_gap = steps[-1], steps[-1] + 1, True
+        self.step, self.past.known_from, self._after_gap = steps[-1], steps[-1] + 1, True
         for end in sorted({steps[0], steps[-1]}):
             self._plot(end, None, GAP)
 
     def complain(self, problem: str) -> None:
-        self._problem, self.failing = Note(self.step or 0, problem[:REASON_CHARACTERS]), True
+        self.past.problem, self.failing = Note(self.step or 0, problem[:REASON_CHARACTERS]), True
+
+    def go_on_with(self, stops: Mapping[str, int]) -> None:
+        """Shows the history of these runs, which are given as by `snapshots.surviving`."""
+        if stops == self.past.stops:
+            return
+        shown, pasts = self.past, [self.past, *self.set_aside]
+        best = max(pasts, key=lambda past: past.agrees_until(stops))
+        agreed = best.agrees_until(stops)
+        self.past = deepcopy(best) if best.end > agreed else best
+        self.past.forget_from(agreed)
+        if unkept := self._runs_read.intersection(stops).difference(best.stops):
+            self.past.known_from = max(stops[run] for run in unkept)
+        self.past.stops = stops
+        others = [past for past in pasts if past is not self.past and past.end > past.agrees_until(stops)]
+        others.sort(key=lambda past: past.agrees_until(stops) - past.end)
+        self.set_aside = others[:MOST_SET_ASIDE]  # Those with the most steps of their own stay.
+        if self.past is not shown:
+            self.step = self.latest.step if self.latest else None
+            self._begin_again()
 
     def _enter(self, run: str, step: int) -> None:
+        """The first result of a new run marks a restart."""
         if self.run not in (None, run):
-            self._restart(step)
+            self.past.forget_from(step)
+            self.past.restarts.append(step)
+            if self.alerts:
+                self.alerts.close()
+            self._begin_again()
         self.run = run
+        self._runs_read.add(run)
 
-    def _restart(self, step: int) -> None:
-        """A new run has gone back to this step, so earlier runs' results from there on no longer count."""
-        while self.restarts and self.restarts[-1] >= step:
-            self.restarts.pop()
-        self.restarts.append(step)
-        self.known_from = min(self.known_from, step)
+    def _begin_again(self) -> None:
         self.statuses.clear()
-        self.interrupted = True
-        self.reel.forget_from(step)
-        if self._problem.step >= step:
-            self._problem, self.failing = Note(-1, ""), False
-        while self._notes and self._notes[-1].step >= step:
-            self._notes.pop()
-        for waterfall in self.waterfalls.values():
-            waterfall.forget_from(step)
-        for series in self.series.values():
-            self.superseded_firings += series.count_fired_from(step)
-            series.forget_from(step)
-        if self.alerts:
-            self.alerts.forget_from(
-                step, {frame.step: frame.fired for frame in self.reel.frames if frame.fired}
-            )
+        self.interrupted, self.failing = True, self.failing and self.past.problem != NO_PROBLEM
 
     def _plot(self, step: int, time: float | None, drawing: plots.Drawing, fired: bool = False) -> None:
-        """Adds a step to every plot over time. A member that the drawing lacks leaves a gap."""
-        for name in drawing.numbers:
-            if name not in self.series:
-                self.series[name] = Series(self.capacity)
-        for title, band in drawing.bands.items():
-            if title not in self.waterfalls or not self.waterfalls[title].fits(band):
-                self.waterfalls[title] = Waterfall(band, self.capacity)
-        _limit(self.series, drawing.numbers, plots.MOST_NUMBERS)
-        _limit(self.waterfalls, drawing.bands, plots.MOST_ARRAYS)
-        for name, series in self.series.items():
-            series.append(step, time, drawing.numbers.get(name, math.nan), fired)
-        for title, waterfall in self.waterfalls.items():
-            waterfall.append(step, time, drawing.bands.get(title))
-
-
-def _limit(by_name: dict[str, Any], present: Container[str], most: int) -> None:
-    """A value whose members keep changing their names keeps the plots of the latest ones."""
-    if len(by_name) > most:
-        for name in [name for name in by_name if name not in present][: len(by_name) - most]:
-            del by_name[name]
+        self.past.plot(step, time, drawing, self.legend, fired)

@@ -16,6 +16,7 @@ export const count = (value) => value.toLocaleString("en");
 export const counted = (value, noun) => `${count(value)} ${noun}${value === 1 ? "" : "s"}`;
 export const named = ({ job, analysis }) => `${job} / ${analysis}`;
 export const axisLabel = ({ name, units }) => (units ? `${name} (${units})` : name);
+export const valueHeading = (name, thinned) => (thinned ? `${name} (thinned: ${thinned})` : name);
 export const moment = (step, time) =>
   `step ${step}${Number.isFinite(time) ? ` · t = ${number(time, 6)}` : ""}`;
 export const clock = (unixS) =>

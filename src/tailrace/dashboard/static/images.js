@@ -2,7 +2,7 @@
 
 import { CHARACTER_PX, Chart, MUTED, Timeline } from "./chart.js";
 import { element } from "./dom.js";
-import { axisLabel } from "./format.js";
+import { axisLabel, valueHeading } from "./format.js";
 import { extent, Scale } from "./scales.js";
 
 const SEQUENTIAL = [
@@ -230,9 +230,9 @@ export function drawImage(tile, first) {
 
   // One line for each cell, which any tool can read and pivot. Where a waterfall's columns stand for
   // several steps, each line also has the last of them.
-  function table({ x, y, values, counts, last_steps }) {
+  function table({ x, y, values, counts, last_steps, thinned }) {
     const isPooled = counts?.some((count) => count > 1);
-    const rows = [[axisLabel(y), axisLabel(x), "value", ...(isPooled ? ["last step"] : [])]];
+    const rows = [[axisLabel(y), axisLabel(x), valueHeading("value", thinned), ...(isPooled ? ["last step"] : [])]];
     values.forEach((value, cell) => {
       const [row, column] = [Math.floor(cell / x.values.length), cell % x.values.length];
       if (counts?.[column] === 0) return;

@@ -1,7 +1,7 @@
 // The drawers of series, curves and bars.
 
 import { Chart, COLOURS, nearest, Timeline } from "./chart.js";
-import { axisLabel, number, percent } from "./format.js";
+import { axisLabel, number, percent, valueHeading } from "./format.js";
 import { Scale } from "./scales.js";
 
 const LINES_AT_FIRST = 3;
@@ -77,9 +77,9 @@ export function drawLines(tile, first) {
     chart.show({ ...scene, y, data, describe });
   }
 
-  function table({ x, lines, title }) {
+  function table({ x, lines, title, thinned }) {
     const columns = [[axisLabel(x), x.values], ...(x.times ? [["time", x.times]] : [])];
-    columns.push(...lines.map((line) => [line.name || title || "value", line.values]));
+    columns.push(...lines.map((line) => [valueHeading(line.name || title || "value", thinned), line.values]));
     const rows = Array.from(x.values, (_, at) => columns.map(([, values]) => values[at]));
     return [columns.map(([heading]) => heading), ...rows];
   }

@@ -85,34 +85,47 @@ export function showAlerts({ alerts, panels }) {
   write(byId("alerts-note"), [gap, ...cut, rows.length ? "" : none].filter(Boolean).join("\n"));
 }
 
+// Several captures may have one step, so the step alone does not say which was clicked.
+const captureKey = ({ panel, run, step }) => JSON.stringify([panel.key, run, step]);
+let clickedCapture = null;
+
 export function showCaptures({ panels, status }) {
   const capturing = panels.filter((panel) => panel.captures);
   const held = capturing.flatMap((panel) => panel.captures.map((capture) => ({ panel, ...capture })));
   const isEarlier = (capture) => capture.run !== status.run?.id;
   held.sort((a, b) => isEarlier(a) - isEarlier(b) || b.step - a.step);
+  const atStep = held.filter((capture) => !isEarlier(capture) && capture.step === view.step);
+  const clicked = held.find((capture) => captureKey(capture) === clickedCapture);
+  const marked = clicked && (isEarlier(clicked) || atStep.includes(clicked)) ? clicked : atStep[0];
   // A later run may have gone over the steps of an earlier one, so only this run's captures lead to a step.
   const rows = held.map((capture) => ({
-    className: isEarlier(capture) ? "neutral" : `leads ${capture.step === view.step ? "chosen" : ""}`,
+    className: `leads ${isEarlier(capture) ? "neutral" : ""} ${capture === marked ? "chosen" : ""}`,
     cells: [
       named(capture.panel),
       `${capture.step}${isEarlier(capture) ? " (earlier run)" : ""}`,
       stepRange(capture.first_step, capture.last_step),
       size(capture.size_bytes),
     ],
-    onclick: isEarlier(capture) ? null : () => goTo(capture.step),
+    onclick: () => {
+      clickedCapture = captureKey(capture);
+      if (!isEarlier(capture)) goTo(capture.step);
+      showCaptures({ panels, status });
+    },
   }));
   byId("captures-card").hidden = !capturing.length;
   fillTable(byId("captures"), rows);
   write(byId("captures-total"), `${rows.length || "none"} held on the workers`);
-  const chosen = held.find((capture) => !isEarlier(capture) && capture.step === view.step) ?? held[0];
+  const chosen = marked ?? held[0];
   byId("captures-help").hidden = !chosen;
   if (chosen) write(byId("captures-code"), savingCode(chosen));
 }
 
-// The Python that saves a capture. A JSON string is a Python string too, so a name stays text.
-function savingCode({ panel, step }) {
-  const [job, analysis] = [panel.job, panel.analysis].map((name) => JSON.stringify(name));
-  return `held = tailrace.Client(address).job(${job}).captures()[${analysis}]
+// The Python that saves a capture. It finds the job by its id, since a replacement has the same name.
+// A JSON string is a Python string too, so a name stays text.
+function savingCode({ panel, job_id, run, step }) {
+  const [runId, analysis] = [run, panel.analysis].map((name) => JSON.stringify(name));
+  return `job = {each.id: each for each in tailrace.Client(address).jobs()}[${job_id}]
+held = {each.run: each for each in job.runs()}[${runId}].captures()[${analysis}]
 {each.step: each for each in held}[${step}].save("capture-${step}.zarr")`;
 }
 

@@ -34,9 +34,6 @@ _Arrangement: TypeAlias = tuple[list[PlotAxis], dict[int, NDArray[np.intp]]]
 class Legend(ResultSchema, frozen=True, dict=True):
     """Gives the plots of an analysis their titles and their axes."""
 
-    knows_origin: bool = True
-    """A recording of format 1 does not say whether a value is a slice, or where it came from."""
-
     @classmethod
     def of(cls, schema: ResultSchema) -> Self:
         return cls(*structs.astuple(schema))
@@ -80,7 +77,7 @@ class Legend(ResultSchema, frozen=True, dict=True):
             if is_physical:
                 axes.append(PlotAxis(name, values, labels.coord_units.get(name, ""), is_index=False))
             else:
-                name += "" if self.knows_origin else " within the result"
+                name += "" if source else " within the result"
                 axes.append(PlotAxis(name, values, global_axis=source[0] if source else None))
         return axes, orders
 

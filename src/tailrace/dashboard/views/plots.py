@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 from tailrace.analyses.values import PCA, Alert
 from tailrace.dashboard.views import thinning
 from tailrace.dashboard.views.axes import Legend, PlotAxis
-from tailrace.dashboard.views.values import counted, describe, members, summary
+from tailrace.dashboard.views.values import coordinate, counted, describe, members, summary
 
 CURVE_POINTS = 2048
 IMAGE_CELLS = 256 * 256
@@ -42,6 +42,8 @@ class Lines(Struct, frozen=True, tag=True):
     """Whether a logarithmic scale suits the values. The viewer has the last word."""
     fired: list[tuple[int, int]] = []
     """The first and last steps of each stretch in which an alert fired."""
+    thinned: str = ""
+    """How it differs from the result's own numbers, if it does. A saved file says so."""
 
 
 class Bars(Struct, frozen=True, tag=True):
@@ -68,6 +70,8 @@ class Image(Struct, frozen=True, tag=True):
     """How many rows and columns of the result each value stands for."""
     logarithmic: bool = False
     marks: list[Mark] = []
+    thinned: str = ""
+    """As in `Lines`."""
 
 
 class WaterfallImage(Image, frozen=True, kw_only=True):
@@ -185,12 +189,15 @@ def _array(title: str, array: NDArray[Any], axes: list[PlotAxis]) -> list[Plot]:
     if array.ndim == 2:
         return [_picture(title, array, axes)]
     middle = tuple(length // 2 for length in array.shape[2:])
-    places = [f"{axis.name} = {axis.values[at]:g}" for axis, at in zip(axes[2:], middle, strict=True)]
+    places = [
+        f"{axis.name} = {coordinate(axis.values[at].item())}"
+        for axis, at in zip(axes[2:], middle, strict=True)
+    ]
     plane = f"{title} at {', '.join(places)}".strip()
     furthest = thinning.outliers(array, (1, 1, *array.shape[2:])).reshape(array.shape[:2])
     return [
         _picture(plane, array[:, :, *middle], axes),
-        _picture(f"{title} extremes".strip(), furthest, axes),
+        _picture(f"{title} extremes".strip(), furthest, axes, array.shape[2:]),
     ]
 
 
@@ -199,18 +206,26 @@ def _curves(title: str, x: PlotAxis, lines: dict[str, NDArray[Any]]) -> Lines:
     if len(kept) > CURVE_POINTS:
         kept = thinning.extremes(kept, list(lines.values()), CURVE_POINTS // (2 * len(lines)) - 1)
     shown = [Line(name, values[kept]) for name, values in lines.items()]
-    return Lines(
-        "curve", title, structs.replace(x, values=x.values[kept]), shown, _spans_decades(shown[0].values)
-    )
+    thinned = f"{len(kept)} of {len(x.values)} points" * (len(kept) < len(x.values))
+    x = structs.replace(x, values=x.values[kept])
+    return Lines("curve", title, x, shown, _spans_decades(shown[0].values), thinned=thinned)
 
 
-def _picture(title: str, array: NDArray[Any], axes: list[PlotAxis]) -> Image:
+def _picture(title: str, array: NDArray[Any], axes: list[PlotAxis], depth: tuple[int, ...] = ()) -> Image:
+    """Each of the array's values may already stand for a block of cells with the shape `depth`."""
     side = IMAGE_SIDE
     while min(array.shape[0], side) * min(array.shape[1], side) > IMAGE_CELLS:
         side //= 2
     block = tuple(thinning.block_length(length, side) for length in array.shape)
     y, x = map(_thinned, axes, block)
-    return Image("picture", title, y, x, thinning.outliers(array, block), block)
+    return Image(
+        "picture", title, y, x, thinning.outliers(array, block), block, thinned=extremes_of(*block, *depth)
+    )
+
+
+def extremes_of(*block: int) -> str:
+    """Says that each value stands for a block of cells. It is empty if that is a single cell."""
+    return f"the extreme of up to {' x '.join(map(str, block))} cells" if max(block) > 1 else ""
 
 
 def _spans_decades(values: NDArray[Any]) -> bool:

@@ -37,14 +37,15 @@ class Sheet(Struct, frozen=True):
     restarts: list[int] = []
 
 
-def compose(past: Panel, view: Viewpoint, alerts: Iterable[Panel]) -> Sheet:
+def compose(panel: Panel, view: Viewpoint, alerts: Iterable[Panel]) -> Sheet:
     """Each of the `alerts` that fired on a picture's step gets a mark in it."""
+    past = panel.past
     drawn: list[plots.Plot] = [
-        series.plot(past.legend.title(name), view.span, view.whole) for name, series in past.series.items()
+        series.plot(title, view.span, view.whole) for title, series in past.series.items()
     ]
     if not (frame := past.reel.at(view.step)):
         return Sheet(drawn, restarts=list(past.restarts))
-    drawing = frame.drawing
+    drawing, left_out = frame.drawing, [frame.drawing.left_out]
     fired = [
         (other, found.fired)
         for other in alerts
@@ -52,11 +53,16 @@ def compose(past: Panel, view: Viewpoint, alerts: Iterable[Panel]) -> Sheet:
     ]
     for plot in drawing.plots:
         if isinstance(plot, plots.Image):
-            marks = (_mark(plot, past.legend, other, alert) for other, alert in fired)
+            marks = (_mark(plot, panel.legend, other, alert) for other, alert in fired)
             plot = structs.replace(plot, marks=list(filter(None, marks)))
         drawn.append(plot)
-        if isinstance(plot, plots.Lines) and plot.title in past.waterfalls:
-            drawn.append(past.waterfalls[plot.title].plot(plot, view.span, view.whole))
+        if isinstance(plot, plots.Lines) and (waterfall := past.waterfall_at(plot.title, frame.step)):
+            drawn.append(waterfall.plot(plot, view.span, view.whole))
+            if waterfall.follows_other:
+                left_out.append(
+                    f"Not shown over time: the steps before {waterfall.first_step}, "
+                    "which had another axis or unit. Go back to one to see them."
+                )
     return Sheet(
         plots=drawn,
         step=frame.step,
@@ -64,14 +70,17 @@ def compose(past: Panel, view: Viewpoint, alerts: Iterable[Panel]) -> Sheet:
         since=frame.since,
         note=past.note_at(frame.step),
         summary=drawing.summary,
-        left_out=drawing.left_out,
+        left_out=" ".join(dict.fromkeys(left_out)).strip(),
         restarts=list(past.restarts),
     )
 
 
 def _mark(picture: plots.Image, legend: Legend, watcher: Panel, alert: Alert) -> plots.Mark | None:
     """None unless the alert's place is certain along both axes, and lies within the picture."""
-    shares_grid = bool(legend.grids & watcher.legend.grids) and all(alert.is_global)
+    # An index that lacks a reduced axis does not say which of the grid's axes its entries belong to.
+    axes = max(map(len, legend.grids | watcher.legend.grids), default=0)
+    has_all_axes = len(alert.index) == axes and all(alert.is_global)
+    shares_grid = has_all_axes and any(len(grid) == axes for grid in legend.grids & watcher.legend.grids)
 
     def along(axis: PlotAxis) -> float | None:
         if not axis.is_index:

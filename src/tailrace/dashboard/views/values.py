@@ -29,14 +29,28 @@ def peak_at(peak: str, place: str) -> str:
 
 def indices(alert: Alert) -> str:
     """The peak's index. An alert on a single number has none."""
-    return str(alert.index) if alert.index else ""
+    if all(alert.is_global):
+        return str(alert.index) if alert.index else ""
+    if not any(alert.is_global):
+        return f"{alert.index} within the watched array"
+    entries = zip(alert.index, alert.is_global, strict=True)
+    return (
+        f"({', '.join(str(n) if is_global else f'{n} within the watched array' for n, is_global in entries)})"
+    )
+
+
+def coordinate(at: float | str) -> str:
+    """It has the digits that tell neighbouring cells apart, without those that come from rounding."""
+    if isinstance(at, str | int):
+        return str(at)
+    with np.errstate(over="ignore"):
+        single = np.float32(at)
+    return f"{float(str(single)) if float(single) == at and not at.is_integer() else at:.13g}"
 
 
 def coordinates(alert: Alert) -> str:
     """The peak's place in physical terms, as far as its axes have coordinates."""
-    return ", ".join(
-        f"{dim} = {at if isinstance(at, str) else number(at)}" for dim, at in alert.coords.items()
-    )
+    return ", ".join(f"{dim} = {coordinate(at)}" for dim, at in alert.coords.items())
 
 
 @np.errstate(all="ignore")

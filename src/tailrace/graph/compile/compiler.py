@@ -153,10 +153,13 @@ def _bundle(graph: Graph, arrays: Mapping[str, VirtualArray]) -> Task:
 
 
 def _origin(array: VirtualArray) -> tuple[tuple[int, int, int, int] | None, ...]:
+    """As in `ResultSchema`. No range gives the indices along an axis that has been rolled."""
     if (origin := array.origin) is None:
         return ()
     return tuple(
-        None if axis is None or place is None else (axis, place.start, place.stop, place.step)
+        None
+        if axis is None or place is None or axis in origin.rolled
+        else (axis, place.start, place.stop, place.step)
         for axis, place in zip(origin.axes, origin.places, strict=True)
     )
 

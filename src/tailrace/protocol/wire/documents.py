@@ -66,8 +66,15 @@ class Form(NamedTuple):
 Document = TypeVar("Document", Run, JobSpec)
 
 
+def plain_text(text: object) -> str:
+    """The encoders' hook, for a name whose type is a subclass of `str`, as NumPy's strings are."""
+    if not isinstance(text, str):
+        raise TypeError(f"a {type(text).__name__} cannot be sent")
+    return str.__str__(text)
+
+
 def pack(document: Run | JobSpec) -> bytes:
-    return zlib.compress(msgpack.encode(document), 1)
+    return zlib.compress(msgpack.encode(document, enc_hook=plain_text), 1)
 
 
 def unpack(packed: Payload, kind: type[Document]) -> Document:
