@@ -12,7 +12,7 @@ from numpy.typing import NDArray
 from tailrace.analyses.arguments import require_numbers
 from tailrace.analyses.pca.moments import precise
 from tailrace.executor.failures import ClockError
-from tailrace.graph import VirtualArray, map_chunks, mark_elementwise, scan, without_copies
+from tailrace.graph import VirtualArray, map_chunks, scan, without_copies
 from tailrace.protocol.control import clocks
 from tailrace.protocol.state.public_calls import public_call
 
@@ -33,7 +33,7 @@ def time_average(x: VirtualArray, *, version: int | str | None = None) -> Virtua
     if x.static:
         raise TypeError("a static array has no time axis, and so no time_average")
     mean = scan(_advance, _initial, (x, x.time), version=version)
-    mark_elementwise(mean.expression, x.expression)
+    mean.place_on_cells_of(x)
     return mean.altered(axes=x.axes, units=x.units)
 
 

@@ -10,7 +10,6 @@ from tailrace.graph.compile.compiler import compile_job
 from tailrace.graph.compile.contract import Contract
 from tailrace.graph.compile.turnover import with_turnover
 from tailrace.graph.dask.chunks import chunk_starts, map_chunks, reduce_chunks, reduce_groups
-from tailrace.graph.dask.scans import mark_elementwise
 from tailrace.graph.ir.origins import Origin
 from tailrace.graph.rules.foreign import without_copies
 
@@ -24,7 +23,6 @@ __all__ = [
     "compile_job",
     "functions",
     "map_chunks",
-    "mark_elementwise",
     "reduce_chunks",
     "reduce_groups",
     "scan",

@@ -117,6 +117,11 @@ class ArrayBase:
         """The same elements, except that the products behind them neither overflow nor underflow float32."""
         return self.altered(step=precision.widen_range(self.expression))
 
+    def place_on_cells_of(self, other: Self) -> None:
+        """Says that each element of this new output of a scan belongs to the same cell as that of `other`."""
+        output = self.expression.views[0].field
+        output.origin, output.places = other.origin, other.places
+
     @property
     def lags_of_rate(self) -> list[int]:
         """If it is a derivative: the lags of the latest and the earliest step that it is computed from."""

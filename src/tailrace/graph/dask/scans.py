@@ -151,12 +151,6 @@ def mark_revised(outputs: Any, reason: str) -> None:
     _scan_of(outputs).revised = reason
 
 
-def mark_elementwise(output: Expression, argument: Expression) -> None:
-    """Says that each element of a scan's output belongs to the same cell as that element of the argument."""
-    scanned = output.views[0].field
-    scanned.origin, scanned.places = argument.origin, argument.places
-
-
 def _scan_of(outputs: Any) -> Scan:
     scanned = nested.split(outputs, Expression)[1][0].views[0].field
     assert isinstance(scanned, Scanned)
