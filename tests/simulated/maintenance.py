@@ -170,7 +170,7 @@ class _Maintenance:
         world, cluster, rng = self.world, self.cluster, self.rng
         for _ in range(count):
             world.run(rng.uniform(0, 4))
-            workers = cluster.live_workers()
+            workers = [node for node in cluster.live_workers() if not node.machine.leaving]
             leaving = rng.sample(workers, min(len(workers), rng.choice([0, 0, 1, 2, 2, 5])))
             has_fault = rng.random() < (0.4 if self.returned.intersection(workers) else 0.8)
             if not has_fault and rng.random() < 0.7:
