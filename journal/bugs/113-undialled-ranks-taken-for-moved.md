@@ -25,3 +25,5 @@ If such ranks also die unseen, the cluster waits for the next simulation or for 
 ## What did not work
 
 Waiting for the answer to `CheckEpoch` alone would never end for a rank that has missed its route. It dials no surviving worker, and a scheduler in a seal gives no directions. Hence the epoch in `Join`.
+
+The first fix brought a new fault, which one simulator seed in several hundred found. Only a benched worker survived, the rank had truly stayed, and accepted steps were published as `skipped`: the lost worker had gone on within the same epoch. The old rule had covered that by luck. Verdicts now count as unknown whenever no serving worker has reported, and a test has that story.

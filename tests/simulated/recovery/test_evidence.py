@@ -96,6 +96,22 @@ def test_ranks_that_have_yet_to_dial_a_new_worker_have_not_moved_on(hears_route)
     assert story.finish() == []
 
 
+def test_a_rank_that_has_stayed_says_nothing_of_an_epoch_of_which_only_a_benched_worker_is_left():
+    story = Story()
+    world, cluster = story.world, story.cluster
+    world.cuts |= both_ways(cluster.workers[:1], cluster.workers[1:])
+    assert world.run(5, lambda: len(serving(cluster)) == 1)
+    world.run(2)
+    for node in (cluster.scheduler, world.nodes[min(serving(cluster))]):
+        world.kill(node)
+    cluster.restart_scheduler()
+    assert flows(story, LONG_S)
+    (late,) = cluster.read(100, ("total",), "late")
+    world.run(5)
+    accepted = {put.step for put in story.simulation.logs()[0].puts if put.final == "accepted"}
+    assert accepted.isdisjoint(got.step for got in late.reading.results if got.status == "skipped")
+
+
 @pytest.mark.parametrize("beside", [1, 2])
 def test_a_waiting_simulation_that_is_out_of_reach_too_does_not_end_the_run(beside):
     story = Story()

@@ -126,7 +126,13 @@ class Takeover:
         """Tells admission what the earlier scheduler may have decided with the workers that are missing."""
         admission = self._registry.admission
         have_moved_on = self._has_any_moved_on(placement) and not self._has_any_stayed(placement)
-        if self.may_be_outdated(placement) and have_moved_on and not admission.run_state.vacated:
+        # Only serving workers vote on every step. Without one, this very epoch may have gone on unseen.
+        has_no_voter = all(member.id not in reports for member in placement.members) and bool(placement.run)
+        if (
+            self.may_be_outdated(placement)
+            and (have_moved_on or has_no_voter)
+            and not admission.run_state.vacated
+        ):
             admission.forget_verdicts()
         elif self.inherited and placement.run:  # Even if the root is here, an earlier root may not be.
             theirs = [report for report in reports.values() if report.placement.run == placement.run]
