@@ -21,7 +21,9 @@ class LastCopies:
         cluster.check_exit = self._check_exit
 
     def follow(self, scheduler):
-        """Takes the leases from the scheduler that acted last."""
+        """Takes the leases from the scheduler that acted last, unless a successor has begun an epoch."""
+        if self._scheduler and scheduler.placement.epoch < self._scheduler.placement.epoch:
+            return
         cursors, jobs = scheduler.registry.admission.run_state.cursors, scheduler.placement.jobs
         if not isinstance(scheduler.phase, Running) or (cursors is self._cursors and jobs is self._jobs):
             return
