@@ -19,7 +19,7 @@ from numpy.typing import ArrayLike
 from tailrace.bridge.arrays.arguments import PutArguments
 from tailrace.bridge.arrays.blocks import all_blocks, blocks_of, checked_declaration
 from tailrace.bridge.launch import simulation_name
-from tailrace.bridge.receipt import Receipt
+from tailrace.bridge.receipt import Receipt, limit_s
 from tailrace.bridge.shell import MIN_QUIET_S, RankShell
 from tailrace.bridge.state_machine import Rank
 from tailrace.bridge.timing import AcceptancePredictor
@@ -114,7 +114,9 @@ class Bridge:
             Join(secrets.token_hex(8), "", *declaration, index(first_step), simulation=simulation)
         )
         self._arguments = PutArguments(blocks, index(first_step))
-        self._lock = threading.Lock()
+        self._lock = threading.RLock()  # A signal handler may call `close` while its thread is inside `put`.
+        self._copying: int | None = None
+        """The step that `put` is copying under the lock."""
         self._shell = RankShell(self._machine, contact.check(address), self._lock)
         self._prompt_by_default, self._prompt_on_request = AcceptancePredictor(4), AcceptancePredictor(2)
         self._shell.after_flush = self._update_predictors
@@ -131,11 +133,11 @@ class Bridge:
         It releases earlier answers of `wants` for the next step, so ask again afterwards.
         """
         self._check_process()
-        machine = self._machine
+        machine, timeout = self._machine, limit_s(timeout)
         with self._lock:
             if released := machine.release_wants():
                 self._loop.call_soon_threadsafe(self._shell.flush)
-        self._shell.wait(lambda: machine.is_ready or machine.waiting.fatal, timeout)
+        self._shell.wait(lambda: machine.is_ready or machine.waiting.fatal or bool(machine.closing), timeout)
         with self._lock:
             for name in released if machine.admitted else ():
                 machine.wants(name)  # Where the answer is still no, `put` must go on doing without the array.
@@ -198,6 +200,7 @@ class Bridge:
         with self._lock:
             if machine.closing:
                 raise ValueError("the bridge is closed")
+            self._copying = machine.position
             receipt, reservation = machine.begin(checkpoint)
             try:
                 checked, lent = self._arguments.take_back(checked, reservation)
@@ -210,13 +213,15 @@ class Bridge:
                         )
                     else:  # With nothing to send, the step may be accepted at once.
                         machine.finish(receipt.step, timestamp, [])
-                    receipt.hurry = shell.hurry
+                    self._copying, receipt.hurry = None, shell.hurry
                     if wait or (wait is None and machine.session and machine.session.assignment.small):
                         wait_until = self._plan_wait(receipt, wait, began, starved)
             except BaseException:
                 machine.interrupt(receipt.step)
                 shell.send_after(0)
                 raise
+            finally:
+                self._copying = None
         copied = reservation is not None
         del reservation, lent  # Their buffers may be wanted for another step while this thread waits.
         if starved:
@@ -259,7 +264,7 @@ class Bridge:
                 skipped=outbox.totals["skipped"],
                 pending=len(outbox.undelivered()),
                 sent_bytes=outbox.sent_bytes,
-                buffer_bytes=len(pool) * pool.size_bytes if pool else 0,
+                buffer_bytes=pool.total_bytes if pool else 0,
                 worst_stall_s=self._worst_stall_s,
                 waiting_for=self._shell.waiting_for,
             )
@@ -273,13 +278,18 @@ class Bridge:
         if self._summary:
             return self._summary
         machine, shell, outbox = self._machine, self._shell, self._machine.outbox
-        timeout_s = None if timeout == "auto" else timeout
+        timeout_s = None if timeout == "auto" else limit_s(timeout)
         with self._lock:
+            if self._copying is not None:  # That put cannot go on before this call returns.
+                machine.interrupt(self._copying)
             machine.close(failure.encode(errors="replace").decode()[:FAILURE_CHARACTERS], timeout_s)
         self._loop.call_soon_threadsafe(shell.flush)
-        shell.wait(lambda: machine.is_closed(firm=timeout != "auto"), timeout_s)
+        shell.wait(lambda: shell.is_stopping or machine.is_closed(firm=timeout != "auto"), timeout_s)
         with self._lock:
+            if summary := self._summary:  # A signal handler has closed the bridge meanwhile.
+                return summary
             self._summary = Summary(outbox.totals["accepted"], outbox.totals["skipped"], outbox.undelivered())
+            shell.is_stopping = True
             machine.leave_now()
         shell.catch_up(CATCH_UP_S)
         self._loop.call_soon_threadsafe(shell.stop)

@@ -38,10 +38,16 @@ class OutboxEntry:
     sent: bool = False
     replicating: bool = False
     """The primary has been asked to pass it on to the standby."""
+    is_wanted: bool = False
+    """The primary has asked for these static arrays, whose payload must first be cut again."""
 
     @property
     def is_pending(self) -> bool:
         return self.receipt is not None and self.receipt.status == "pending"
+
+    @property
+    def size_bytes(self) -> int:
+        return sum(len(payload) for _, payload in (self.copies or {}).values())
 
     @property
     def is_empty(self) -> bool:
@@ -159,6 +165,9 @@ class Outbox:
             if entry := self._holding(key):
                 assert entry.copies
                 copy, payload = entry.copies[key]
+                entry.is_wanted = key.step < 0 and not payload
+                if entry.is_wanted:
+                    continue
                 self.sent_bytes += len(payload)
                 self._ship(copy, payload)
             else:
@@ -174,9 +183,13 @@ class Outbox:
         return [key for entry in self.entries.values() if entry.sent for key in entry.copies or ()]
 
     def confirm(self, keys: list[Key]) -> None:
+        """Notes what the primary holds. The payloads of static arrays go, since they can be cut again."""
         for key in keys:
             if entry := self._holding(key):
+                assert entry.copies
                 entry.unconfirmed.discard(key)
+                if key.step < 0:
+                    entry.copies[key], entry.is_wanted = (entry.copies[key][0], b""), False
 
     def replicate(self, steps: Iterable[int]) -> None:
         """Only admitted steps are replicated, so a second copy proves the verdict to a new scheduler."""
@@ -196,7 +209,7 @@ class Outbox:
             may_go = entry.sent and entry.admitted and step not in schedule.unreplicated
             if entry.is_empty or (may_go and moving_bytes < HANDOVER_BYTES):
                 self.replicate([step])
-                moving_bytes += sum(len(payload) for _, payload in (entry.copies or {}).values())
+                moving_bytes += entry.size_bytes
 
     def replicated(self, keys: list[Key]) -> None:
         for key in keys:

@@ -2,9 +2,19 @@
 
 import threading
 from collections.abc import Callable
+from math import isnan
 from typing import Literal, TypeAlias
 
 PutStatus: TypeAlias = Literal["accepted", "skipped", "pending"]
+FOREVER_S = 1e9
+"""A longer timeout sets no limit. A lock cannot wait for much longer."""
+
+
+def limit_s(timeout: float | None) -> float | None:
+    """A caller's timeout as a lock takes it: not negative, and None if it sets no limit."""
+    if timeout is not None and isnan(timeout):
+        raise ValueError("a timeout must be a number of seconds, not NaN")
+    return None if timeout is None or timeout >= FOREVER_S else max(0.0, float(timeout))
 
 
 class Receipt:
@@ -25,11 +35,10 @@ class Receipt:
 
     def wait(self, timeout: float | None = None) -> PutStatus:
         """The verdict, or "pending" if none came within `timeout` seconds."""
+        timeout = limit_s(timeout)
         if self.status == "pending" and self.hurry and timeout != 0:
             self.hurry(self.step)
-        if self.status == "pending" and self._settled.acquire(
-            timeout=-1 if timeout is None else max(0, timeout)
-        ):
+        if self.status == "pending" and self._settled.acquire(timeout=-1 if timeout is None else timeout):
             self._settled.release()
         return self.status
 

@@ -46,7 +46,7 @@ NO_LINKS: frozenset[Link] = frozenset()
 
 
 class RankShell(Shell[Rank]):
-    def __init__(self, machine: Rank, scheduler: str, lock: threading.Lock) -> None:
+    def __init__(self, machine: Rank, scheduler: str, lock: threading.RLock) -> None:
         super().__init__(machine, scheduler=scheduler, lock=lock)
         self._loop = loops.background()
         self.after_flush: Callable[[], None] = lambda: None
@@ -57,6 +57,7 @@ class RankShell(Shell[Rank]):
 
         `put` only copies, and leaves the rest of its work to the background thread.
         """
+        self.is_stopping = False
         self._starvation = StarvationDetector()
         self._tick_due = 0.0
         self._is_resting = False
@@ -71,7 +72,8 @@ class RankShell(Shell[Rank]):
         self._last_put = (0, -inf)
         """The latest step that had something to send, and when its put began."""
         self._catch_ups_asked = self._catch_ups_done = 0
-        self._waiting = Waiting("Tailrace's bridge", logs.in_background(logger))
+        self._log, self._last_error = logs.in_background(logger), ""
+        self._waiting = Waiting("Tailrace's bridge", self._log)
 
     @property
     def waiting_for(self) -> str:
@@ -93,7 +95,8 @@ class RankShell(Shell[Rank]):
         """Has the background thread send a step after the delay, unless it is about to wake anyway."""
         if not (self._alarm_set and delay_s):
             self._alarm_set, self._alarm_due = True, perf_counter() + delay_s
-            _copy.arm(self._alarm, delay_s)
+            if not self.is_stopping:  # A signal handler may have closed the bridge in the middle of a put.
+                _copy.arm(self._alarm, delay_s)
 
     def hurry(self, step: int) -> None:
         """Has the step replicated at once, because somebody waits for its verdict."""
@@ -158,8 +161,13 @@ class RankShell(Shell[Rank]):
             return
         if self._is_resting and not self.machine.may_rest():
             self._end_rest()
-        self._finish_postponed()
-        super().flush()
+        try:
+            self._finish_postponed()
+            super().flush()
+        except Exception as error:  # The next tick tries again, and `close` must not wait for one that works.
+            if repr(error) != self._last_error:
+                self._last_error = repr(error)
+                self._log.exception("Tailrace's bridge has failed, and skips steps until that passes")
         with self._changed:
             self.after_flush()
             self._changed.notify_all()
@@ -184,7 +192,13 @@ class RankShell(Shell[Rank]):
 
     def _finish_postponed(self) -> None:
         while self.postponed:
-            self._finish(*self.postponed.popleft())
+            put = self.postponed.popleft()
+            try:
+                self._finish(*put)
+            except Exception:
+                with self._lock:
+                    self.machine.interrupt(put[0])
+                raise
 
     def _finish(
         self,

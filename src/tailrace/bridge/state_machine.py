@@ -115,9 +115,10 @@ class Rank(Machine):
         cluster_gone = links.refused and self._lookup.failed and links.silent_ticks >= TIMEOUTS.failover
         if not (pending := self.outbox.pending()):
             return cluster_gone or links.silent_ticks > TIMEOUTS.end_marker or ticks > TIMEOUTS.abandon
-        draining = links.silent_ticks < TIMEOUTS.abandon and any(
-            self.outbox.entries[step].admitted for step in pending
-        )
+        # Nothing is gained by waiting for a halted cluster, once the primary has all that the rank can give.
+        is_stuck = links.halted_ticks >= TIMEOUTS.stuck and self.outbox.is_confirmed
+        is_taken = links.silent_ticks < TIMEOUTS.abandon and not is_stuck
+        draining = is_taken and any(self.outbox.entries[step].admitted for step in pending)
         return not firm and (cluster_gone or ticks > (TIMEOUTS.drain if draining else TIMEOUTS.abandon))
 
     def wants(self, name: str) -> bool:

@@ -6,7 +6,6 @@ from collections.abc import Callable
 from ctypes import POINTER, c_char_p, c_double, c_int, c_void_p
 from dataclasses import dataclass, field
 from itertools import count
-from threading import TIMEOUT_MAX
 from typing import Any, TypeAlias
 
 import numpy as np
@@ -48,6 +47,8 @@ class OpenBridge:
     bridge: Bridge
     memories: dict[str, list[Memory]]
     staged: dict[str, Values] = field(default_factory=dict)
+    left_over: dict[str, Values] = field(default_factory=dict)
+    """What was staged for a put that failed. The next put takes it, unless it is given anew."""
     receipts: deque[Receipt] = field(default_factory=lambda: deque(maxlen=KEPT_RECEIPTS))
     lent: dict[str, Values] = field(default_factory=dict)
     failure: str = ""
@@ -65,10 +66,18 @@ class OpenBridge:
         memory = memories[len(given)]
         lent = [each for each in self.lent.get(name, ()) if each.ctypes.data == array.data and each.size]
         view = lent[0] if lent and not layout else structs.view(name, array, memory)  # A loan has no ghosts.
-        if copy and not lent:
+        if copy:
             view = np.copy(view)
         is_stack = view.ndim == len(memory.shape) + 1
         step[name] = given + ([view[..., number] for number in range(view.shape[-1])] if is_stack else [view])
+
+    def is_given_whole(self, name: str, arrays: list[CArray]) -> bool:
+        """Whether these arrays have all blocks of the name, one by one or as a stack."""
+        count, ndim = 0, len(self.memories[name][0].shape)
+        for array in (array for array in arrays if structs.text(array.name) == name):
+            is_stack = array.layout and array.layout[0].ndim == ndim + 1
+            count += array.layout[0].shape[ndim] if is_stack else 1
+        return count >= len(self.memories[name])
 
     def arguments(self, step: dict[str, Values]) -> dict[str, Any]:
         """A step's values as `Bridge.put` takes them."""
@@ -109,7 +118,7 @@ class Calls:
 
     def wait_for_analysis(self, handle: int, timeout_s: float) -> int:
         bridge = self._find(handle).bridge
-        if bridge.wait_for_analysis(_limit(timeout_s)):
+        if bridge.wait_for_analysis(timeout_s):
             return 1
         self._report(f"tailrace_wait_for_analysis: still waiting for {bridge.statistics().waiting_for}")
         return 0
@@ -137,6 +146,10 @@ class Calls:
         if wait & ~CHECKPOINT not in WAITS:
             raise ValueError(f"`wait` must be one of enum tailrace_wait, not {wait}")
         step, opened.staged = opened.staged, {}
+        for name, values in opened.left_over.items():
+            if name not in step and not opened.is_given_whole(name, arrays[:length] if length else []):
+                step[name] = values
+        opened.left_over = dict(step)
         for index in range(length):
             opened.add(step, arrays[index])
         receipt = opened.bridge.put(
@@ -146,14 +159,17 @@ class Calls:
             checkpoint=bool(wait & CHECKPOINT),
         )
         opened.lent.clear()
+        opened.left_over.clear()
         opened.receipts.append(receipt)
         return _fill_receipt(out, receipt)
 
     def stage(self, handle: int, array: Pointer) -> int:
         opened = self._find(handle)
+        staged = dict(opened.staged)
         if len(opened.memories.get(name := structs.text(array[0].name), ())) == 1:
-            opened.staged.pop(name, None)  # Staging an array's only block again replaces it.
-        opened.add(opened.staged, array[0], copy=True)
+            staged.pop(name, None)  # Staging an array's only block again replaces it.
+        opened.add(staged, array[0], copy=True)
+        opened.staged = staged
         return 0
 
     def wait_for_receipt(self, handle: int, out: Pointer, timeout_s: float) -> int:
@@ -161,7 +177,7 @@ class Calls:
         if not receipts or not receipts[0].step <= step <= receipts[-1].step:
             raise ValueError(f"step {step} is not among the latest {KEPT_RECEIPTS} that this bridge put")
         receipt = receipts[step - receipts[0].step]
-        receipt.wait(_limit(timeout_s))
+        receipt.wait(timeout_s)
         return _fill_receipt(out, receipt)
 
     def steering(self, handle: int, name: bytes | None, out: Pointer, length: int) -> int:
@@ -186,7 +202,7 @@ class Calls:
 
     def close(self, handle: int, timeout_s: float, out: Pointer) -> int:
         opened = self._find(handle)
-        timeout: Any = "auto" if timeout_s == AUTO_TIMEOUT else _limit(timeout_s)
+        timeout: Any = "auto" if timeout_s == AUTO_TIMEOUT else timeout_s
         undelivered = opened.bridge.close(timeout, failure=opened.failure).undelivered
         if out:
             self.statistics(handle, out)
@@ -219,11 +235,6 @@ def _miscounted(name: str, given: int, declared: int) -> ValueError:
         f"this rank declared {declared} block(s) of {name!r}, but gave {given} for one step: "
         "give each once, in the order of their declaration"
     )
-
-
-def _limit(timeout_s: float) -> float | None:
-    """C and Fortran say "no limit" with INFINITY, DBL_MAX or huge()."""
-    return None if timeout_s >= TIMEOUT_MAX else timeout_s
 
 
 def _fill_receipt(out: Pointer, receipt: Receipt) -> int:

@@ -39,9 +39,21 @@ def call(work: Coroutine[Any, Any, T]) -> T:
         future.cancel()
 
 
+def _open_standard_streams() -> None:
+    """Points closed standard streams at /dev/null.
+
+    A socket would otherwise get one's number. Whatever is printed would then go to the peer, and libuv aborts
+    the process rather than close such a descriptor.
+    """
+    while (descriptor := os.open(os.devnull, os.O_RDWR)) <= 2:
+        pass
+    os.close(descriptor)
+
+
 @cache
 def _start(pid: int) -> asyncio.AbstractEventLoop:
     """Starts the background loop. It is cached by process, since a forked child lacks the loop's thread."""
+    _open_standard_streams()
     loop = uvloop.new_event_loop()
 
     def run() -> None:

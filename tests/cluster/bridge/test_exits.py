@@ -62,6 +62,43 @@ def test_a_rank_that_never_closes_still_hands_over_its_last_step(client, ending,
     assert (run.state, run.reason) == ("aborted" if failure else "ended", failure)
 
 
+CLOSES_DURING_COPY = """
+import faulthandler, signal
+from tailrace.bridge.arrays.cutting import Cut
+faulthandler.dump_traceback_later(30, exit=True)
+def handle(*_):
+    summary = bridge.close()
+    print(summary.accepted, summary.undelivered)
+    {then}
+signal.signal(signal.SIGTERM, handle)
+bridge.put(dict(x=np.ones(size)), wait=False)
+assert bridge.wait_for_analysis()
+fill = Cut.fill
+def interrupted(cut, arrays, *rest):
+    if arrays:
+        signal.raise_signal(signal.SIGTERM)
+    return fill(cut, arrays, *rest)
+Cut.fill = interrupted
+assert bridge.put(dict(x=np.ones(size))).status == "pending"
+"""
+
+
+@pytest.mark.parametrize("then", ["sys.exit()", "pass"])
+def test_a_signal_handler_can_close_the_bridge_in_the_middle_of_a_put(client, then):
+    with client.start(CLOSES_DURING_COPY.format(then=then), 5) as rank:
+        assert sums(client) == [("ok", 5), ("lost", None)]
+        assert rank.stdout.read() == "1 [1]\n"
+    assert rank.returncode == 0
+
+
+def test_a_rank_without_standard_streams_ends_well(client):
+    start = "import os; os.closerange(0, 3)" + START
+    rest = "bridge.put({'x': np.ones(size)}); bridge.close(); assert os.stat(2) == os.stat(os.devnull)"
+    with client.start(rest, 5, start) as rank:
+        assert sums(client) == [("ok", 5)]
+    assert rank.returncode == 0
+
+
 def test_a_forked_child_is_refused_the_bridge_and_leaves_it_open(client):
     with client.start(FORKS, 5) as rank:
         assert sums(client) == [("ok", 5)]

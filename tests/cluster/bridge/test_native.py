@@ -124,6 +124,19 @@ def test_exit_closes_the_bridge_and_a_forked_child_leaves_it_alone(cluster, clie
     assert seen["child"].startswith("-1 ") and "forked" in seen["child"]
 
 
+def test_a_staged_array_is_copied_at_once_and_outlives_a_failed_put(tmp_path):
+    program = build(HERE / "staging.c", tmp_path, *STRICT)
+    with (
+        tailrace.LocalCluster(1) as cluster,
+        tailrace.Client(cluster.address) as client,
+        running(program, cluster.address, env=BARE) as host,
+    ):
+        job = watch(client, "a", "b")
+        got = [[each.value.tolist() for each in job.results(name, timeout=PATIENCE_S)] for name in "ab"]
+        assert host.wait(PATIENCE_S) == 0
+    assert got == [[[1], [4], [7]], [[2, 3], [5, 6], [8, 9]]]
+
+
 def test_a_child_that_lives_on_does_not_hide_the_death_of_its_rank(tmp_path):
     program = build(HERE / "orphan.c", tmp_path, *STRICT)
     with (

@@ -1,11 +1,17 @@
 """A rank's state machine: events in and actions out, in orders that real processes meet only now and then."""
 
+import os
+import weakref
+
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from tailrace.bridge.arrays.arguments import PutArguments
 from tailrace.bridge.arrays.buffers import Buffers, Promise
+from tailrace.bridge.run import run_session
 from tailrace.bridge.state_machine import Rank
+from tailrace.net.system import pages
 from tailrace.protocol.arrays.declaration import Block
 from tailrace.protocol.arrays.summaries import LEVELS, SummarySpec
 from tailrace.protocol.control.jobs import Read, Steps
@@ -353,6 +359,78 @@ def test_a_static_array_is_offered_again_in_each_epoch_and_sent_again_to_a_job_t
     assert [bytes(sent.payload) for sent in driven.flush()] == [VALUES.tobytes()]
 
 
+def test_a_rank_holds_one_jobs_static_piece_at_a_time_and_cuts_it_again_when_asked(monkeypatch):
+    monkeypatch.setattr(run_session, "STATIC_BYTES", 1, raising=False)
+    terms = [replace(MESH, pipeline=n, static_step=-n) for n in (1, 2, 3)]
+    keys = [m.Key(m.Kind.PIECE, -n, 1) for n in (1, 2, 3)]
+    driven = Driven(terms)
+    driven.rank.statics.keep({"mesh": VALUES})
+
+    def deliver(primary):
+        for key in keys:
+            (sent,) = driven.flush()
+            assert (sent.message.key, bytes(sent.payload)) == (key, VALUES.tobytes())
+            piece = weakref.ref(sent.payload.obj)
+            del sent
+            driven.actions = []
+            driven.hear(primary, m.Got([key]))
+            assert piece() is None
+
+    deliver("old")
+    driven.hear("old", m.Replicated(keys[:2]))
+    driven.flush()
+    driven.fail_over(terms)
+    (offer,) = driven.sent(m.Have | m.Copy)
+    assert set(offer.keys) == set(keys)
+    driven.hear("new bulk", m.Want(keys))
+    deliver("new")
+
+
+def test_a_change_of_the_contract_replaces_one_buffer_at_a_time_and_a_peek_none(monkeypatch):
+    length, living, counts, allocate = 1 << 23, [], [], pages.allocate
+
+    def watched(size_bytes):
+        living.append(weakref.ref(buffer := allocate(size_bytes)))
+        counts.append(sum(each() is not None for each in living))
+        return buffer
+
+    def read(*stops):
+        buffers.terms = [
+            Term(n, -n, Steps(), [Read("x", ((0, stop, 1),))]) for n, stop in enumerate(stops, 1)
+        ]
+        for step in range(4):
+            while buffers.renew(0, Promise()) is None or not buffers.reserve(step, ()):
+                buffers.stock()
+                task, buffers.deferred_task = buffers.deferred_task, None
+                task()
+
+    monkeypatch.setattr(pages, "allocate", watched)
+    buffers = Buffers({"x": Block((length,), (0,), (length,), "float32")}, None)
+    read(length // 2)
+    read(length // 2, 10)
+    assert counts == [1, 2, 3, 4]
+    read(length)
+    assert counts[4:] == [5] * 4
+    assert sum(each() is not None for each in living) == 4
+
+
+@pytest.mark.filterwarnings("ignore:.*fork:DeprecationWarning")
+def test_a_forked_child_shares_only_the_buffers_that_were_lent():
+    length = 1 << 21
+    blocks = {"x": Block((length,), (0,), (length,), "float32")}
+    buffers = Buffers(blocks, None)
+    buffers.terms = [Term(1, -1, Steps(), [Read("x", ((0, length, 1),))])]
+    for step in range(2):
+        while buffers.renew(0, Promise()) is None or not buffers.reserve(step, ()):
+            task, buffers.deferred_task = buffers.deferred_task, None
+            task()
+    lent = PutArguments(blocks, 0).lend("x", "C", buffers.reserved[0].piece)
+    lent[0] = buffers.reserved[1].piece[0] = 7
+    if not (child := os.fork()):
+        os._exit(int(lent[0]) + 10 * buffers.reserved[1].piece[0])
+    assert os.waitstatus_to_exitcode(os.waitpid(child, 0)[1]) == 7
+
+
 @pytest.mark.parametrize("put_first", [True, False])
 def test_a_step_whose_verdict_nobody_knows_is_not_called_skipped(driven, put_first):
     receipt = put_first and driven.put()
@@ -408,6 +486,25 @@ def test_how_long_close_waits_for_a_pending_step(driven, cluster, ticks):
             driven.rank.lose(link, Ending.REFUSED)
     assert waited == pytest.approx(ticks, abs=1)
     assert not driven.rank.is_closed(firm=True)
+
+
+@pytest.mark.parametrize(
+    ("is_halted", "has_piece", "ticks"),
+    [(True, True, TIMEOUTS.abandon), (True, False, TIMEOUTS.drain), (False, True, TIMEOUTS.drain)],
+)
+def test_close_leaves_a_halted_cluster_once_the_primary_has_the_steps(driven, is_halted, has_piece, ticks):
+    driven.hear("old", admitted(0))
+    driven.put()
+    driven.flush()
+    driven.hear("old", m.Got([piece(0)] * has_piece))
+    driven.rank.close()
+    waited = 0
+    while not driven.rank.is_closed(firm=False):
+        waited += 1
+        driven.tick(1)
+        driven.flush()
+        driven.hear("old", m.Beat(is_halted=is_halted))
+    assert waited == pytest.approx(ticks, abs=1)
 
 
 def test_a_step_whose_run_is_over_stays_pending_as_does_one_that_others_may_have_had_accepted():

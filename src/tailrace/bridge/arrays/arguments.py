@@ -10,6 +10,7 @@ from numpy.typing import ArrayLike, NDArray
 from tailrace.bridge.arrays.blocks import BlockKey, Listed, all_blocks, array_name
 from tailrace.bridge.arrays.buffers import Reservation
 from tailrace.bridge.arrays.cutting import Arrays
+from tailrace.net.system import pages
 from tailrace.net.system.pool import Buffer, Pool
 from tailrace.protocol.arrays import dlpack
 from tailrace.protocol.arrays.declaration import Block, Declaration
@@ -84,6 +85,7 @@ class PutArguments:
         if room is None:
             size_bytes = prod(shape) * dtype.itemsize
             room = self._scratch.setdefault(name, Pool(size_bytes, _untouched)).take(size_bytes)
+        pages.pass_to_children(room, True)  # A forked helper may write a checkpoint from this array.
         self._lent[name] = np.frombuffer(room, dtype, prod(shape)).reshape(shape, order=order)
         return self._lent[name]
 

@@ -20,6 +20,8 @@ from tailrace.protocol.wire.tiles import Term
 
 SLACK_SHARE = 0.05
 """Buffers may be too large by this share, so that they are not all replaced when a small job ends."""
+SPARE_SHARE, MOST_SPARE_BYTES = 1 / 64, 1 << 20
+"""New buffers have this much to spare, so that they are not all replaced when a small job begins."""
 
 
 class Reservation(NamedTuple):
@@ -94,7 +96,8 @@ class Buffers:
             piece = held.piece
         elif cut.size_bytes > self.pool.size_bytes:
             # Fewer pipelines can need more room, as tiles are redrawn.
-            self.pool, self.deferred_task = Pool(cut.size_bytes, touched), self.deferred_task or self._grow
+            self.pool.resize(cut.size_bytes)
+            self.deferred_task = self.deferred_task or self._grow
             return False
         elif self.pool.idle:
             piece = self.pool.take(self.pool.size_bytes)
@@ -153,6 +156,7 @@ class Buffers:
             most = min(LEAST_SLOTS, self.slots - len(self.pool))
             for buffer in pages.allocate_some(self.pool.size_bytes, most):
                 buffer.fill(0)
+                pages.pass_to_children(buffer, False)
                 self.pool.add(buffer)
 
     def _work_out(self) -> None:
@@ -160,9 +164,12 @@ class Buffers:
         self._outdated = list(self.reserved)
         largest = self.contract.largest
         needed_bytes = largest.size_bytes if largest.bulk_bytes else 0
-        slack = SLACK_SHARE if self._budget_bytes is None else 0
-        if not needed_bytes <= self.pool.size_bytes <= (1 + slack) * needed_bytes:
-            self.pool = Pool(needed_bytes, touched)
+        most_bytes = (1 + SLACK_SHARE) * needed_bytes
+        if self._budget_bytes is not None:
+            most_bytes = min(most_bytes, max(needed_bytes, self._budget_bytes // self.slots))
+        if not needed_bytes <= self.pool.size_bytes <= most_bytes:
+            spare_bytes = min(SPARE_SHARE * needed_bytes, MOST_SPARE_BYTES)
+            self.pool.resize(int(min(needed_bytes + spare_bytes, most_bytes)))
 
 
 def touched(size_bytes: int) -> Buffer:

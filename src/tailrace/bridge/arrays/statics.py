@@ -1,4 +1,4 @@
-"""A rank's static arrays: its own copy from the first step, and the piece that each job gets of it."""
+"""A rank's static arrays: its own copy from the first step, from which it cuts each job's piece."""
 
 from math import prod
 

@@ -45,6 +45,8 @@ class Links:
         self._unanswering: set[str] = set()
         """The holders whose latest dial timed out. Waiting for the next would only hold `put` up."""
         self._unheard_ticks = self._stale_ticks = 0
+        self.halted_ticks = 0
+        """For how long the primary has not said that the cluster is working."""
         """The ticks since any holder's heartbeat, and since one from a holder in touch with the cluster."""
 
     @property
@@ -134,6 +136,8 @@ class Links:
             self._stale_ticks = 0
         if link == self.primary:
             self.silent_ticks = 0
+            if not beat.is_halted:
+                self.halted_ticks = 0
 
     def opened(self, link: Link) -> None:
         if link == self.bulk:
@@ -168,6 +172,7 @@ class Links:
         self.silent_ticks += 1
         self._unheard_ticks += 1
         self._stale_ticks += 1
+        self.halted_ticks += 1
         ticks = self._machine.ticks
         if self.silent_ticks % TIMEOUTS.stall == 0 and all(
             each.is_open for each in self._control_links.values()

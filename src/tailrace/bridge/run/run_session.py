@@ -24,6 +24,8 @@ FIRST_RANK_QUIET_S, QUIET_S = 0.02, 0.2
 Reports of every skipped step would take up a flooded worker's time. The first rank reports more often, so
 that the scheduler's offers stay ahead of the simulation.
 """
+STATIC_BYTES = 4 << 20
+"""No further job's piece of the static arrays is cut while this much is on its way to the primary."""
 
 
 class SolverState(NamedTuple):
@@ -52,10 +54,10 @@ class RunSession:
         """The steps that an earlier epoch admitted, or that it put before their recall, while on offer."""
         self._adopted = (NO_REVISION, 0)
         """The latest revision whose contract it has taken up in this epoch, and from which step."""
-        self._static_pieces: dict[int, tuple[m.Copy, Payload]] = {}
-        """By static step, each job's piece of the static arrays.
+        self._static_copies: dict[int, m.Copy] = {}
+        """By static step, what describes each job's piece of the static arrays.
 
-        The rank keeps them, so that a job survives the loss of both workers that hold them.
+        The rank offers them in each epoch, so that a job survives the loss of both workers that hold them.
         """
         self._offered_on: tuple[int, Link | None] = (0, None)
         """The epoch and the bulk link for which the primary knows what the outbox holds."""
@@ -84,14 +86,15 @@ class RunSession:
     def assign(self, assignment: m.Assignment) -> None:
         if assignment.terms != self.buffers.terms:
             self.buffers.terms = assignment.terms
-            for step in self._static_pieces.keys() - {term.static_step for term in assignment.terms}:
+            for step in self._static_copies.keys() - {term.static_step for term in assignment.terms}:
                 self._outbox.abandon([step])
-                del self._static_pieces[step]
+                del self._static_copies[step]
         if assignment.epoch != self.assignment.epoch:
             self._admitted_before = self._admitted_before.union(self.schedule.admitted)
             self._adopted = (NO_REVISION, 0)
-            for step in self._static_pieces.keys() - self._outbox.entries.keys():
-                self._add(*self._static_pieces[step]).sent = True  # It is resent only if asked for.
+            for step, copy in self._static_copies.items():
+                if not ((entry := self._outbox.entries.get(step)) and entry.copies):
+                    self._add(copy, b"").sent = True  # It is resent only if asked for.
         self.assignment = assignment
         self.report_again()
 
@@ -263,13 +266,26 @@ class RunSession:
             return True
         if not self.buffers.is_current:
             return False
-        for step, cut in self.buffers.contract.static.items():
-            if step in cut_out and step not in self._static_pieces:
-                self._static_pieces[step] = cut_out[step]
-                self._add(*cut_out[step])
-            elif step not in self._static_pieces:
+        cuts, outbox = self.buffers.contract.static, self._outbox
+        for step, (copy, payload) in cut_out.items():
+            if step in cuts and step not in self._static_copies:
+                self._static_copies[step] = copy
+                self._add(copy, payload)
+            elif self._is_static_wanted(step):
+                outbox.fill(step, [(copy, payload)])
+                outbox.supply([copy.key])
+        moving_bytes = sum(outbox.entries[step].size_bytes for step in cuts if step in outbox.entries)
+        for step, cut in cuts.items():
+            if moving_bytes < STATIC_BYTES and (
+                step not in self._static_copies or self._is_static_wanted(step)
+            ):
+                moving_bytes += cut.size_bytes
                 self._machine.delegate(partial(self._statics.cut, step, self._rank, cut))
-        return self.buffers.contract.static.keys() <= self._static_pieces.keys()
+        return cuts.keys() <= self._static_copies.keys()
+
+    def _is_static_wanted(self, step: int) -> bool:
+        entry = self._outbox.entries.get(step)
+        return entry is not None and entry.is_wanted and bool(entry.copies)
 
     def _send_end_marker(self, solver: SolverState) -> None:
         """Empties the outbox and puts the end marker in it.
@@ -280,7 +296,7 @@ class RunSession:
         key = m.Key(m.Kind.END_MARKER, solver.position, self._rank)
         end_marker = m.EndMarkerCopy(key, solver.failure)
         self._outbox.abandon()
-        self._static_pieces.clear()
+        self._static_copies.clear()
         self._add(end_marker, b"")
 
     def _add(self, copy: m.Copy, payload: Payload) -> OutboxEntry:

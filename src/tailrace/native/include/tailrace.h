@@ -140,7 +140,8 @@ void *tailrace_block_buffer(tailrace_bridge *bridge, const char *name, int numbe
 int tailrace_put(tailrace_bridge *bridge, double time, const tailrace_array *arrays, int count, int wait,
                  tailrace_receipt *receipt);
 
-/* Copies an array now and adds it to the next put, for one that is out of reach by then. Returns 0. */
+/* Copies an array now and adds it to the next put, for one that is out of reach by then. Returns 0.
+ * It outlives a put that fails, unless its name is then staged again or put whole. */
 int tailrace_stage(tailrace_bridge *bridge, const tailrace_array *array);
 
 /* Waits while a receipt, one of the latest 1,024, is pending. Updates it and returns its status. */

@@ -14,6 +14,8 @@ from numpy.typing import NDArray
 BORROW_BYTES = 4 << 20
 """For a smaller payload, the copy costs less than the peer's answer."""
 HUGE_PAGE_BYTES = 2 << 20
+MADV_WIPEONFORK, MADV_KEEPONFORK = 18, 19
+"""Linux has these, but `mmap` does not name them."""
 
 
 class Pages(mmap.mmap):
@@ -46,6 +48,16 @@ def _in_huge_pages(mapping: mmap.mmap, start: int, size_bytes: int) -> NDArray[n
     with suppress(OSError):  # Some kernels have no huge pages.
         mapping.madvise(mmap.MADV_HUGEPAGE, start, size_bytes)
     return np.ndarray(size_bytes, np.uint8, mapping, start)
+
+
+def pass_to_children(view: object, is_passed: bool) -> None:
+    """Sets whether a forked child sees the contents of these pages, or zeros.
+
+    If it does, the parent's next write to each page takes a fault, and a copy while the child lives.
+    """
+    if mapping := behind(view):
+        with suppress(OSError):  # Kernels before 4.14 always pass them.
+            mapping.madvise(MADV_KEEPONFORK if is_passed else MADV_WIPEONFORK)
 
 
 def behind(view: object) -> Pages | None:

@@ -25,11 +25,23 @@ class Pool:
     def __len__(self) -> int:
         return len(self.idle) + len(self._lent)
 
+    @property
+    def total_bytes(self) -> int:
+        """Another thread may give a buffer back meanwhile, so this counts in copies of the collections."""
+        return sum(map(len, list(self.idle))) + sum(len(buffer) for _, buffer in list(self._lent.values()))
+
+    def resize(self, size_bytes: int) -> None:
+        """Changes the size of new buffers. An old one counts until it comes back, and is then freed."""
+        self.size_bytes = size_bytes
+        self.idle.clear()
+
     def add(self, buffer: Buffer) -> None:
         self.idle.appendleft(buffer)
 
     def take(self, size_bytes: int) -> memoryview:
         buffer = self.idle.pop() if self.idle else self._make(self.size_bytes)
+        if len(buffer) != self.size_bytes:  # Another thread gave it back during a `resize`.
+            return self.take(size_bytes)
         lease = buffer[:size_bytes]
         watcher = weakref.ref(lease, self._give_back)
         self._lent[id(watcher)] = (watcher, buffer)
@@ -37,5 +49,6 @@ class Pool:
 
     def _give_back(self, watcher: object) -> None:
         _, buffer = self._lent.pop(id(watcher))
-        if not ((mapping := pages.behind(buffer)) and mapping.is_retired):
+        is_retired = (mapping := pages.behind(buffer)) and mapping.is_retired
+        if len(buffer) == self.size_bytes and not is_retired:
             self.idle.append(buffer)

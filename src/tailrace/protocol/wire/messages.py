@@ -162,6 +162,8 @@ class Beat(Message):
     """From a worker that may have been replaced without knowing it, to a rank that should find out."""
     intake_s: float = 0.0
     """To a rank: how long this worker may take to receive a large piece."""
+    is_halted: bool = False
+    """To a rank: this worker is out of touch with the scheduler or a peer, so its steps may go no further."""
 
 
 # A rank and the scheduler.

@@ -244,7 +244,8 @@ class Ranks:
         for rank, session in self._sessions.items():
             is_queued = session.silent_ticks < TIMEOUTS.abandon and machines[rank] in reachable
             if (rank in self._heard or is_queued) and not session.is_bulk_silent:
-                self._tell(session, m.Beat(stale and (rank <= envoy or self._control_links.is_superseded)))
+                should_ask = stale and (rank <= envoy or self._control_links.is_superseded)
+                self._tell(session, m.Beat(should_ask, is_halted=stale))
         self._heard.clear()
 
     @property

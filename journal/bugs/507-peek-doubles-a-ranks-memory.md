@@ -1,0 +1,30 @@
+# 507: A peek doubles a rank's memory
+
+State: partly fixed. Harm: stops. Found by the clients' tester.
+
+## How it showed
+
+A peek at ten numbers doubled the memory of a rank that put 48 MB a step.
+
+## Cause
+
+A piece that grew by 40 bytes got a new pool, which stocked four buffers at once. The old pool was a cycle of references, so its buffers stayed until a garbage collection.
+
+## Fix
+
+There is one pool, which is resized. It counts old buffers, and frees each as it comes back. New buffers have up to 1 MiB to spare, so a small job replaces none. The case peaks at 212 MB, within its 234.
+
+What remains: when a large job makes the piece grow while all four buffers are in use, a fifth exists for the moment of each exchange. A vote promises a buffer, so the old one cannot go first.
+A rank also keeps the layout of every combination of jobs that it has cut, which is large only for thousands of probes.
+
+## Test
+
+`test_a_change_of_the_contract_replaces_one_buffer_at_a_time_and_a_peek_none` in `tests/unit/bridge/test_rank.py` counts the living buffers.
+
+## Cost
+
+A sixty-fourth of each buffer, and 1 MiB at most, but never beyond `buffer_bytes`.
+
+## What did not work
+
+Waiting for a free slot before the exchange was not built. A simulation that waits for the new job would never free one.
