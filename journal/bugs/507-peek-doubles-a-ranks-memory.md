@@ -15,6 +15,7 @@ A piece that grew by 40 bytes got a new pool, which stocked four buffers at once
 There is one pool, which is resized. It counts old buffers, and frees each as it comes back. New buffers have up to 1 MiB to spare, so a small job replaces none. The case peaks at 212 MB, within its 234.
 
 What remains: when a large job makes the piece grow while all four buffers are in use, a fifth exists for the moment of each exchange. A vote promises a buffer, so the old one cannot go first.
+Steps that were promised before such a job keep their smaller buffers until they expire, beside the four. `statistics().buffer_bytes` leaves those out, as it always has.
 A rank also keeps the layout of every combination of jobs that it has cut, which is large only for thousands of probes.
 
 ## Test
@@ -28,3 +29,4 @@ A sixty-fourth of each buffer, and 1 MiB at most, but never beyond `buffer_bytes
 ## What did not work
 
 Waiting for a free slot before the exchange was not built. A simulation that waits for the new job would never free one.
+Counting the old buffers in `buffer_bytes` showed 120 bytes over an exact budget in an existing test. The scheduler would have to start the job later to avoid that, which was not built.

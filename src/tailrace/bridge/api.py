@@ -264,7 +264,7 @@ class Bridge:
                 skipped=outbox.totals["skipped"],
                 pending=len(outbox.undelivered()),
                 sent_bytes=outbox.sent_bytes,
-                buffer_bytes=pool.total_bytes if pool else 0,
+                buffer_bytes=pool.current_bytes if pool else 0,
                 worst_stall_s=self._worst_stall_s,
                 waiting_for=self._shell.waiting_for,
             )

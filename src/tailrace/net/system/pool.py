@@ -26,9 +26,10 @@ class Pool:
         return len(self.idle) + len(self._lent)
 
     @property
-    def total_bytes(self) -> int:
-        """Another thread may give a buffer back meanwhile, so this counts in copies of the collections."""
-        return sum(map(len, list(self.idle))) + sum(len(buffer) for _, buffer in list(self._lent.values()))
+    def current_bytes(self) -> int:
+        """The bytes of the buffers that have the present size."""
+        lent = list(self._lent.values())  # Another thread may give one back meanwhile.
+        return self.size_bytes * (len(self.idle) + sum(len(buffer) == self.size_bytes for _, buffer in lent))
 
     def resize(self, size_bytes: int) -> None:
         """Changes the size of new buffers. An old one counts until it comes back, and is then freed."""
