@@ -24,4 +24,4 @@ The directory keeps every run. A cluster keeps the last 256, and the nearest 256
 
 ## What did not work
 
-Nothing else was tried.
+With the new recorder the tester's case had no verdict in one of four runs. Its runs come faster than they are recorded, and the recorder spent a second on each job that the cluster had dropped meanwhile, which is the likely cause. It now passes over those at once.

@@ -192,8 +192,10 @@ class Keeper:
         for task in [self._noting, *self._capturing.values(), *(each.task for each in self._followers)]:
             if task and task.error:
                 raise task.error
-        # A job that is discarded before it starts may come again with the same id.
-        self._followers = [each for each in self._followers if each.job.id in listed or not each.is_done]
+        # A job that the cluster has dropped has nothing more to read. The next job's reader marks its steps.
+        self._followers = [
+            each for each in self._followers if each.job.id in listed or (each.task and not each.is_done)
+        ]
         followed = {each.job.id for each in self._followers}
         self._capturing = {n: task for n, task in self._capturing.items() if n in followed or task.is_alive()}
         for campaign in self._campaigns():
@@ -232,10 +234,10 @@ class Keeper:
                 work()
                 return
             except ClusterError as error:
-                if self._stopped.wait(storage.RETRY_S):
-                    return
                 if all(each.id != job.id for each in self._placement.jobs):
                     self._say(f"Run {job.run} of job {job.name!r} is not recorded to its end: {error}")
+                    return
+                if self._stopped.wait(POLL_S):
                     return
 
     def _note(self) -> None:
