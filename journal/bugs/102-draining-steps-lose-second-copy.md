@@ -22,6 +22,9 @@ the room for that second copy was granted before. The other uses of a piece's st
 
 `test_a_draining_jobs_piece_is_not_taken_for_the_next_runs_step_of_that_number` in `tests/unit/worker/test_replicas.py`.
 
+The tester's case passed with this fix. After later changes, its workers of 350 MB leave the step `pending` at `close`, so the case no longer reaches its trigger.
+With 420 MB it loses the step on 0.5.0, and passes now.
+
 ## Cost
 
 None.

@@ -49,4 +49,4 @@ Three drafts missed 101 in over 500 seeds together. The bug needs a worker to re
 Ranks that asked for their verdicts at the moment of the pause hid it, since the paused worker read those requests when it woke. So did always keeping two workers.
 The seeds now have the ranks ask a few seconds later, and sometimes leave everything to a worker that has been away.
 
-Nor did results alone show 104 in some 50 seeds, as it needs the crash of one particular machine. Checking the copies' places after each recovery found it at once.
+Nor did results alone show 104 in a first short sweep, as it needs the crash of one particular machine. Checking the copies' places after each recovery found it at once.
