@@ -36,4 +36,6 @@ A running job may get no more steps once a higher one comes. An endless loop at 
 ## What did not work
 
 - Demoting a task only once it is suspended was not built. A job for a few steps never fills its window, so its endless loop would starve all below it for good.
+- A new lower job at first kept out of every step that was withheld from any other. After a cancel, that made a peek start 27 steps late, and an example of the manual fail. It now does so only while slots are short.
+- Slots went uncounted beside a suspended job, whose steps slow links had yet to carry away (seeds 3000477 and 3000587).
 - Counting slots only once a step is late failed with one slot: two offers were out by then (seed 3000073).

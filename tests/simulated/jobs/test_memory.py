@@ -221,6 +221,29 @@ def test_a_hung_analysis_keeps_its_pending_steps_beside_the_next_run(steps, hung
         raise StarvedError
 
 
+@pytest.mark.parametrize("has_next_run", [False, True])
+@pytest.mark.usefixtures("without_spare_cover")
+def test_a_suspended_analysis_waits_for_a_silent_worker_that_has_the_only_copy_of_a_pending_step(
+    has_next_run,
+):
+    with tight_story(3.2) as story:
+        world, first = story.world, story.simulation
+        world.hung.add(100)
+        world.run(10)
+        first.last_step, holder = first.position + 1, story.primary(1)
+        assert world.run(2 * STUCK_S, lambda: all(first.closed))
+        if has_next_run:
+            Simulation(world, SIZE, 1.0, 4 * PIECE_BYTES, name="next")
+        world.run(3)
+        holder.paused = True
+        world.run(10)
+        world.resume(holder)
+        world.run(10)
+        world.hung.clear()
+        assert world.run(20, lambda: story.reader.done)
+        assert first.closed[1].undelivered and set(first.closed[1].undelivered) <= set(used(story.reader))
+
+
 def lost_beside_the_next_run(story):
     """Opens the next run beside the hung analysis, and lets that go on. Returns its lost steps."""
     world, first = story.world, story.simulation
@@ -499,3 +522,20 @@ def test_a_healthy_analysis_goes_on_however_many_others_hang():
         assert all(statuses(reader) <= {"ok", "skipped"} and sums_are_right(reader) for reader in readers)
     if not has_gone_on:
         raise StarvedError
+
+
+@pytest.mark.usefixtures("without_spare_cover")
+def test_a_suspended_analysis_ends_once_the_silent_worker_with_its_pending_step_is_known_to_be_dead():
+    with tight_story(3.2) as story:
+        world, first = story.world, story.simulation
+        world.hung.add(100)
+        world.run(10)
+        first.last_step, holder = first.position + 1, story.primary(1)
+        assert world.run(2 * STUCK_S, lambda: all(first.closed))
+        world.run(3)
+        world.kill(holder, silently=True)
+        world.run(10)
+        world.reboot(holder)
+        world.hung.clear()
+        assert world.run(30, lambda: story.reader.done)
+        assert {got.step for got in story.results if got.status == "lost"} <= set(first.closed[1].undelivered)

@@ -128,6 +128,17 @@ def test_a_lower_job_leaves_a_higher_one_its_buffers(buffer_bytes, hangs):
     assert [got.step for got in story.results if got.status != "ok" and got.step >= since] == []
 
 
+def test_a_lower_job_starts_at_once_beside_a_suspended_one():
+    story = Story()
+    story.world.hung.add(200)
+    story.submit(200, "corner")
+    assert story.world.run(2 * STUCK_S, lambda: story.cursors[200].suspended)
+    story.world.run(5)
+    submitted_at, lower = story.simulation.position, story.submit(300, "corner", priority=-1)
+    assert story.world.run(20, lambda: used(lower))
+    assert used(lower)[0] <= submitted_at + 3
+
+
 def test_looking_for_losses_goes_through_a_backlog_once():
     size, world = 64, World(random.Random(0), delay_s=0.0005, task_s=0.001)
     cluster, simulation = (

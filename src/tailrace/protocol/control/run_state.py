@@ -178,6 +178,8 @@ class RunState(Message):
     """The running jobs would still fit in the workers' memory after the loss of one more worker."""
     steered_at: dict[str, int] = {}
     """By steering name: the step of the latest value that an analysis has given it."""
+    misses_workers: bool = False
+    """Some former worker is silent, and not known to be dead."""
 
     @property
     def has_ended(self) -> bool:

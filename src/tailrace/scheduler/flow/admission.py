@@ -273,10 +273,15 @@ class Admission:
             self._run_state = replace(self.run_state, ranks_given_up=ranks_given_up)
 
     def review_doubt(self, placement: Placement, absent: Sequence[Member]) -> None:
-        """The doubt ends once the ranks have come to this epoch, or the other machines' workers are dead."""
+        """The doubt ends once the ranks have come to this epoch, or the other machines' workers are dead.
+
+        It also notes whether any worker is absent.
+        """
         has_ranks = self.progress is not None and self.progress.present
         if self.run_state.is_in_doubt and (has_ranks or not _misses_a_machine(placement, absent)):
             self._run_state = replace(self.run_state, is_in_doubt=False)
+        if bool(absent) != self.run_state.misses_workers:
+            self._run_state = replace(self.run_state, misses_workers=bool(absent))
 
     def declare_complete(self) -> None:
         self._run_state = replace(self.run_state, complete=True)

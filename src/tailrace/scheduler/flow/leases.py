@@ -184,13 +184,14 @@ def _lease(pipeline: Pipeline, run_state: RunState, admitted: Sequence[int]) -> 
 
 
 def _guarded_slots(run_state: RunState, running: Sequence[JobEntry], budget: Budget) -> int:
+    """The slots, if the top level's window alone does not keep them from filling below a higher priority."""
     active = active_pipelines(run_state, running)
     top = top_pipelines(active, budget)
     bulky = [level for level in active.values() if any(each.id not in budget.summarised for each in level)]
-    may_fill = len(bulky) > 1 or (
-        bulky and (budget.slots < LEAST_SLOTS or outgrows_slots(top, active, budget))
-    )
-    return budget.slots if may_fill and len(active) > 1 else 0
+    if not bulky or len(active) < 2:
+        return 0
+    has_others = len(bulky) > 1 or any(c.suspended and not c.is_draining for c in run_state.cursors.values())
+    return budget.slots * (has_others or budget.slots < LEAST_SLOTS or outgrows_slots(top, active, budget))
 
 
 def _kept(run_state: RunState, running: Sequence[JobEntry], budget: Budget) -> list[int]:

@@ -195,8 +195,11 @@ class JobRegistry:
         if drain.held_bytes(self.unfinished()):
             plans.append(memory_plan.plan(placement, self._demand(claims)))
         firsts = [self.admission.first_step_within(each) for each in plans]
-        if any(self.jobs[job_id].priority > claims[0].priority for job_id in self._specs):
-            # Ranks may have no slot for a step that was withheld, and could then not vote for the higher job.
+        progress = self.admission.progress
+        on_ranks = {*schedule.kept, *schedule.unreplicated, *(progress.in_slots if progress else ())}
+        is_lower = any(self.jobs[job_id].priority > claims[0].priority for job_id in self._specs)
+        if is_lower and len(on_ranks.union(schedule.withheld)) > plan.slots:
+            # Ranks would have no slot for a step that was withheld, and so could not vote for the higher job.
             firsts += [step + 1 for step in schedule.withheld]
         return max(firsts)
 
