@@ -1,6 +1,6 @@
 # 612: The counts fall to zero while no worker answers
 
-State: partly fixed. Harm: wrong. Found by the dashboard's tester.
+State: fixed. Harm: wrong. Found by the dashboard's tester.
 
 ## How it showed
 
@@ -12,9 +12,9 @@ A status takes the run state from the workers of the present epoch. If none answ
 
 ## Fix
 
-A client keeps the latest run state that it has seen, and uses it while no worker has a newer one. The cluster's state says `recovering` meanwhile.
+If no worker answers, the client asks the scheduler for its run state. It also keeps the latest that it has seen, for the moments of a failover in which only workers of another epoch answer.
 
-**Still open:** a client that has never seen the run, such as a new `tailrace status`, shows no steps until a worker answers.
+With the counts right, a run on real processes showed a relative: the banner stayed green for 5 s after the last worker's death, because a status from the scheduler alone counted as word from the workers. The cluster is now `unreachable` at once.
 
 ## Test
 
@@ -22,8 +22,8 @@ A client keeps the latest run state that it has seen, and uses it while no worke
 
 ## Cost
 
-None.
+A field each in `Describe` and `Overview`.
 
 ## What did not work
 
-Nothing else was tried.
+The first fix only kept the last run state. A new client, such as `tailrace status`, then still showed no steps.

@@ -35,7 +35,9 @@ class Survey:
         stats = await self._probe(placement)
         if not _tells_all(placement, stats):
             try:
-                overview = await self._directory.describe_once()
+                overview = await self._directory.describe_once(with_run_state=not any(stats))
+                if overview.run_state:
+                    self._last_seen = self._directory.placement.run, overview.run_state
                 waiting_for, absent = overview.waiting_for, overview.absent
             except ClusterError as error:
                 if not any(stats):

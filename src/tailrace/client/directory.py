@@ -54,9 +54,10 @@ class Directory:
         question = self._question
         return self._remember(question, (await self.ask(question, m.Overview))[0])
 
-    async def describe_once(self) -> m.Overview:
+    async def describe_once(self, with_run_state: bool = False) -> m.Overview:
         question = self._question
-        return self._remember(question, (await self.caller.ask(SCHEDULER, question, m.Overview))[0])
+        asked = replace(question, with_run_state=with_run_state)
+        return self._remember(question, (await self.caller.ask(SCHEDULER, asked, m.Overview))[0])
 
     async def describe_run(self) -> m.Overview:
         """Like `describe`, but a run that its first rank has left is never open.

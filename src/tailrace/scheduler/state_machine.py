@@ -232,7 +232,9 @@ class Scheduler(Machine):
             case m.Unanswered(is_unanswered):
                 self._rendezvous.note_unanswered(link, is_unanswered)
             case m.Describe():
-                self.send(link, self._overview(message.version))
+                overview = self._overview(message.version)
+                overview.run_state = self._run_state if message.with_run_state else None
+                self.send(link, overview)
             case m.Count():
                 self.send(
                     link, m.Counted(SchedulerStatistics(0, 0, 0, 0, self.epochs, self.membership.evictions))

@@ -132,8 +132,9 @@ def test_a_captures_timeout_holds_and_the_status_keeps_its_counts_while_the_work
                 lacking.read(timeout=0.1)
             with pytest.raises(TimeoutError):
                 complete.save(tmp_path / "capture.zarr", timeout=0.1)
-            status = client.status()
-    assert (status.state, status.run.step, status.run.accepted) == ("recovering", 4, 4)
+            with tailrace.Client(cluster.address) as newcomer:
+                statuses = [client.status(), newcomer.status()]
+    assert {(each.state, each.run.step, each.run.accepted) for each in statuses} == {("recovering", 4, 4)}
 
 
 @pytest.mark.parametrize("is_recipe", [False, True])
@@ -163,3 +164,18 @@ def test_watch_follows_a_replacement_at_once_though_the_old_job_hangs(cluster, c
         client.job("job").cancel()
         assert watch.wait() == 0
     assert [json.loads(line)["value"]["peak"] for line in mail.read_text().splitlines()] == [5]
+
+
+def test_a_name_means_the_replacement_though_the_old_job_ends_later(cluster, client, tmp_path):
+    gate = tmp_path / "gate"
+    gate.touch()
+    with simulation(cluster) as (_, put):
+        u = client.array("u")
+        old = client.submit({"u": gated(u, gate)}, name="job")
+        put(0)
+        new = client.submit({"u": u}, name="job", replace=True)
+    list(new.results("u"))
+    for states in ["finished", "running"], ["finished", "finished"]:
+        eventually(lambda states=states: sorted(job.state for job in client.status().jobs) == states)
+        assert [job.id for job in client.jobs()] == [old.id, new.id]
+        gate.unlink(missing_ok=True)

@@ -418,3 +418,11 @@ def test_a_history_that_was_not_kept_is_not_passed_off_as_quiet():
     assert len(room.panel.set_aside) == MOST_SET_ASIDE
     room.board.go_on_with(room.panel, {"last": FOREVER, "run 1": 2})
     assert (room.snapshot.alerts, room.snapshot.panels[0].known_from) == ([], 2)
+
+
+def test_a_cluster_is_unreachable_if_only_its_scheduler_answers():
+    room = Room()
+    room.put(alert(1))
+    room.news = {"state": "recovering", "workers": [WorkerStatus("a", "a", "a", "unreachable")]}
+    room.wait(1)
+    assert (room.snapshot.cluster.state, *room.states) == ("unreachable", "unknown", "Alerts unknown")

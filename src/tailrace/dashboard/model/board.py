@@ -1,5 +1,6 @@
 """All that the dashboard knows, and the snapshots that the page asks for. Time is an input."""
 
+import math
 import time
 from collections import defaultdict
 from collections.abc import Iterator, Mapping
@@ -61,7 +62,9 @@ class Board:
 
     def update(self, status: Status, now: float) -> dict[int, list[Panel]]:
         """Takes a new status, and returns by job id the panels that it shows for the first time."""
-        earlier, self.status, self.workers_heard_at = self.status, status, now
+        earlier, self.status = self.status, status
+        are_silent = {worker.state for worker in status.workers} == {"unreachable"}
+        self.workers_heard_at = -math.inf if are_silent else now
         before, run = earlier and earlier.run, status.run
         if run and before and self._pace and self._pace.run == run.id:
             self._pace.note(run, now)

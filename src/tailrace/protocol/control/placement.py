@@ -206,6 +206,12 @@ class JobEntry(Struct, frozen=True):
         return self.state in ("finished", "cancelled")
 
     @property
+    def has_served(self) -> bool:
+        """Whether it is over, and is known to have begun. A cancelled job that has no result may not have."""
+        has_results = any(each.ended and each.ended.first < each.ended.end for each in self.pipelines)
+        return self.state == "finished" or has_results
+
+    @property
     def is_peek(self) -> bool:
         """Whether it serves one call of a client, and is forgotten after that."""
         return self.priority == PEEK_PRIORITY
@@ -333,16 +339,21 @@ class Placement(Struct, frozen=True):
         return [job for job in self.running() if job.run == self.run]
 
     def listed(self) -> list[JobEntry | Campaign]:
-        """What analysts have submitted. Those that have stopped come first, so the last of a name counts."""
+        """What analysts have submitted. The last of a name counts.
+
+        So those that have stopped come first, and before them those that another has taken over from.
+        """
         jobs = [job for job in self.jobs if not job.campaign]
         stopped: list[JobEntry | Campaign] = [job for job in jobs if job.is_over]
         stopped += [each for each in self.campaigns if not each.is_active]
         active = [each for each in self.campaigns if each.is_active]
-        return [
+        listed = [
             *sorted(stopped, key=lambda each: each.revision),
             *(job for job in jobs if not job.is_over),
             *active,
         ]
+        replaced = {job.replaces for job in self.jobs if job.has_served}
+        return sorted(listed, key=lambda each: each.id not in replaced)
 
     def pipelines(self) -> dict[int, Pipeline]:
         return {pipeline.id: pipeline for job in self.jobs for pipeline in job.pipelines}

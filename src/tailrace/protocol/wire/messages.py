@@ -577,6 +577,8 @@ class Describe(Message):
 
     version: tuple[int, int] | None = None
     """The version of the placement that the asker already has."""
+    with_run_state: bool = False
+    """The asker has found no worker to give it the run state."""
 
 
 class Overview(Message):
@@ -589,6 +591,8 @@ class Overview(Message):
     """What is wrong with the declarations of the ranks that want to form a run."""
     absent: list[Silence] = []
     """The former workers that are neither back nor known to be dead."""
+    run_state: RunState | None = None
+    """The latest that the workers were sent, if it was asked for."""
 
 
 class Count(Message):
