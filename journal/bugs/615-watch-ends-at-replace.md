@@ -12,11 +12,11 @@ State: fixed. Harm: stops. Found by the operator's tester.
 
 ## Fix
 
-`watch` follows the name through replacements. It looks for one every 2 s and at the end, and reads it beside the old job, which may hang. Whether an alert is firing is kept for each job, and a successor starts from its predecessor's state. So neither the old job's last results nor the takeover runs the command twice. A replacement that has none of the watched analyses is an error.
+`watch` follows the name through replacements. It looks for one every 2 s and at the end, and reads it beside the old job, which may hang. Whether an alert is firing is kept for each job, and a successor starts from its predecessor's state if that is known for the step before. Otherwise it starts from quiet, so an alert that fires throughout may run the command once more. A replacement that has none of the watched analyses is an error.
 
 ## Test
 
-`test_watch_follows_a_replacement_at_once_though_the_old_job_hangs` in `tests/cluster/client/test_runs_and_outages.py`, for a dict and a recipe.
+`test_watch_follows_a_replacement_at_once_though_the_old_job_hangs` in `tests/cluster/client/test_runs_and_outages.py`, for a dict and a recipe, and `tests/unit/client/test_on_alert.py`.
 
 ## Cost
 
@@ -25,3 +25,5 @@ One small question to the scheduler every 2 s for each `watch`.
 ## What did not work
 
 Reading the successor only after the old job's end would have passed the case. It was not built, because a hung analysis is a common reason to replace a job, and that one never ends.
+
+At first a successor always took the old job's latest state. If that job was behind, and had yet to report its quiet steps, a new alert ran no command.

@@ -22,8 +22,11 @@ class AlertCommand:
     ) -> None:
         """`live_from` has the first step that counts, by run and analysis. Earlier alerts are history."""
         self._command, self._live_from = command, live_from
-        self._firing: dict[str, dict[int, set[tuple[Any, ...]]]] = {}
-        """By analysis and job, since a replaced job's last results may come among its successor's first."""
+        self._firing: dict[str, dict[int, tuple[int, set[tuple[Any, ...]]]]] = {}
+        """The latest step with a value, and what fired on it, by analysis and job.
+
+        A replaced job's last results may come among its successor's first.
+        """
         self._may_alert = set(analyses)
         self._pool = ThreadPoolExecutor(COMMANDS_AT_ONCE)
         self._runs: list[Future[bool]] = []
@@ -35,9 +38,11 @@ class AlertCommand:
         alerts = _alerts(result.value)
         firing = {path for path, alert in alerts.items() if alert.fired}
         by_job = self._firing.setdefault(analysis, {})
-        if firing - by_job.get(job_id, next(reversed(by_job.values()), set())):
+        # A replacement goes on from the old job's alerts only if those are known for the step before.
+        inherited = next((each for each in by_job.values() if each[0] == result.step - 1), (0, set()))
+        if firing - by_job.get(job_id, inherited)[1]:
             self._runs.append(self._pool.submit(self._run, b"".join([*to_json(details), b"\n"])))
-        by_job[job_id] = firing
+        by_job[job_id] = result.step, firing
         if not alerts and analysis in self._may_alert:
             self._may_alert.remove(analysis)
             if not self._may_alert:
