@@ -137,6 +137,12 @@ def test_a_staged_array_is_copied_at_once_and_outlives_a_failed_put(tmp_path):
     assert got == [[[1], [4], [7]], [[2, 3], [5, 6], [8, 9]]]
 
 
+@pytest.mark.xfail(strict=True, reason="bug 881")
+def test_an_exit_handler_from_before_the_bridge_can_still_put(tmp_path):
+    output = run(build(HERE / "farewell.c", tmp_path, *STRICT), tmp_path / "late.json", env=BARE)
+    assert facts(output) == {"failed": "0"}
+
+
 def test_a_child_that_lives_on_does_not_hide_the_death_of_its_rank(tmp_path):
     program = build(HERE / "orphan.c", tmp_path, *STRICT)
     with (

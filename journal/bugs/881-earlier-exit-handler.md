@@ -1,0 +1,24 @@
+# 881: An exit handler from before `tailrace_open` finds its bridge closed
+
+State: open. Harm: promise. Found by the clients' tester.
+
+## How it showed
+
+A C program registers a handler with `atexit`, and then opens its bridge. Every call in that handler fails with "the bridge is closed", so its last step is never put. The steps before it are delivered.
+
+## Cause
+
+Handlers run in reverse order, and the library registers its own in `tailrace_open`.
+
+## Fix
+
+None. Register the handler after `tailrace_open`.
+
+## Test
+
+`test_an_exit_handler_from_before_the_bridge_can_still_put` in `tests/cluster/bridge/test_native.py` is expected to fail.
+
+## What did not work
+
+Registering the library's handler before `main` made it run last. A rank that used the bridge from its own handler then died of SIGSEGV.
+By then the libraries that Python loaded have run their exit handlers, and the likely one is OpenSSL's, which the handshake needs. Every rank that exits without `close` would have run that risk.
