@@ -14,8 +14,9 @@ Three steps compared every box with every other: dividing the piece, counting ea
 
 The first two have the budget of [502](502-jobs-cut-each-other-up.md), and the third adds up sizes. The work is now linear, and admission limits the boxes.
 
-Two things remain. The thread does not vote while it works a cut out, which took 0.3 to 0.5 s for 10,000 probes on a crowded machine. A simulation with much shorter steps can skip some as such a job starts.
-And one job's reads of a static array are still joined exactly, so hundreds of rows crossed with hundreds of columns of one are slow.
+A job's static arrays have the same budget, and beyond it their boxes overlap.
+
+What remains: the thread does not vote while it works a cut out, which took 0.3 to 0.5 s for 10,000 probes on a crowded machine. A simulation with much shorter steps can skip some as such a job starts.
 
 ## Test
 

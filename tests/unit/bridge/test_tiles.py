@@ -1,6 +1,6 @@
 """The division of a piece into tiles, compared element by element with what the pipelines read."""
 
-from itertools import count, product
+from itertools import count, pairwise, product
 from random import Random
 from unittest.mock import patch
 
@@ -10,6 +10,7 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from tailrace.bridge.arrays.cutting import RankContract
+from tailrace.executor.pieces import BoxReader, PartIndex
 from tailrace.protocol.arrays import boxes
 from tailrace.protocol.arrays.declaration import Block
 from tailrace.protocol.control.jobs import Read, Steps
@@ -133,6 +134,20 @@ def test_jobs_together_cost_a_rank_little_more_than_each_alone(name, monkeypatch
     cut = RankContract(terms, LARGE).largest
     sent = cut.copy({"x": np.zeros((4000, 4000), "uint8")}, memoryview(bytearray(cut.size_bytes)), 0, 0)
     assert sum(len(copy.parts) for copy, _ in sent) <= sum(map(len, CROSSING[name])) + 1024
+
+
+def test_a_static_array_that_is_read_by_crossing_lines_keeps_its_boxes_and_its_values():
+    rows, columns = lines(0, 200), lines(1, 200)
+    blocks = {"x": Block((4000, 4000), (0, 0), (4000, 4000), "uint8", static=True)}
+    cut = RankContract([Term(1, -1, Steps(), rows), Term(2, -1, Steps(), columns)], blocks).static[-1]
+    mesh = np.random.default_rng(0).integers(256, size=(4000, 4000), dtype="uint8")
+    ((copy, payload),) = cut.copy({"x": mesh}, memoryview(bytearray(cut.size_bytes)), -1, 0)
+    assert len(copy.parts) == 400
+    first = next(a.box for a, b in pairwise(rows) if a.box[0][1] == b.box[0][0])
+    two_rows = ((first[0][0], first[0][0] + 2, 1), first[1])
+    for box in (rows[0].box, columns[0].box, two_rows):
+        got = BoxReader("x", "uint8", box).read(PartIndex([copy.parts]), [payload])
+        np.testing.assert_array_equal(got, mesh[boxes.locate(box, ALL[0].box)])
 
 
 @given(contracts(), st.integers(0, 4), st.integers(0, 4))

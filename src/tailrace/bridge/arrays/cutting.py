@@ -175,13 +175,13 @@ class RankContract:
         self._summarised = frozenset(read.array for term in terms for read in term.reads if read.summary)
         self._cuts: dict[tuple[tuple[bool, ...], frozenset[str]], Cut] = {}
         self.largest = self._cut((True,) * len(terms), frozenset())
-        static: dict[int, list[Read]] = {}
+        static: dict[int, list[list[Read]]] = {}
         for term in terms:
-            static.setdefault(term.static_step, []).extend(r for r in term.reads if blocks[r.array].static)
+            if reads := [read for read in term.reads if blocks[read.array].static]:
+                static.setdefault(term.static_step, []).append(reads)
         self.static = {
-            step: Cut([Tile((), documents.union(reads))], declared, self._lists)
-            for step, reads in static.items()
-            if reads
+            step: Cut([tiles.static_tile(by_pipeline)], declared, self._lists)
+            for step, by_pipeline in static.items()
         }
 
     def at(self, step: int, withheld: Collection[int], lent: frozenset[str] = frozenset()) -> Cut:

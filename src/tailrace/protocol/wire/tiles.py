@@ -8,7 +8,7 @@ Summaries have tiles of their own, unless all their readers wait for a tile of e
 """
 
 from collections import Counter
-from collections.abc import Collection, Iterator, Mapping, Sequence
+from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from typing import NamedTuple
 
 from msgspec import Struct
@@ -95,6 +95,13 @@ def counted_once(divided: Sequence[Tile]) -> list[Read]:
         once += fresh
         taken |= dict.fromkeys(elements)
     return pushdown.distinct(once)
+
+
+def static_tile(by_pipeline: Iterable[list[Read]]) -> Tile:
+    """The one tile of a job's static arrays. Beyond the limits of sharing, its boxes overlap."""
+    own = dict.fromkeys(tuple(reads) for reads in by_pipeline if reads)
+    largest_first = sorted(own, key=lambda reads: -sum(boxes.size(read.box) for read in reads))
+    return Tile((), list(dict.fromkeys(counted_once([Tile((), list(reads)) for reads in largest_first]))))
 
 
 class _Sharing:

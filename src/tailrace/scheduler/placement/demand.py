@@ -53,10 +53,12 @@ class Demand:
             }
             return replace(spec, reads=reads)
 
-        self.static: dict[int, Bytes] = {
-            job: sizes([part(claim.spec, static=True) for claim in claims if claim.job == job])
-            for job in {claim.job for claim in claims}
-        }
+        def static_sizes(job: int) -> Bytes:
+            specs = [part(claim.spec, static=True) for claim in claims if claim.job == job]
+            found = (tiles.static_tile(spec.reads[rank] for spec in specs).reads for rank in samples)
+            return np.array([tiles.read_bytes(reads, run.layouts) for reads in found], float)[kind_of.ravel()]
+
+        self.static = {job: static_sizes(job) for job in {claim.job for claim in claims}}
         """By job: its own copy of the static arrays that it reads, which it keeps until it is over."""
         changing = [(pipeline, priority, part(spec, static=False)) for pipeline, priority, spec, _ in claims]
         sent = pushdown.planned(changing, run.layouts, samples)
