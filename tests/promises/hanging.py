@@ -63,10 +63,12 @@ def tell(directory: Path, network: Network, chance: random.Random) -> None:
         Company(site.address, directory / "first", FIELD) as first,
     ):
         eventually(lambda: is_whole(first.client.status(), len(MACHINES)), "a whole cluster")
-        submits = [first.submit_rate, first.submit_total]
-        submit_hung, submit_other = submits if does_hung_lag else submits[::-1]
-        submit_hung("hung", gated(first.phi, gate))
-        submit_other("other")
+        if does_hung_lag:
+            first.submit_rate("hung", gate)
+            first.submit_total("other")
+        else:
+            first.submit_total("hung", gated(first.phi, gate))
+            first.submit_rate("other")
         for _ in range(3):
             first.step("hung", "other")
         gate.touch()

@@ -221,17 +221,22 @@ def test_a_hung_analysis_keeps_its_pending_steps_beside_the_next_run(steps, hung
         raise StarvedError
 
 
+def close_beside_a_hang(story):
+    """Returns a worker that is left with the only copy of a pending step."""
+    story.world.hung.add(100)
+    story.world.run(10)
+    story.simulation.last_step = story.simulation.position + 1
+    assert story.world.run(2 * STUCK_S, lambda: all(story.simulation.closed))
+    return story.primary(1)
+
+
 @pytest.mark.parametrize("has_next_run", [False, True])
 @pytest.mark.usefixtures("without_spare_cover")
 def test_a_suspended_analysis_waits_for_a_silent_worker_that_has_the_only_copy_of_a_pending_step(
     has_next_run,
 ):
     with tight_story(3.2) as story:
-        world, first = story.world, story.simulation
-        world.hung.add(100)
-        world.run(10)
-        first.last_step, holder = first.position + 1, story.primary(1)
-        assert world.run(2 * STUCK_S, lambda: all(first.closed))
+        world, first, holder = story.world, story.simulation, close_beside_a_hang(story)
         if has_next_run:
             Simulation(world, SIZE, 1.0, 4 * PIECE_BYTES, name="next")
         world.run(3)
@@ -527,11 +532,7 @@ def test_a_healthy_analysis_goes_on_however_many_others_hang():
 @pytest.mark.usefixtures("without_spare_cover")
 def test_a_suspended_analysis_ends_once_the_silent_worker_with_its_pending_step_is_known_to_be_dead():
     with tight_story(3.2) as story:
-        world, first = story.world, story.simulation
-        world.hung.add(100)
-        world.run(10)
-        first.last_step, holder = first.position + 1, story.primary(1)
-        assert world.run(2 * STUCK_S, lambda: all(first.closed))
+        world, first, holder = story.world, story.simulation, close_beside_a_hang(story)
         world.run(3)
         world.kill(holder, silently=True)
         world.run(10)
