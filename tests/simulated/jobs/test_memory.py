@@ -493,7 +493,7 @@ def test_a_cancelled_job_ends_before_the_steps_that_are_withheld_from_it(monkeyp
 
 def test_pieces_sent_before_their_verdict_go_with_their_cancelled_job():
     """A paused rank holds the verdict up, while the others are offered the room that the cancel frees."""
-    with tight_story(5.2, holds_gil=True) as story:
+    with tight_story(4.6, holds_gil=True) as story:
 
         def steps_held_for(pipeline):
             keys = (key for node in story.cluster.workers for key in node.machine._replicas.items)

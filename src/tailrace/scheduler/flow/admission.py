@@ -475,6 +475,10 @@ class Admission:
         ]
 
     def _suspend(self, hung: Collection[int]) -> None:
+        cursors = self.run_state.cursors
+        if any(not cursors[pipeline].suspended for pipeline in cursors.keys() & hung):
+            # The coming steps are offered afresh, so their skips are no longer these pipelines' doing.
+            self._refused_before = min(self._refused_before, self.run_state.schedule.reached)
         self._run_state = leases.suspend(self.run_state, hung, self._running, self.budget)
 
     def _note_skip(self, skip: Skip) -> None:

@@ -17,7 +17,7 @@ from tailrace.scheduler.placement.demand import Demand
 def start_draining(job: JobEntry, run_state: RunState, demand: Demand) -> tuple[JobEntry, dict[int, Cursor]]:
     """The job and its cursors, with all that they need to know of a run that is about to be forgotten."""
     states = {pipeline: sum(spec.state_bytes.values()) for pipeline, _, spec, _ in demand.claims}
-    pipelines, cursors = [], {}
+    pipelines, cursors, static_bytes = [], {}, int(demand.static[job.id].sum())
     for pipeline in job.pipelines:
         cursor = run_state.cursors[pipeline.id]
         copies = sum(1 if step in run_state.schedule.unreplicated else 2 for step in cursor.leased)
@@ -25,8 +25,8 @@ def start_draining(job: JobEntry, run_state: RunState, demand: Demand) -> tuple[
         is_finished = cursor.watermark.step >= run_state.end_of(pipeline)
         versions = 2 if not is_finished else 0 if job.campaign else 1
         size_bytes = int(copies / 2 * demand.pinned[pipeline.id].sum() + versions * states[pipeline.id])
-        if pipeline is job.pipelines[0]:
-            size_bytes += int(demand.static[job.id].sum())
+        if not is_finished:  # The job's static arrays count once.
+            size_bytes, static_bytes = size_bytes + static_bytes, 0
         draining = Draining(run_state.end_of(pipeline), run_state.schedule.unknown_before, size_bytes)
         pipelines.append(replace(pipeline, phase=draining))
         cursors[pipeline.id] = replace(cursor, skips=[*run_state.skips, *cursor.skips], is_draining=True)
