@@ -39,7 +39,7 @@ class Worker:
         self.run_state = RunState(
             cursors={pipeline: Cursor(0, Watermark()) for pipeline in pipelines}, complete=True
         )
-        self.placement = SimpleNamespace(jobs=[])
+        self.placement, self.committed = SimpleNamespace(jobs=[]), {}
         self.subject = ResultStore(self, self, self)
         self.subject.install(self)
 

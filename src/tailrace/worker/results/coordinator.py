@@ -91,7 +91,9 @@ class Coordinator:
         self.committed = self.committed or cursor.watermark
         while self.committed.step < self._written.step:
             self._send_records(self.committed.step)
-            if (found := self._results.visible(self._pipeline, self.committed.step)) is None:
+            # Records may have been dropped that were committed while the scheduler was away.
+            oldest = min(self._results.oldest_to_keep(self._pipeline), self._pipeline.resume.step - 1)
+            if (found := self._results.visible(self._pipeline, max(self.committed.step, oldest))) is None:
                 break
             record = found[0]
             self.committed = record.watermark

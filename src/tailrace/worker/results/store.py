@@ -180,4 +180,8 @@ class ResultStore:
         last = [job for job in stopped if not job.is_peek][-1:]
         if any(each.id == pipeline.id for job in stopped if job not in last for each in job.pipelines):
             return FOREVER
+        # Commits go on while the scheduler is away, but it has yet to hear of any steering value among them.
+        announced, analyses = self._view.committed.get(pipeline.id), self._view.analyses
+        if announced and pipeline.id in analyses and not analyses[pipeline.id].spec.steers:
+            return max(announced.step, self._committed(pipeline)) - 1
         return self._committed(pipeline) - 1
