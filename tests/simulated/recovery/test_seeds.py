@@ -9,6 +9,8 @@ from tailrace.protocol.control.placement import Placement
 from tailrace.scheduler.jobs import resumption
 from tailrace.scheduler.membership.absent_workers import AbsentWorkers
 from tests.simulated import scenario
+from tests.simulated.story import Story
+from tests.simulated.world import both_ways
 
 BATCH = 25
 
@@ -52,7 +54,6 @@ def _forget_once_confirmed(outbox, keys, confirm=Outbox.confirm):
 
 
 PLANTED = {
-    "silent workers are not waited for": mock.patch.object(AbsentWorkers, "miss", lambda *_: None),
     "a piece on one worker counts as safe": mock.patch.object(Outbox, "confirm", _forget_once_confirmed),
     "state and results have no second copy": mock.patch.object(Placement, "pair", lambda _, worker: [worker]),
     "an analysis resumes behind its results": mock.patch.object(
@@ -65,3 +66,22 @@ PLANTED = {
 def test_a_planted_bug_is_caught(bug):
     with PLANTED[bug]:
         assert any(scenario.run(seed) for seed in range(400))
+
+
+def _cut_both_coordinators_off():
+    """Only about one seed in a hundred draws this, so it is played by hand."""
+    story = Story(workers=5, waits=True)
+    world, placement = story.world, story.scheduler.placement
+    pair = [world.nodes[placement.members[each].address] for each in placement.pipelines()[100].coordinators]
+    cuts = both_ways(pair, set(world.nodes.values()).difference(pair))
+    world.cuts |= cuts
+    world.run(20)
+    world.heal(cuts)
+    world.run(10)
+    return story.finish()
+
+
+def test_not_waiting_for_silent_workers_is_caught():
+    assert _cut_both_coordinators_off() == []
+    with mock.patch.object(AbsentWorkers, "miss", lambda *_: None):
+        assert _cut_both_coordinators_off()
