@@ -221,6 +221,17 @@ def test_a_hung_analysis_keeps_its_pending_steps_beside_the_next_run(steps, hung
         raise StarvedError
 
 
+@pytest.mark.usefixtures("without_spare_cover")
+def test_steps_that_were_promised_beyond_the_end_leave_their_room_to_the_last_steps_second_copy():
+    with tight_story(4.2) as story:
+        first = story.simulation
+        assert story.world.run(2, lambda: len(story.results) == first.position)
+        story.world.hung.add(100)
+        first.last_step = first.position + 1
+        assert story.world.run(5, lambda: all(first.closed))
+        assert not any(closed.undelivered for closed in first.closed)
+
+
 def close_beside_a_hang(story):
     """Returns a worker that is left with the only copy of a pending step."""
     story.world.hung.add(100)

@@ -330,9 +330,9 @@ class Credit:
     def _open_steps(self, pipeline: Pipeline) -> list[int]:
         run_state, schedule = self._run_state, self._run_state.schedule
         if cursor := run_state.cursors.get(pipeline.id):
-            return [
-                step for step in schedule.offers if run_state.gives(pipeline, step)
-            ] + cursor.uncommitted()
+            offered = [step for step in schedule.offers if run_state.gives(pipeline, step)]
+            # Steps that were promised beyond the run's end never come.
+            return [step for step in offered + cursor.uncommitted() if step < run_state.end]
         # A pipeline that has yet to start will get the promised steps that no rank has put.
         coming = (step for step in schedule.offers + schedule.admitted if step >= schedule.reached)
         return [

@@ -20,7 +20,8 @@ def start_draining(job: JobEntry, run_state: RunState, demand: Demand) -> tuple[
     pipelines, cursors, static_bytes = [], {}, int(demand.static[job.id].sum())
     for pipeline in job.pipelines:
         cursor = run_state.cursors[pipeline.id]
-        copies = sum(1 if step in run_state.schedule.unreplicated else 2 for step in cursor.leased)
+        held = (step for step in cursor.leased if step < run_state.end)
+        copies = sum(1 if step in run_state.schedule.unreplicated else 2 for step in held)
         # A finished pipeline has only its final state, and a recipe's next job reserves the room for that.
         is_finished = cursor.watermark.step >= run_state.end_of(pipeline)
         versions = 2 if not is_finished else 0 if job.campaign else 1
