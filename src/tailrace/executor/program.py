@@ -31,8 +31,8 @@ RECALL   (slot, formula of the initial value): one chunk of the state before the
          of the formula, and then the slot's gates.
 SAVE     a (slot, positions of its gates among the inputs) for each of the first inputs: the partition's state
          after the step. A slot stays as it was if its new value or one of its gates is ABSENT.
-PUBLISH  (whether the store needs the result as plain numbers,). The first input is the result, and the
-         others are its gates, or follow from every SAVE.
+PUBLISH  (whether the store needs the result as plain numbers, how many of the last inputs follow from every
+         SHARD). The first input is the result, and the others are its gates, or follow from every SAVE.
 SHARD    (dtype, boxes): the partition's shard of a capture. The inputs are the time and each box's chunk.
 """
 

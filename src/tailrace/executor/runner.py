@@ -393,7 +393,15 @@ class Runner:
     def _exchange(self, step: _Step, task: _Task, inputs: list[Any], absent: bool) -> Any:
         """Runs a task that takes something from the store, or gives something to it."""
         if task.kind == PUBLISH:
-            return self._publish(step, ABSENT if absent else inputs[0], *task.details)
+            as_numbers, shards = task.details
+            if absent:
+                has_shards = shards > 0 and all(each is not ABSENT for each in inputs[-shards:])
+                # Numbers, though there are none in them, say that the step belongs in a capture.
+                numbers = steering.encode(()) if has_shards else None
+                return self._emit(
+                    Outcome(self._load.epoch, step.number, "warmup", step.remark, numbers=numbers)
+                )
+            return self._publish(step, inputs[0], as_numbers)
         if task.kind == SHARD:
             return ABSENT if absent else self._shard(step, task, *inputs)
         if task.kind == STEPS:
@@ -444,9 +452,6 @@ class Runner:
         self._emit(ShardMade(self._load.epoch, step.number, task.partition, float(time), parts), payload)
 
     def _publish(self, step: _Step, value: Any, as_numbers: bool) -> None:
-        if value is ABSENT:
-            self._emit(Outcome(self._load.epoch, step.number, "warmup", step.remark))
-            return
         payload = outcomes.pickled(value)
         self._charge(step, len(payload))
         numbers = steering.encode(value) if as_numbers else None

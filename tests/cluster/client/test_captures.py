@@ -274,3 +274,19 @@ def test_a_peek_whose_client_dies_or_gives_up_leaves_no_job(cluster, client):
             assert not any(job.name.startswith("peek") for job in client.jobs())
             analyst.kill()
         eventually(lambda: len(client.status().jobs) == jobs)
+
+
+def test_a_capture_has_the_steps_on_which_its_condition_has_no_value(cluster, client):
+    phi = field(16, spikes=[5, 9])
+    with run(cluster, {"phi": phi}, SPLITS) as ranks:
+        x = client.array("phi")
+        conditions = x[:, 1, 1].window(4, hop=4).max(axis=1) > 5, x[:, 1, 1].lag(4) > 5
+        hopping, lagged = (
+            client.submit({"event": tailrace.capture(x, when=each, before=7, after=2)}) for each in conditions
+        )
+        ranks.put(16)
+    for job, steps in (hopping, range(10)), (lagged, range(2, 12)):
+        first = handles(job)[0]
+        assert first.steps == list(steps)
+        np.testing.assert_array_equal(first.read(), phi[steps])
+    assert len(handles(hopping)) == 1

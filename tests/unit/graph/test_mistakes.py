@@ -149,3 +149,12 @@ def test_an_integer_and_a_list_with_a_slice_between_them_index_as_in_numpy_insid
 def test_a_derivative_takes_no_slope_against_a_stray_time():
     sim = Simulation({"x": np.arange(6.0)[:, None]}, times=[0, 1, 2, 0, 4, 5])
     assert {each.value[0] for each in sim.run(derivative(sim["x"])) if each.status == "ok"} == {1}
+
+
+def test_named_axes_pair_by_name_beside_a_field_of_an_alert():
+    fired, field = alert(X, above=99)["fired"], DATA[0]
+    for other, right in (X.mean("z"), field.mean(axis=1)), (X.coords["r"], R):
+        np.testing.assert_allclose(SIM.values(np.where(fired, X, other))[0], right[:, None] * np.ones(6))
+    np.testing.assert_allclose(SIM.values(X * fired + X + X.coords["z"])[0], field + Z)
+    with pytest.raises(ValueError, match="combine the labelled arrays first"):
+        X * fired + X.coords["r"]

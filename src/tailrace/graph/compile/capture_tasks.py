@@ -8,6 +8,7 @@ from tailrace.executor.program import SHARD
 from tailrace.graph.api.reactions import Capturing
 from tailrace.graph.ir.expressions import cells, count, widest
 from tailrace.graph.ir.fields import TIME
+from tailrace.graph.ir.history import gates
 from tailrace.graph.ir.lowering import compute
 from tailrace.graph.ir.tasks import ANYWHERE, Graph, Task
 from tailrace.protocol.arrays import boxes
@@ -23,6 +24,7 @@ class Sharding:
         self._graph, self._capturing = graph, capturing
         x = capturing.array.expression
         self._chunks = {cell: compute(graph, x, cell, 0) for cell in product(*map(cells, x.edges))}
+        self._gates = gates(graph, x.warmup)
 
     def finish(self) -> tuple[ShardPlan, list[Task]]:
         """Returns what is captured, and a few tasks by which the result can wait for every shard."""
@@ -38,4 +40,4 @@ class Sharding:
             tasks.append(graph.add(SHARD, details, [time, *map(self._chunks.__getitem__, own)], 0, partition))
             sizes[partition] = sum(map(count, own)) * x.dtype.itemsize
         plan = ShardPlan(before, after, x.shape, x.dtype.name, array.labels, (*map(widest, x.edges),), sizes)
-        return plan, graph.narrow(elementwise.nothing, tasks, 0)
+        return plan, graph.narrow(elementwise.nothing, [*tasks, *self._gates], 0)

@@ -96,7 +96,9 @@ def _compile(analyses: Mapping[str, Reaction], is_resumable: bool) -> AnalysisSp
     graph.end_trees_at_coordinator()
     shard_plan, shards_made = sharding.finish() if sharding else (None, [])
     tasks = graph.needed_by(
-        graph.add(PUBLISH, (reaction.acts,), [result, *gates, *saved, *shards_made], 0, COORDINATOR)
+        graph.add(
+            PUBLISH, (reaction.acts, len(shards_made)), [result, *gates, *saved, *shards_made], 0, COORDINATOR
+        )
     )
     overwriting.copy_shared_arguments(graph, tasks)
     records = _records(tasks, is_shared)

@@ -74,8 +74,9 @@ class CaptureIndex(Struct, frozen=True, array_like=True):
     def has_captured(self, step: int) -> bool:
         return any(event.steps[0] <= step <= event.steps[-1] and step in event.steps for event in self.events)
 
-    def advanced(self, step: int, is_true: bool, shards: ShardPlan) -> "CaptureIndex":
-        """The capture index after a step that has shards, given the condition's value on that step."""
+    def advanced(self, step: int, is_true: bool | None, shards: ShardPlan) -> "CaptureIndex":
+        """The capture index after a step that has shards, given the condition's value on it, if any."""
+        is_true = self.was_true if is_true is None else is_true
         events = [
             replace(event, steps=(*event.steps, step), owed=event.owed - 1) if event.owed else event
             for event in self.events

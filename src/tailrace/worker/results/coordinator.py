@@ -210,9 +210,10 @@ class Coordinator:
         """Whether all that the step has made will be on two workers by the time that its record is.
 
         The coordinator's own state goes to the same standby as the record. Waiting for it to be confirmed
-        would add a round trip to every step, and steps with state cannot overlap. Warm-up has no shards.
+        would add a round trip to every step, and steps with state cannot overlap.
+        A step has shards only if its outcome has numbers.
         """
-        sharding = self._shards.size_bytes.keys() if self._shards and ended.status == "ok" else set[int]()
+        sharding = self._shards.size_bytes.keys() if self._shards and ended.numbers else set[int]()
         saved, sharded = self._saved.get(ended.step, set()), self._sharded.get(ended.step, set())
         own = m.Key(m.Kind.STATE, ended.step, COORDINATOR, self._pipeline.id)
         if self._services.replicas.goes_ahead_of(own, value):
@@ -224,11 +225,10 @@ class Coordinator:
         capture_index, room = self._written.capture_index, self._pipeline.room
         if not (self._shards and room and ended.numbers):
             return capture_index, ended.reason
-        capture_index = (capture_index or CaptureIndex()).advanced(
-            ended.step, any(ended.numbers.data), self._shards
-        )
+        is_true = any(ended.numbers.data) if ended.status == "ok" else None
+        capture_index = (capture_index or CaptureIndex()).advanced(ended.step, is_true, self._shards)
         if not capture_index.event_at(ended.step):
-            return capture_index, ""
+            return capture_index, ended.reason
         capture_index = capture_index.within(room.quota)
         return capture_index, explain_drops(capture_index.events[-1], room.quota)
 
