@@ -71,3 +71,17 @@ def test_all_ranks_get_one_verdict_though_the_schedulers_machine_is_lost_meanwhi
     story.cluster.restart_scheduler()
     story.world.run(10)
     finish(story)
+
+
+def test_a_simulation_that_waits_at_a_recalled_step_gets_it_admitted_for_a_new_job():
+    story = Story(buffer_bytes=300)
+    story.world.hung.add(100)
+    story.submit(200, "corner", priority=1)
+    story.world.run(15)
+    story.simulation.halted = set(range(SIZE))
+    story.world.run(1)
+    story.cancel(200)
+    ranks = [node.machine for node in story.simulation.nodes]
+    assert story.world.run(1, lambda: not any(rank.admitted for rank in ranks))
+    story.submit(300, "corner", priority=1)
+    assert story.world.run(3, lambda: all(rank.admitted for rank in ranks))

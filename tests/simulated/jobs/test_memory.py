@@ -223,7 +223,7 @@ def test_a_hung_analysis_keeps_its_pending_steps_beside_the_next_run(steps, hung
 
 @pytest.mark.usefixtures("without_spare_cover")
 def test_steps_that_were_promised_beyond_the_end_leave_their_room_to_the_last_steps_second_copy():
-    with tight_story(4.2) as story:
+    with tight_story(3.2) as story:
         first = story.simulation
         assert story.world.run(2, lambda: len(story.results) == first.position)
         story.world.hung.add(100)

@@ -21,7 +21,17 @@ def recall(run_state: RunState, running: Sequence[JobEntry], inherited: Set[int]
     An offer is simply withdrawn, unless it is `inherited` from a scheduler that may have admitted it.
     """
     schedule = run_state.schedule
-    recalled = [step for step in schedule.recalled if step >= schedule.reached or step in schedule.offers]
+    # Executors may have begun a later step that is leased. Without one, a released step may be offered again.
+    leased = (
+        step for cursor in run_state.cursors.values() if not cursor.is_draining for step in cursor.leased
+    )
+    barred = range(schedule.reached, max(leased, default=0))
+    recalled = [
+        step
+        for step in schedule.recalled
+        if step in barred or step in (*schedule.offers, *schedule.admitted)
+        if step >= schedule.reached or step in schedule.offers
+    ]
     steps = {
         step
         for step in schedule.withheld
