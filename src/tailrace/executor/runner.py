@@ -396,8 +396,8 @@ class Runner:
             as_numbers, shards = task.details
             if absent:
                 has_shards = shards > 0 and all(each is not ABSENT for each in inputs[-shards:])
-                # Numbers, though there are none in them, say that the step belongs in a capture.
-                numbers = steering.encode(()) if has_shards else None
+                # Any numbers on a warm-up say that the step belongs in a capture.
+                numbers = steering.encode(False) if has_shards else None
                 return self._emit(
                     Outcome(self._load.epoch, step.number, "warmup", step.remark, numbers=numbers)
                 )
