@@ -150,3 +150,34 @@ def test_a_setting_that_the_workers_would_not_have_is_refused(own_module, callab
     assert pickle.loads(unchanged)(3) and not pickle.loads(by_value)(3)
     with pytest.raises(ValueError, match=r"own_settings\.LEVEL was 5 .* but is 1"):
         pickle.loads(changed)
+
+
+@pytest.mark.parametrize("has_changed", [False, True])
+def test_two_functions_that_saw_one_version_of_a_class_share_it(has_changed):
+    script = {"__name__": "__main__", "level": 10}
+    exec(f"{SCRIPT}\ndef make(): return Counter()\ndef test(x): return isinstance(x, Counter), x(30)", script)
+    make, test = frozen(script["make"]), frozen(script["test"])
+    frozen(script["Counter"]())
+    script["level"] += 40 * has_changed
+    make, test = (pickle.loads(bytecode.dumps(each)) for each in (make, test))
+    assert test(make()) == (True, True)
+    assert isinstance(make(), script["Counter"]) != has_changed
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "TABLE = {0: None}\nTABLE[1] = lambda: 1\ndef f(): return len(TABLE)",
+        "TABLE = {0: None}\ndef fill(table): table[1] = f\ndef f(): return len(TABLE)\nfill(TABLE)",
+        "MEMO = {0: 1}\ndef f(): return MEMO.setdefault(1, 2)",
+    ],
+)
+def test_a_table_that_a_module_fills_itself_is_no_setting(text, tmp_path, monkeypatch):
+    (tmp_path / "own_table.py").write_text(text)
+    monkeypatch.syspath_prepend(tmp_path)
+    f = import_module("own_table").f
+    assert f() == 2
+    sent = bytecode.dumps(frozen(f))
+    del sys.modules["own_table"]
+    assert pickle.loads(sent)() == 2
+    del sys.modules["own_table"]

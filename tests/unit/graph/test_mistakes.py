@@ -158,3 +158,12 @@ def test_named_axes_pair_by_name_beside_a_field_of_an_alert():
     np.testing.assert_allclose(SIM.values(X * fired + X + X.coords["z"])[0], field + Z)
     with pytest.raises(ValueError, match="combine the labelled arrays first"):
         X * fired + X.coords["r"]
+
+
+@pytest.mark.parametrize(
+    "f", [lambda x, r: x * r.copy(), lambda x, r: x * r.cumsum(), lambda x, r: x.isel(r=r > 0.45)]
+)
+def test_copies_and_masks_of_the_coordinates_never_meet_a_flipped_array_by_position(f):
+    assert np.isfinite(SIM.values(f(X, X.coords["r"]))[0]).all()
+    with pytest.raises(ValueError, match="coordinates"):
+        f(np.flip(X, "r"), X.coords["r"])

@@ -121,6 +121,8 @@ class Labelled(ArrayBase):
                     key = x.aligned(given[name], [self._spatial_number(name)])
                 else:
                     dim, key = str((*given[name].dims, name)[0]), constant(key)
+            elif isinstance(mask := given[name], AxisArray) and mask.dtype == bool and mask.dims == (name,):
+                key = x.aligned(mask, [self._spatial_number(name)])
             by_dim.setdefault(dim, {})[name] = key
         for dim, chosen in by_dim.items():
             first, *others = chosen

@@ -71,6 +71,21 @@ class AxisArray(np.ndarray[Any, Any]):
             return _like(args[:1], result)
         return _like(args, result) if function in _OF_ALL_OPERANDS else result
 
+    def copy(self, *args: Any, **options: Any) -> Any:
+        return _like([self], super().copy(*args, **options))
+
+    def __deepcopy__(self, memo: Any) -> Any:
+        return self.copy()
+
+    def __copy__(self) -> Any:
+        return self.copy()
+
+    def cumsum(self, *args: Any, **options: Any) -> Any:
+        return _like([self], super().cumsum(*args, **options))
+
+    def cumprod(self, *args: Any, **options: Any) -> Any:
+        return _like([self], super().cumprod(*args, **options))
+
     def astype(self, *args: Any, **options: Any) -> Any:
         return _like([self], super().astype(*args, **options))
 

@@ -2,17 +2,20 @@
 
 Pickling and loading does that, with two exceptions. A function may use a name that is yet to be defined,
 which its copy then looks up later. And loading a script's class would overwrite the analyst's own. So a copy
-shares its classes, and gets them as they were only if they have changed by the time that it is sent.
+shares its classes, and gets one as it was only if that has changed by the time that it is sent. All copies
+that saw the same version of a class then share one class for it.
 """
 
 import builtins
 import dis
 import io
 import pickle
+from collections.abc import Callable
 from dataclasses import dataclass
 from functools import lru_cache
 from types import CellType, CodeType, FunctionType
 from typing import Any
+from weakref import WeakKeyDictionary, WeakSet
 
 import cloudpickle
 import numpy as np
@@ -22,10 +25,15 @@ from tailrace.graph.rules.axis_arrays import AxisArray
 from tailrace.graph.rules.foreign import sent
 from tailrace.graph.rules.settings import with_settings
 
+_EARLIER_VERSIONS: WeakKeyDictionary[type, dict[bytes, type]] = WeakKeyDictionary()
+"""By their descriptions: the classes that stand for a script's class as it was."""
+_BLANK_CLASSES: WeakSet[type] = WeakSet()
+"""Those of them that have yet to get their members."""
+
 
 def frozen(value: Any) -> Any:
     """A deep copy. One that holds a script's class is wrapped until it is pickled, and can only be called."""
-    written = _Pickled(value, with_classes=False)
+    written = _Pickled(value, _shared_class)
     return with_settings(_WithClasses(value, written) if written.classes else written.load(), value)
 
 
@@ -49,10 +57,49 @@ class _Original:
     value: Any
 
 
+def _shared_class(kind: type, reduced: Any) -> Any:
+    return same, (_Original(kind),)
+
+
+def _new_class(kind: type, reduced: Any) -> Any:
+    """Without its last but one argument, an id, cloudpickle makes a new class."""
+    make, (*arguments, _, extra), (members, slots), *rest = reduced
+    # Pickling an instance leaves this note in its class, which is no change.
+    members = {name: member for name, member in members.items() if name != "__slotnames__"}
+    return make, (*arguments, None, extra), (members, slots), *rest
+
+
+def _class_as_it_is(kind: type, reduced: Any) -> Any:
+    make, arguments, state, _, _, set_members = _new_class(kind, reduced)
+    version = (_Original(kind), _description(kind), make, arguments)
+    return _class_as_it_was, version, (set_members, state), None, None, _fill_once
+
+
+def _description(kind: type) -> bytes:
+    return _Pickled(kind, _new_class).data
+
+
+def _class_as_it_was(kind: type, description: bytes, make: Callable[..., type], arguments: Any) -> type:
+    if _description(kind) == description:
+        return kind
+    if description not in (versions := _EARLIER_VERSIONS.setdefault(kind, {})):
+        versions[description] = make(*arguments)
+        _BLANK_CLASSES.add(versions[description])
+    return versions[description]
+
+
+def _fill_once(kind: type, state: tuple[Callable[[type, Any], object], Any]) -> None:
+    if kind in _BLANK_CLASSES:
+        _BLANK_CLASSES.remove(kind)
+        set_members, members = state
+        set_members(kind, members)
+
+
 class _Pickled(cloudpickle.Pickler):  # type: ignore[misc]
-    def __init__(self, value: Any, with_classes: bool) -> None:
+    def __init__(self, value: Any, reduce_class: Callable[[type, Any], Any]) -> None:
+        """`reduce_class` is given each of the script's classes, and how cloudpickle would reduce it."""
         super().__init__(file := io.BytesIO())
-        self._with_classes = with_classes
+        self._reduce_class = reduce_class
         self._originals: list[Any] = []
         self.classes: list[type] = []
         """The script's classes that the value refers to."""
@@ -74,11 +121,7 @@ class _Pickled(cloudpickle.Pickler):  # type: ignore[misc]
             return reduced
         if isinstance(item, type):
             self.classes.append(item)
-            if not self._with_classes:
-                return same, (_Original(item),)
-            # Without its last but one argument, an id, cloudpickle makes a new class.
-            make, (*arguments, _, extra), *rest = reduced
-            return make, (*arguments, None, extra), *rest
+            return self._reduce_class(item, reduced)
         if is_unfinished(item):
             return _blank_copy, (_Original(item),), _variables(item), None, None, _set_variables
         return reduced
@@ -98,16 +141,13 @@ class _Reader(pickle.Unpickler):
 
 class _WithClasses:
     def __init__(self, value: Any, written: _Pickled) -> None:
-        self._copy, self._classes = written.load(), written.classes
-        self._as_written = _Pickled(value, with_classes=True)
-        self._classes_then = _Pickled(self._classes, with_classes=True).data
+        self._copy, self._as_written = written.load(), _Pickled(value, _class_as_it_is)
 
     def __call__(self, *args: Any, **keywords: Any) -> Any:
         return self._copy(*args, **keywords)
 
     def __reduce__(self) -> Any:
-        is_unchanged = _Pickled(self._classes, with_classes=True).data == self._classes_then
-        return same, (self._copy if is_unchanged else self._as_written.load(),)
+        return same, (self._as_written.load(),)
 
 
 class _Globals(dict[str, Any]):

@@ -1,7 +1,7 @@
 """Notices a setting that the analyst has changed in a module of their own, as in `settings.LEVEL = 5`.
 
 Such a module travels by name, so the workers would import it afresh and compute with the value in its file.
-A setting is a variable that the file gives one literal value, and that none of its functions assigns.
+A setting is a variable that the file gives one literal value, and that none of the file's code changes.
 """
 
 import ast
@@ -19,6 +19,9 @@ from typing import Any
 
 import cloudpickle
 
+_CHANGING = {"add", "append", "clear", "discard", "extend", "insert", "pop", "remove", "setdefault", "update"}
+"""The methods by which a module fills a table or a memo of its own."""
+
 
 def with_settings(copy: Any, value: Any) -> Any:
     """`copy`, or a callable wrapper of it that fails to load where the settings behind `value` are others."""
@@ -27,9 +30,17 @@ def with_settings(copy: Any, value: Any) -> Any:
         (module.__name__, name, repr(vars(module).get(name)))
         for module in modules
         for name, in_file in _settings_of(module).items()
-        if name in names and repr(vars(module).get(name)) != in_file
+        if name in names and _differs(vars(module).get(name), in_file)
     ]
     return _WithSettings(copy, changed) if changed else copy
+
+
+def _differs(value: Any, written: str) -> bool:
+    """Compares by value, since the text of a set or of a function differs between processes."""
+    text = repr(value)
+    with suppress(ValueError, SyntaxError):
+        return bool(ast.literal_eval(text) != ast.literal_eval(written))
+    return text != written and " at 0x" not in text
 
 
 @dataclass
@@ -46,9 +57,9 @@ class _WithSettings:
 
 def _checked(value: Any, changed: list[tuple[str, str, str]]) -> Any:
     for module, name, written in changed:
-        if (here := repr(getattr(import_module(module), name, None))) != written:
+        if _differs(here := getattr(import_module(module), name, None), written):
             raise ValueError(
-                f"{module}.{name} was {written:.80} when the call was written, but is {here:.80} where it "
+                f"{module}.{name} was {written:.80} when the call was written, but is {here!r:.80} where it "
                 f"runs: pass it as an argument, or first call cloudpickle.register_pickle_by_value({module})"
             )
     return value
@@ -114,6 +125,7 @@ def _settings_of(module: ModuleType) -> dict[str, str]:
     nodes = list(ast.walk(tree))
     stores = Counter(x.id for x in nodes if isinstance(x, ast.Name) and isinstance(x.ctx, ast.Store))
     assigned = {name for x in nodes if isinstance(x, ast.Global) for name in x.names}
+    assigned.update(filter(None, map(_changed_by, nodes)))
     settings = {}
     for statement in tree.body:
         match statement:
@@ -123,3 +135,13 @@ def _settings_of(module: ModuleType) -> dict[str, str]:
                     if stores[name] == 1 and name not in assigned and value not in ([], {}, set()):
                         settings[name] = repr(value)
     return settings
+
+
+def _changed_by(node: ast.AST) -> str | None:
+    """The variable whose contents the node changes, if any."""
+    match node:
+        case ast.Subscript(value=ast.Name(name), ctx=ast.Store() | ast.Del()):
+            return name
+        case ast.Attribute(value=ast.Name(name), attr=method) if method in _CHANGING:
+            return name
+    return None
