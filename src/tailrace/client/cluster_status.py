@@ -132,7 +132,9 @@ def _why_on_one_machine(placement: Placement) -> str:
 def _tells_all(placement: Placement, stats: list[m.WorkerStats | None]) -> bool:
     """Whether the scheduler would have nothing to add."""
     same = all(each and each.version == placement.version and not each.run_state.has_ended for each in stats)
-    return bool(placement.running()) and same and _is_current(placement, stats) and not placement.absent
+    is_complete = any(each and each.run_state.complete for each in stats)
+    is_steady = same and is_complete and _is_current(placement, stats)
+    return bool(placement.running()) and is_steady and not placement.absent
 
 
 def _silent(absent: list[Silence], workers: list[WorkerStatus], stats: list[m.WorkerStats]) -> list[Silence]:

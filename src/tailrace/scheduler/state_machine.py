@@ -26,7 +26,7 @@ from tailrace.scheduler.jobs.registry import JobRegistry
 from tailrace.scheduler.jobs.requests import RequestHandler
 from tailrace.scheduler.membership.absent_workers import AbsentWorkers, departed_workers
 from tailrace.scheduler.membership.rendezvous import Rendezvous, is_rank_of
-from tailrace.scheduler.membership.workers import Membership, Worker, name_workers
+from tailrace.scheduler.membership.workers import Membership, Worker, name_workers, priorities_of
 from tailrace.scheduler.rebalance import Balance, StepBoundaries
 from tailrace.scheduler.recovery import epochs
 from tailrace.scheduler.recovery.sealing import Sealing
@@ -138,6 +138,7 @@ class Scheduler(Machine):
             case Running() as phase:
                 self._boundaries.watch(registry.admission.run_state.schedule, self.ticks)
                 self._balance.watch(self.placement, self.ticks)
+                self.membership.watch(registry.admission.run_state, self.ticks)
                 self._watch_root(phase, heard)
                 self._watch_amendments(phase)
                 if self._should_regroup(phase):
@@ -459,13 +460,8 @@ class Scheduler(Machine):
         before, registry = self._balance.apply(self.placement, self.ticks), self.registry
         self._takeover.conclude(before, reports)
         self.absences.regroup(before, reports.keys())
-        pipelines = {
-            pipeline.id
-            for job in registry.jobs.values()
-            if job.state == "running"
-            for pipeline in job.pipelines
-        }
-        serving, benched = self.membership.select(self.ticks, pipelines)
+        priorities = priorities_of(registry.jobs.values())
+        serving, benched = self.membership.select(self.ticks, priorities, self.absences.pairs)
         for worker in [worker for worker in self.membership.workers.values() if worker.report is None]:
             self.hangup(self.membership.workers.pop(worker.link).link)
         registry.set_errors({} if self.absences.absent else self.membership.errors(serving))

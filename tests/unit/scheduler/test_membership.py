@@ -63,7 +63,7 @@ def membership():
 
 
 def serving(membership, ticks=0, pipelines=(1,)):
-    return "".join(worker.member.id for worker in membership.select(ticks, set(pipelines))[0])
+    return "".join(worker.member.id for worker in membership.select(ticks, dict.fromkeys(pipelines, 0))[0])
 
 
 def test_a_culprit_is_benched_for_a_term_that_is_longer_the_next_time(membership):

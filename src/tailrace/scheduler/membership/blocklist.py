@@ -26,6 +26,11 @@ class _Term(NamedTuple):
 
 class Blocklist:
     def __init__(self) -> None:
+        self.backlog_age_ticks = 0
+        """How long the oldest unfinished step has been in work.
+
+        Each try of a worker makes that work start again, so terms go on growing until one is long enough.
+        """
         self._terms: dict[_Entry, _Term] = {}
         self._applied: set[_Entry] = set()
         """The detours that the present placement was made with."""
@@ -79,7 +84,7 @@ class Blocklist:
     def _impose(self, entry: _Entry, ticks: int) -> None:
         longest = TIMEOUTS.longest_term
         self._terms = {each: term for each, term in self._terms.items() if ticks - term.ends_at < longest}
-        before = self._terms.get(entry)
+        before, longest = self._terms.get(entry), max(longest, self.backlog_age_ticks)
         length_ticks = min(longest, GROWTH * before.length_ticks) if before else TIMEOUTS.first_term
         self._terms[entry] = _Term(ticks + length_ticks, length_ticks)
 

@@ -19,8 +19,12 @@ class Blame:
         machines: Mapping[str, str],
         serving: Set[str],
         newcomers: Set[str],
+        pairs: Iterable[tuple[str, str]] = (),
     ) -> None:
-        """`history` has the recent disputes, these among them. `machines` has every worker that answered."""
+        """`history` has the recent disputes, these among them. `machines` has every worker that answered.
+
+        `pairs` has the two holders of any data.
+        """
         self._disputes, self._machines = disputes, machines
         self._opponents: dict[str, set[str]] = defaultdict(set)
         for accuser, suspect in history:
@@ -28,17 +32,21 @@ class Blame:
                 apart = machines.get(other) != machines.get(one)
                 self._opponents[one].add(machines.get(other, other) if apart else other)
         accused = {suspect for _, suspect in disputes}
+        holders = [present for pair in pairs if (present := machines.keys() & pair)]
 
         def guilt(name: str) -> tuple[int, ...]:
             """Returns a sort key by which the worker in dispute with the most others comes last.
 
+            Nothing goes on without the only copies, so their holder and its machine come first in any case.
             Ties go to the one whose machine is in dispute with the most, then to one with a benched
             neighbour, and then to a newcomer, which holds the least data.
             """
             beside = self._beside(name)
             shared = set().union(*(self._opponents[other] for other in beside))
             tainted = not beside - {name} <= serving
-            return len(self._opponents[name]), len(shared), tainted, name in newcomers, name in accused
+            dispensable = {name} not in holders, not any(each <= beside for each in holders)
+            ties = len(shared), tainted, name in newcomers, name in accused
+            return *dispensable, len(self._opponents[name]), *ties
 
         self.culprit = max(sorted({party for pair in disputes for party in pair}), key=guilt)
         self.against = self._in_dispute_with({self.culprit}) - {self.culprit}

@@ -1,18 +1,20 @@
 """Which workers there are, and which of them are fit to serve.
 
 One that does not answer a seal is left out. Of those that answer but cannot reach each other, the one to
-blame is benched, for longer on each occasion. One that cannot load a running job is benched while that runs.
+blame is benched, for longer on each occasion. So is one that cannot load a running job (`fitness.py`).
 """
 
-from collections import Counter
-from collections.abc import Iterable, Sequence, Set
-from dataclasses import dataclass, field
+from collections.abc import Iterable, Mapping, Sequence, Set
+from dataclasses import dataclass
 
-from tailrace.protocol.control.placement import Member, Placement
+from tailrace.protocol.control.placement import JobEntry, Member, Placement
+from tailrace.protocol.control.run_state import RunState
 from tailrace.protocol.state_machine import Link
 from tailrace.protocol.wire.messages import Report
+from tailrace.scheduler.membership.backlog_age import BacklogAge
 from tailrace.scheduler.membership.blocklist import Blocklist
 from tailrace.scheduler.membership.fault_attribution import Blame, Dispute
+from tailrace.scheduler.membership.fitness import Fitness
 from tailrace.scheduler.membership.timeout_factor import TimeoutFactor
 
 NAMED = 3
@@ -26,6 +28,11 @@ def name_workers(members: Sequence[Member]) -> str:
     return f"worker{'s' * (len(names) != 1)} {', '.join(names[:NAMED])}{more}"
 
 
+def priorities_of(jobs: Iterable[JobEntry]) -> dict[int, int]:
+    """The priority of each running pipeline."""
+    return {each.id: job.priority for job in jobs if job.state == "running" for each in job.pipelines}
+
+
 @dataclass(slots=True)
 class Worker:
     link: Link
@@ -34,10 +41,6 @@ class Worker:
     report: Report | None = None
     registered_epoch: int = 0
     """The latest epoch that it had heard of when it came to this scheduler."""
-    errors: dict[int, str] = field(default_factory=dict)
-    """By pipeline: why it cannot load the program."""
-    is_veteran: bool = False
-    """Whether it was already serving before the epoch in which it last failed to load a program."""
 
 
 class Membership:
@@ -50,6 +53,7 @@ class Membership:
         self.blocklist = Blocklist()
         self.news: list[str] = []
         """Evictions in words, for the shell to log and clear."""
+        self._fitness, self._backlog_age = Fitness(), BacklogAge()
         self._accusations: set[Dispute] = set()
         self._history: dict[Dispute, int] = {}
         self._serving: list[str] = []
@@ -74,9 +78,12 @@ class Membership:
     def drop_charges(self) -> None:
         self._accusations.clear()
 
+    def watch(self, run_state: RunState, ticks: int) -> None:
+        age_ticks = self._backlog_age.watch(run_state, ticks)
+        self.blocklist.backlog_age_ticks = self._fitness.terms.backlog_age_ticks = age_ticks
+
     def disqualify(self, worker: Worker, pipeline: int, error: str) -> None:
-        if pipeline not in worker.errors:
-            worker.errors[pipeline], worker.is_veteran = error, worker.member.id not in self._newcomers
+        if self._fitness.note_error(worker.member.id, pipeline, error):
             self.news.append(f"worker {worker.member.name} cannot run a job, and gets no work: {error}")
 
     def errors(self, serving: Iterable[Worker]) -> dict[int, str]:
@@ -84,7 +91,7 @@ class Membership:
 
         Such a worker still serves if the job is at fault, or if no other worker is fit.
         """
-        return {pipeline: error for worker in serving for pipeline, error in worker.errors.items()}
+        return self._fitness.errors(worker.member.id for worker in serving)
 
     def expects_reports(self, members: Iterable[Member], *, even_suspects: bool) -> bool:
         """Whether a report may still come.
@@ -108,56 +115,55 @@ class Membership:
         placed = {member.id for member in placement.members + placement.benched}
         workers = [worker for worker in self.workers.values() if worker.member.id in placed]
         pipelines = {pipeline.id: pipeline for job in placement.running() for pipeline in job.pipelines}
-        serving = self._fit(workers, ticks, pipelines.keys())
+        serving = self._fit(workers, ticks, priorities_of(placement.jobs))
         failing = {pipeline.id for pipeline in pipelines.values() if pipeline.error}
         if not some_absent and self.errors(serving).keys() & pipelines.keys() != failing:
             return True
         return {worker.member.id for worker in serving} != {member.id for member in placement.members}
 
-    def select(self, ticks: int, pipelines: Set[int]) -> tuple[list[Worker], list[Worker]]:
-        """Splits the workers that reported into those that serve these pipelines and those on the bench."""
+    def select(
+        self, ticks: int, priorities: Mapping[int, int], pairs: Iterable[tuple[str, str]] = ()
+    ) -> tuple[list[Worker], list[Worker]]:
+        """Splits the workers that reported into those that serve and those on the bench.
+
+        `priorities` has each running pipeline's priority, and `pairs` the two holders of any data.
+        """
         here = {worker.member.id: worker for worker in self.workers.values() if worker.report}
         self._history = {pair: at for pair, at in self._history.items() if ticks - at < DISPUTE_TICKS}
         disputes = sorted(pair for pair in self._accusations if pair[0] in here and pair[1] in here)
         self._history |= dict.fromkeys(disputes, ticks)
         if disputes and len(here) > 1:
             self.timeout_factor.evicted(ticks)
-            self._settle(disputes, here, ticks)
+            self._settle(disputes, here, pairs, ticks)
         for name in self._serving:
             if name not in here and name not in self.departed:
                 self._evict(name, ticks, "it did not answer the scheduler")
-        for worker in here.values():
-            worker.errors = {
-                pipeline: error for pipeline, error in worker.errors.items() if pipeline in pipelines
-            }
-        serving = self._fit(list(here.values()), ticks, pipelines)
+        serving = self._fit(list(here.values()), ticks, priorities)
         names = [worker.member.id for worker in serving]
         chosen = set(names)
+        self._fitness.install(chosen, priorities.keys(), ticks)
         self._newcomers, self._serving = chosen - set(self._serving), names
         self._accusations.clear()
         self.departed.clear()
         return serving, [worker for name, worker in here.items() if name not in chosen]
 
-    def _fit(self, workers: list[Worker], ticks: int, pipelines: Set[int]) -> list[Worker]:
-        """Returns the workers that can load the pipelines, are not leaving, and are not benched.
+    def _fit(self, workers: list[Worker], ticks: int, priorities: Mapping[int, int]) -> list[Worker]:
+        """Returns the workers that are not leaving, can load the pipelines, and are not benched.
 
-        A condition that no worker meets is ignored, so that some worker always serves.
+        A condition that no remaining worker meets is ignored, so that some worker always serves. Leaving
+        comes first, because a worker that still serves hands nothing over.
         """
         benched = self.blocklist.avoided(ticks)
-        unfit = {worker.link: worker.errors.keys() & pipelines for worker in workers}
-        # If several veterans cannot load a pipeline, the fault is the job's, and its steps fail instead.
-        failures = Counter(
-            pipeline for worker in workers if worker.is_veteran for pipeline in unfit[worker.link]
-        )
-        workers = [
-            worker for worker in workers if all(failures[n] > 1 for n in unfit[worker.link])
-        ] or workers
         workers = [worker for worker in workers if not worker.leaving] or workers
+        fit = set(self._fitness.fit([worker.member.id for worker in workers], priorities, ticks))
+        workers = [worker for worker in workers if worker.member.id in fit]
         return [worker for worker in workers if worker.member.id not in benched] or workers
 
-    def _settle(self, disputes: list[Dispute], here: dict[str, Worker], ticks: int) -> None:
+    def _settle(
+        self, disputes: list[Dispute], here: dict[str, Worker], pairs: Iterable[tuple[str, str]], ticks: int
+    ) -> None:
         machines = {name: worker.member.machine for name, worker in here.items()}
-        blame = Blame(disputes, self._history, machines, set(self._serving), self._newcomers)
+        blame = Blame(disputes, self._history, machines, set(self._serving), self._newcomers, pairs)
         for name in filter(blame.clears, sorted(self.blocklist.avoided(ticks))):
             self.blocklist.release(name, ticks)
         others = name_workers([here[other].member for other in blame.against])

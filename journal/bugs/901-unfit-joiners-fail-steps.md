@@ -1,0 +1,37 @@
+# 901: Two joiners without a module fail a job's accepted steps
+
+State: partly fixed. Harm: lost. Found by the core tester.
+
+This entry has the design for [905](905-sigterm-beside-unfit-workers.md) and [980](980-unfit-worker-never-tried-again.md) too.
+
+## How it showed
+
+Two workers joined that lacked an analysis' module, and one of the two old workers crashed. 48 of 86 accepted steps were `failed`, while a worker that had the module served beside them.
+With six joiners it needed no fault.
+
+## Cause
+
+If two "veterans" could not load a pipeline, the job was blamed. A veteran was any worker that had served in the epoch before. But a worker loads a program only when it gets some of its work,
+so a joiner without ranks became a veteran without ever having tried.
+
+## Fix
+
+`scheduler/membership/fitness.py` benches an unfit worker as long as any other is left. So a pipeline fails only once every worker that stays has tried it. The pipelines are taken one at a time,
+from the highest priority down, so one that nobody can load does not keep an unfit worker on another.
+
+**What remains.** A job below the top priority still fails, with the load error as the reason, if two of the workers that it *started* beside cannot load it. That needs a job so small that it started
+on just the few workers which have its module, and then a move. Benching all the others would hand the higher jobs' capacity to it. To keep both promises, the placement would have to keep
+that one pipeline's partitions off serving workers. There was no time to try that.
+
+## Test
+
+`tests/simulated/recovery/test_benching.py`. Both forms of the case now have every accepted step in the sum (89 and 91 steps).
+
+## Cost
+
+Each group of unfit workers that gets work takes one more epoch to find. A job of the top priority can bench all workers but one, and the status is then `degraded`.
+
+## What did not work
+
+These were rejected on paper. Counting as a veteran only a worker that has loaded the program never blames a job, since such a worker is never unfit, and a low job could then bench most of a cluster.
+Having every worker load every program would not find a missing module, because an executor loads only its own partitions' tasks.

@@ -1,0 +1,116 @@
+"""Who serves when workers cannot load a job, or when a cut between them lasts."""
+
+import pytest
+
+from tailrace.client.cluster_status import _tells_all
+from tests.simulated.story import Story
+from tests.simulated.world import both_ways
+
+
+def add_unfit(story, count, pipeline):
+    for _ in range(count):
+        story.cluster.add_worker()
+        story.world.unfit.add((story.cluster.workers[-1].name, pipeline))
+
+
+def statuses(reader):
+    return {got.status for got in reader.reading.results}
+
+
+def serving(story):
+    return {member.id for member in story.scheduler.placement.members}
+
+
+@pytest.mark.parametrize("priority", [1, -1])
+@pytest.mark.parametrize("crashes", [False, True])
+def test_no_number_of_joiners_without_a_module_fails_a_step(crashes, priority):
+    story = Story()
+    reader = story.submit(200, "total", priority=priority)
+    add_unfit(story, 8, 200)
+    story.world.run(10)
+    if crashes:
+        story.world.kill(story.cluster.workers[0])
+    story.world.run(60)
+    assert story.finish() == []
+    assert "ok" in statuses(reader) <= {"ok", "skipped"}
+
+
+def test_workers_hand_over_to_those_that_cannot_load_one_of_the_jobs():
+    story = Story()
+    side = story.submit(200, "total", priority=-1)
+    old = list(story.cluster.workers)
+    add_unfit(story, 2, 200)
+    story.world.run(4)
+    for node in old:
+        story.cluster.retire(node)
+    assert story.world.run(10, lambda: not any(node.alive for node in old))
+    assert story.finish() == []
+    assert "failed" in statuses(side)
+
+
+def test_a_job_that_no_worker_can_load_fails_no_other():
+    story = Story()
+    story.submit(200, "total")
+    old = list(story.cluster.workers)
+    add_unfit(story, 3, 200)
+    story.world.unfit.add(("worker2", 100))
+    story.world.run(4)
+    for node in old:
+        story.cluster.retire(node)
+    story.world.run(30)
+    assert story.finish() == []
+
+
+def test_a_worker_serves_once_its_missing_module_is_installed():
+    story = Story()
+    add_unfit(story, 1, 100)
+    story.world.run(100)
+    story.world.unfit.clear()
+    story.world.run(50)
+    assert len(serving(story)) == 3
+    assert story.finish() == []
+
+
+def test_the_tries_of_a_benched_worker_grow_so_rare_that_a_step_of_any_length_can_end():
+    story = Story(workers=3, period_s=1.0)
+    story.world.hung.add(100)
+    story.world.cuts |= both_ways(story.cluster.workers[1:2], story.cluster.workers[2:])
+    story.world.run(220)
+    epochs = story.scheduler.epochs
+    story.world.run(100)
+    assert story.scheduler.epochs == epochs
+    story.world.hung.clear()
+    story.world.heal(set(story.world.cuts))
+    assert story.world.run(200, story.cluster.is_repaired)
+    assert story.finish() == []
+
+
+@pytest.mark.parametrize("workers", [2, 4])
+def test_a_lasting_cut_never_benches_the_machine_with_the_only_copies(workers):
+    story = Story(workers=workers, machines=2)
+    world, cluster = story.world, story.cluster
+    world.cuts |= both_ways(cluster.workers[::2], cluster.workers[1::2])
+    world.run(8)
+    holders = [world.nodes[name] for name in sorted(serving(story))]
+    for member in story.scheduler.placement.benched:
+        world.kill(world.nodes[member.address])
+        cluster.add_worker(machine=member.machine)
+        world.cuts |= both_ways(holders, cluster.workers[-1:])
+    for _ in range(8):
+        position = story.simulation.position
+        world.run(15)
+        assert any(got.status == "ok" and got.step > position for got in story.results)
+    assert story.finish() == []
+
+
+def test_the_status_asks_the_scheduler_what_an_incomplete_epoch_waits_for():
+    story = Story(waits=True)
+    story.world.hung.add(100)
+    story.world.run(1)
+    story.world.copy_s = 5.0
+    story.cluster.add_worker()
+    story.world.run(2)
+    placement = story.scheduler.placement
+    stats = [story.world.nodes[member.address].machine._stats() for member in placement.members]
+    assert not (placement.absent or stats[0].run_state.complete)
+    assert not _tells_all(placement, stats)
