@@ -10,7 +10,7 @@ from tailrace.campaign.rechunk import Rechunk
 from tailrace.protocol.state import snapshots
 from tailrace.scheduler.jobs import restore_sources
 from tailrace.worker.results.coordinator import Coordinator
-from tests.simulated.campaign import Campaign, Run
+from tests.simulated.campaign import Campaign, HeadReader, Run, expected
 
 SEEDS = [0, 1, 266, 269, 518, 1011, 7053]
 """In 518, a replacement whose only step is skipped ends before the job that it replaces.
@@ -51,7 +51,8 @@ def test_a_planted_bug_is_found(monkeypatch, owner, name, bug):
             Campaign(seed).play()
 
 
-def test_an_analysis_that_hangs_before_its_checkpoint_delays_neither_the_next_run_nor_the_others():
+def hanging_from_step_4():
+    """A campaign whose first run has ended at step 8, with one analysis hanging."""
     campaign = Campaign(0)
     world, campaign.world.task_s = campaign.world, 0.001
     campaign.propose()
@@ -60,12 +61,16 @@ def test_an_analysis_that_hangs_before_its_checkpoint_delays_neither_the_next_ru
     first.stop = 8
     first.put()
     world.run(3.9)
-    hung = campaign.placement.jobs[0].by_name()["chunked"].id
-    world.hung.add(hung)
+    world.hung.add(campaign.placement.jobs[0].by_name()["chunked"].id)
     world.run(25)
     first.end(killed=False)
-    second = Run(world, "second", 8, 1.0)
-    assert world.run(5, second.is_admitted)
+    return campaign, first
+
+
+def test_an_analysis_that_hangs_before_its_checkpoint_delays_neither_the_next_run_nor_the_others():
+    campaign, _ = hanging_from_step_4()
+    second = Run(campaign.world, "second", 8, 1.0)
+    assert campaign.world.run(5, second.is_admitted)
     (job,) = campaign.placement.fed()
     assert {pipeline.name: pipeline.past.origin.state_version for pipeline in job.pipelines} == {
         "chunked": 3,
@@ -75,7 +80,63 @@ def test_an_analysis_that_hangs_before_its_checkpoint_delays_neither_the_next_ru
         "sliced": 7,
         "changed": 7,
     }
-    assert [pipeline.name for pipeline in job.pipelines if not pipeline.past.is_whole] == ["chunked"]
+    assert [pipeline.name for pipeline in job.pipelines if pipeline.past.awaits] == ["chunked"]
+    second.put()
+    campaign.world.run(300)
+    cursors = campaign.cluster.scheduler.machine.registry.admission.run_state.cursors
+    assert cursors[job.by_name()["total"].id].watermark.state_version >= second.position - 2
+
+
+def chunked_values(campaign):
+    """By step, the last `ok` result in any run."""
+    readers = [
+        HeadReader(campaign.world, job.by_name()["chunked"].id, "chunked") for job in campaign.placement.jobs
+    ]
+    for reader in readers:
+        campaign.world.start(f"reader{reader.pipeline}", reader)
+    assert campaign.world.run(60, lambda: all(each.done for each in readers))
+    results = [got for reader in readers for got in reader.reading.results if got.status != "skipped"]
+    assert {got.status for got in results} == {"ok"}
+    return {got.step: got.value for got in results}
+
+
+@pytest.mark.parametrize("fault", [None, "scheduler", "worker"])
+@pytest.mark.parametrize("runs", [1, 2, 3])
+def test_the_steps_of_a_hung_analysis_enter_its_state_however_many_runs_it_misses(runs, fault):
+    campaign, run = hanging_from_step_4()
+    world, cluster, weights = campaign.world, campaign.cluster, dict(run.weights)
+    for number in range(runs):
+        run = Run(world, f"run{number}", run.position, 1.0)
+        assert world.run(10, run.is_admitted)
+        run.put()
+        world.run(2.5)
+        if number == runs - 1:
+            if fault:
+                world.kill(cluster.scheduler if fault == "scheduler" else cluster.workers[0])
+                cluster.restart_scheduler() if fault == "scheduler" else cluster.add_worker()
+            world.hung.clear()
+            world.run(20)
+        run.end(killed=False)
+        weights |= run.weights
+    assert world.run(60, lambda: all(job.is_over for job in campaign.placement.jobs))
+    values, (edition,) = chunked_values(campaign), campaign.editions.values()
+    assert {*range(11), run.position - 1} <= values.keys()
+    assert values[max(values)] == expected("chunked", [weights[step] for step in sorted(values)], edition)
+
+
+def test_submitting_the_recipe_again_ends_the_wait_and_says_that_steps_are_left_out():
+    campaign, _ = hanging_from_step_4()
+    world = campaign.world
+    second = Run(world, "second", 8, 1.0)
+    assert world.run(5, second.is_admitted)
+    second.put()
+    world.run(3)
+    campaign.propose()
+    world.run(30)
+    pipeline = campaign.placement.fed()[-1].by_name()["chunked"]
+    cursors = campaign.cluster.scheduler.machine.registry.admission.run_state.cursors
+    assert cursors[pipeline.id].watermark.state_version >= second.position - 2
+    assert "left out" in pipeline.past.note
 
 
 def test_a_replacement_stops_waiting_for_an_analysis_that_turns_out_to_hang():

@@ -155,7 +155,10 @@ class RestoreSource(Struct, frozen=True):
     """Whether no step lies between its origin and its first step, so that lags and windows can go on too."""
     origin: Snapshot | None = None
     awaits: int = 0
-    """The pipeline that it replaces, until that has finished and its last state has become the origin."""
+    """The pipeline that it replaces, or its own of the run before, while that is still making its state.
+
+    Meanwhile `origin` is only what it can fall back on.
+    """
 
     @property
     def remark(self) -> str:

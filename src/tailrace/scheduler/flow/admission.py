@@ -73,6 +73,8 @@ class Admission:
         self._jobs: Sequence[JobEntry] = []
         self._running: list[JobEntry] = []
         """The running jobs that receive this run's steps."""
+        self._late: dict[int, int] = {}
+        """Each pipeline that waits for its state from the run before, and the one that is to make it."""
         self._budgets: dict[int, Budget] = {}
         """By leased step: the budget under which ranks cut it into tiles, where that is an earlier one."""
         self.budget = self._planned = Budget()
@@ -136,9 +138,9 @@ class Admission:
 
     @property
     def hung(self) -> Set[int]:
-        """The pipelines that are stuck or still suspended, and the peeks that wait for their states."""
+        """The pipelines that are stuck or still suspended, and those that wait for such a one's state."""
         hung = {pipeline for pipeline, cursor in self.run_state.cursors.items() if cursor.suspended}
-        hung.update(self.progress.pipelines.stuck if self.progress else ())
+        hung.update(self.progress.pipelines.stuck if self.progress else (), self._late)
         return hung | {each.id for job in self._running for each in job.pipelines if each.lender in hung}
 
     def has_loaded(self, job: JobEntry) -> bool:
@@ -154,6 +156,7 @@ class Admission:
         cut = [step for step in self.run_state.schedule.leased if step < self.run_state.schedule.reached]
         self._budgets = {step: self._budgets.get(step, self.budget) for step in cut if self._running}
         self._jobs, self._running, self._planned = placement.jobs, placement.fed(), budget
+        self._late = _late_pipelines(self._jobs)
         self._run_state = leases.end_cancelled(self.run_state, self._jobs)
         if (run_state := self._with_recalls(self.run_state)) is not self.run_state:
             self._run_state = leases.summarise(run_state, self._running, budget, heard=0)
@@ -392,6 +395,9 @@ class Admission:
         candidates = [step for step in range(start, start + ahead) if step not in listed]
         if room <= 0 or not candidates or len(listed) - len(schedule.leased) > MAX_LISTED:
             return
+        # A hang that outlasts a whole run must not pile up steps in every further one, at the others' cost.
+        if any(each.id not in self._late for job in running for each in job.pipelines):
+            self._suspend([pipeline for pipeline, awaited in self._late.items() if awaited in self._late])
         most_steps = ahead + max(MIN_BACKLOG, int(rate * BACKLOG_S))
         credit = Credit(self.run_state, running, self.budget, most_steps, self._budgets)
         late_before = progress.low - max(1, int(rate * COMMITTING_S))
@@ -407,7 +413,9 @@ class Admission:
             self._use(self._planned)
         elif credit.is_top_starved():  # Their steps were admitted when there was more room, as before a loss.
             self._use(self._planned.without_cover or self._planned)
-        self._suspend(self._in_the_way(credit.full))
+        if in_the_way := self._in_the_way(credit.full):
+            self._suspend(in_the_way)
+            self._refused_before = min(self._refused_before, schedule.reached)  # The cause may be gone.
 
     def _admit_copies(self) -> None:
         """Lets the workers make the second copies that they have room for."""
@@ -517,6 +525,16 @@ class Admission:
         if ranks.gone or (ranks.failure and self._first_disconnected):
             return f"{name_ranks(self._first_disconnected or ranks.gone)} vanished"
         return ranks.failure
+
+
+def _late_pipelines(jobs: Sequence[JobEntry]) -> dict[int, int]:
+    runs = {pipeline.id: job.run for job in jobs for pipeline in job.pipelines}
+    return {
+        pipeline.id: pipeline.past.awaits
+        for job in jobs
+        for pipeline in job.pipelines
+        if pipeline.past and runs.get(pipeline.past.awaits, job.run) != job.run
+    }
 
 
 def _misses_a_machine(placement: Placement, absent: Sequence[Member]) -> bool:

@@ -5,12 +5,12 @@ has it.
 """
 
 import hashlib
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from tailrace.protocol.control.jobs import FOREVER, JobSpec
+from tailrace.protocol.control.jobs import FOREVER, AnalysisSpec, JobSpec
 from tailrace.protocol.control.placement import (
     RESUMED,
     Attempt,
@@ -67,6 +67,12 @@ def _carries_on(old: Campaign, request: Propose, is_mid_run: bool) -> bool:
 
 def _memory_bytes(placement: Placement) -> int:
     return sum(member.memory_limit_bytes or 0 for member in placement.members)
+
+
+def _restart_points(pasts: Iterable[RestoreSource | None], run: str, first_step: int) -> list[Snapshot]:
+    """The origins as checkpoints, since the simulation has restarted here and may have to again."""
+    origins = [past.origin for past in pasts if past and past.origin and not past.awaits]
+    return [replace(s, step=min(s.step, first_step), is_checkpoint=True) for s in origins if s.run != run]
 
 
 class Campaigns:
@@ -172,9 +178,9 @@ class Campaigns:
         """Has a pipeline start afresh, because its saved state is damaged and its job cannot start."""
         registry = self._registry
         for job in (each for each in registry.unfinished() if not registry.has_started(each)):
-            for place, pipeline in enumerate(job.pipelines):
+            for pipeline in job.pipelines:
                 if pipeline.id == pipeline_id and pipeline.past and pipeline.past.origin:
-                    analysis = documents.unpack(registry.documents[str(job.id)], JobSpec).analyses[place]
+                    analysis = self._analysis(job, pipeline)
                     fresh = replace(
                         pipeline,
                         past=restore_sources.without_state(pipeline.id, analysis, error),
@@ -182,6 +188,10 @@ class Campaigns:
                     )
                     pipelines = [fresh if each is pipeline else each for each in job.pipelines]
                     self._table.put(replace(job, pipelines=pipelines), is_new=True)
+
+    def _analysis(self, job: JobEntry, pipeline: Pipeline) -> AnalysisSpec:
+        spec = documents.unpack(self._registry.documents[job.outline], JobSpec)
+        return spec.analyses[pipeline.id - job.id]
 
     def pin(self, request: Pin, ticks: int) -> Pinned:
         self._review()
@@ -380,6 +390,11 @@ class Campaigns:
         registry, settled = self._registry, replace(past, origin=None, awaits=0)
         for job in registry.jobs.values():
             for old in (each for each in job.pipelines if each.id == past.awaits):
+                if job.run != registry.jobs[job_id].run:
+                    if (resumed := self._after_wait(registry.jobs[job_id], pipeline, job, old)) is None:
+                        return
+                    settled = resumed
+                    continue
                 watermark = self._watermark(old)
                 is_behind = watermark.step < registry.admission.run_state.end_of(old)
                 if (old.past and old.past.awaits) or (is_behind and old.id not in registry.admission.hung):
@@ -389,6 +404,39 @@ class Campaigns:
         self._table.put_pipelines(
             job_id, [replace(n, past=settled) if n.id == pipeline.id else n for n in pipelines]
         )
+
+    def _owes_state(self, job: JobEntry, pipeline: Pipeline, first_step: int) -> bool:
+        """Whether a pipeline of an earlier run has yet to make its state for a restart at that step."""
+        if pipeline.past and pipeline.past.awaits:
+            return True
+        cursor = None if job.is_over else self._registry.admission.run_state.cursors.get(pipeline.id)
+        return cursor is not None and any(step < first_step for step in cursor.uncommitted())
+
+    def _after_wait(
+        self, job: JobEntry, pipeline: Pipeline, earlier: JobEntry, old: Pipeline
+    ) -> RestoreSource | None:
+        """The restore source of a pipeline that awaits `old`, or None while it has to go on waiting.
+
+        It waits for `old` to end or hang again, since a pipeline that is at work lets go of its states.
+        """
+        past, admission, watermark = pipeline.past, self._registry.admission, self._watermark(old)
+        assert past
+        assert job.due_from is not None
+        is_behind = not earlier.is_over and watermark.step < admission.run_state.end_of(old)
+        if self._owes_state(earlier, old, job.due_from) or (is_behind and old.id not in admission.hung):
+            return None
+        campaign = self._table.campaigns.get(job.campaign)
+        runs = [each.run for each in campaign.history.segments] if campaign else []
+        analysis = self._analysis(job, pipeline)
+        if campaign is None or job.run not in runs:
+            return restore_sources.without_state(pipeline.id, analysis, "its campaign's history is gone")
+        states = [*filter(None, [past.origin]), *self._states_of(earlier, old, watermark)]
+        history = History(campaign.history.segments[: runs.index(job.run) + 1], states)
+        resumed = restore_sources.restore_source_of(pipeline.id, analysis, history, None, job.due_from)
+        if campaign.is_active:
+            kept = [*campaign.history.snapshots, *_restart_points([resumed], job.run, job.due_from)]
+            self._table.put_campaign(replace(campaign, history=History(campaign.history.segments, kept)))
+        return resumed
 
     def _unready_priorities(self) -> list[int]:
         """Until the run has begun: the priority of each recipe whose job has yet to start."""
@@ -427,9 +475,7 @@ class Campaigns:
             ]
             due_from = None if campaign.joined == run.id else first_step
             self._table.put(replace(job, pipelines=pipelines, holds_states=True, due_from=due_from))
-            # The simulation has shown that it can restart here, and it may have to again.
-            origins = [past.origin for past in pasts if past and past.origin and past.origin.run != run.id]
-            kept = kept + [replace(s, step=min(s.step, first_step), is_checkpoint=True) for s in origins]
+            kept = kept + _restart_points(pasts, run.id, first_step)
         refused_at_bytes = _memory_bytes(placement) if error and not isinstance(spec, str) else 0
         attempt = Attempt(run.id, job_id, error, offer.worker, refused_at_bytes)
         attempts = [*(each for each in campaign.attempts if each.run != run.id), attempt][-RETAINED_ATTEMPTS:]
@@ -458,9 +504,21 @@ class Campaigns:
             first_step = schedule.after_promised
         elif campaign.joined == segment.run:
             first_step = schedule.reached
-        return [
+        # A replacement does not wait for what hangs, since it may be the analyst's way out of the hang.
+        late = {
+            pipeline.name: pipeline
+            for job in self._registry.jobs.values()
+            if job.holds_states and (job.campaign, job.run) == (campaign.id, segment.follows)
+            for pipeline in job.pipelines
+            if self._owes_state(job, pipeline, first_step)
+        }
+        pasts = [
             restore_sources.restore_source_of(
                 pipeline, analysis, history, replaced.get(analysis.name), first_step
             )
             for pipeline, analysis in enumerate(spec.analyses, job_id)
+        ]
+        return [
+            restore_sources.awaiting(past, late[each.name]) if past and each.name in late else past
+            for past, each in zip(pasts, spec.analyses, strict=True)
         ]

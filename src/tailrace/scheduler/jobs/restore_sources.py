@@ -33,6 +33,7 @@ def states_of(job: JobEntry, pipeline: Pipeline, watermark: Watermark) -> Iterat
         if (
             state_version == RESUMED
             and past.origin
+            and not past.awaits
             and (step > past.origin.state_version or not is_checkpoint)
         ):
             step = max(step, past.origin.state_version + 1)
@@ -103,6 +104,14 @@ def taking_over(
     elif origin is None and old.past and (remark := watermark.remark or old.past.remark):
         past = replace(past, note=remark, is_whole=False)
     return replace(past, origin=origin, awaits=0)
+
+
+def awaiting(past: RestoreSource, late: Pipeline) -> RestoreSource:
+    """Has an analysis wait for its pipeline of the run before, if that is making a state that it needs."""
+    if late.past is None or not past.signature.shapes or _change(late.past.signature, past.signature):
+        return past
+    note = "waits for its state from the run before, in which it hangs"
+    return replace(past, awaits=late.id, note=note, is_whole=True)
 
 
 def without_state(pipeline: int, analysis: AnalysisSpec, cause: str) -> RestoreSource:
