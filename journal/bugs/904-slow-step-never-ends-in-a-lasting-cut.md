@@ -21,7 +21,7 @@ The same holds for ranks' detours, and for workers that cannot load a job.
 
 ## Cost
 
-The step still takes a few times its own length. While an analysis hangs, a benched worker may return as long after a cut has healed as the hang had lasted, unless one machine serves alone.
+The step still takes a few times its own length: 145 s in the case. While an analysis hangs, a benched worker may return as long after a cut has healed as the hang had lasted, unless one machine serves alone.
 
 ## What did not work
 
