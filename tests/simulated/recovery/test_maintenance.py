@@ -14,8 +14,9 @@ from tests.simulated.invariants import Invariants
 from tests.simulated.story import Story
 
 
-@pytest.mark.parametrize("seed", maintenance.SEEDS[:8])
+@pytest.mark.parametrize("seed", [*maintenance.SEEDS[:8], 1_803_149])
 def test_the_promises_hold(seed):
+    """In the last seed, steps are offered too late just after a suspension."""
     assert maintenance.run(seed) == []
 
 
