@@ -26,12 +26,12 @@ for the very same analysis is cast when it resumes.
 ## Cost
 
 Sums of quotients take float64 arithmetic. A maximum or an alert behind such a field computes it in both precisions: for the
-Laplacian of a Laplacian, the memory that is reserved for waiting values rose from under 1.4 pieces to 3.75. The test of that
-bound now shields its stencil from the widening.
+Laplacian of a Laplacian, the memory that is reserved for waiting values rose from under 1.4 pieces to 3.75. It is less since
+[1007](1007-jobs-need-several-times-the-memory.md).
 Through `evaluate`, on a busy machine, a step of 32 MB took 27 ms for the mean of `x / 3` (22 ms in 0.5.0), and 103 ms for the
 maximum of a rolled product (12 ms).
 
-Behind such a field, a maximum uses float64 only where the field's own value is out of range, and not where an underflow on the
+Behind a gradient, a maximum uses float64 only where the field's own value is out of range, and not where an underflow on the
 way left a wrong value in range.
 
 ## What did not work

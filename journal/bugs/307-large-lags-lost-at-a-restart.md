@@ -13,7 +13,7 @@ Large lags rested on leased pieces, which do not outlive their run. A saved chun
 
 ## Fix
 
-In a recipe, an analysis whose scan takes in a lag or a window carries all of its past as state, whatever the size. Saved chunks
+In a recipe, an analysis whose scan takes in a lag or a window carries that past as state, whatever the size. Saved chunks
 can hold lists. If only a part of a scan is kept, its lags are padded for other ranks as the scan is.
 [306](306-edit-drops-a-step-from-a-state.md) has the rest of the design.
 

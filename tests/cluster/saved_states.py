@@ -1,7 +1,8 @@
 """The campaign behind the samples of saved states: every built-in analysis with state, on a small field.
 
 `python tests/cluster/saved_states.py DIRECTORY` writes a sample in the format of the Tailrace that runs it.
-With `sketch` as a second argument, the sample is of a sketched POD, and with `lags` of lags and windows.
+With `sketch` as a second argument, the sample is of a sketched POD, with `lags` of lags and windows,
+and with `float32` of states that follow float32 arithmetic.
 """
 
 import sys
@@ -64,6 +65,33 @@ def lags_recipe(arrays):
     }
 
 
+def float32_recipe(arrays, level=0.0):
+    """Version 0.5.0 kept all of these states in float32. Only the last three depend on the level."""
+    phi = arrays["phi"].astype("f4")
+    row, both = phi[:, 3], np.stack([phi, phi * phi], axis=3)
+    shear = tailrace.derivative(np.gradient(phi[:, :6] / 3, axis=2))
+    rolled = tailrace.derivative(np.roll(row * row, 1, 1))
+    peak = (both / 3).max(axis=3)
+
+    def smoothed(**options):
+        return tailrace.scan(lambda old, new: (0.5 * old + new,) * 2, da.zeros_like, peak[:, 0], **options)
+
+    return {
+        "window": tailrace.time_average((row**2).window(3).max(axis=1)),
+        "window alone": (row * row).window(3).max(axis=1),
+        "shear": tailrace.time_average(abs(shear).max(axis=(1, 2))),
+        "rolled": tailrace.time_average(rolled.max(axis=1) + rolled.mean(axis=1)),
+        "square": tailrace.time_average(np.maximum(row * row, 1) * rolled),
+        "pod": tailrace.incremental_pca(2 * peak, 1, spare=8)["explained_variance"],
+        "pod of a product": tailrace.incremental_pca((both * 3).max(axis=3), 1, spare=8)[
+            "explained_variance"
+        ],
+        "smoothed": smoothed() - level,
+        "versioned": smoothed(version=1) - level,
+        "edited window": tailrace.time_average((row**2).window(3).max(axis=1)) - level,
+    }
+
+
 def compress(path):
     """Nearly all the buckets of a small field are zero."""
     with zipfile.ZipFile(path) as archive:
@@ -96,8 +124,8 @@ def simulate(address, job, steps, edges, time=float):
 
 if __name__ == "__main__":
     with tailrace.LocalCluster(1) as cluster, tailrace.Client(cluster.address) as client:
-        chosen = {"": recipe, "sketch": sketch_recipe, "lags": lags_recipe}["".join(sys.argv[2:])]
-        sampled = client.submit(chosen, name="sample")
+        chosen = {"": recipe, "sketch": sketch_recipe, "lags": lags_recipe, "float32": float32_recipe}
+        sampled = client.submit(chosen["".join(sys.argv[2:])], name="sample")
         simulate(cluster.address, sampled, range(RESTART), [0, 10, 24])
         sampled.save(sys.argv[1])
     for saved in Path(sys.argv[1]).glob("*/*.npz"):

@@ -7,7 +7,6 @@ took in. The others only spare the results a warm-up, and each goes on if it is 
 
 from collections import defaultdict
 from collections.abc import Callable, Mapping
-from operator import attrgetter
 from typing import Any, NamedTuple
 
 from msgspec.structs import replace
@@ -15,7 +14,7 @@ from msgspec.structs import replace
 from tailrace.campaign import overlaps, stored_values
 from tailrace.executor.kernels.histories import LagState
 from tailrace.executor.program import ABSENT
-from tailrace.protocol.control.jobs import NO_ROLE, StateMap, StateSlot, in_double
+from tailrace.protocol.control.jobs import IN_RANGE, NO_ROLE, StateMap, StateSlot, in_double
 
 
 class Match(NamedTuple):
@@ -38,7 +37,7 @@ def matches(old: StateMap, new: StateMap, is_unchanged: bool) -> list[Match] | N
     elif has_same_names and not has_roles:
         targets, name = [slot for slot in new.history if slot.feeds], _name
     else:
-        targets, name = [slot for slot in new.history if slot.role != NO_ROLE], attrgetter("role")
+        targets, name = [slot for slot in new.history if slot.role != NO_ROLE], _role
     # Such an analysis reads nothing that a partial state lacks, so its lags are padded as its scans are.
     may_pad = is_unchanged and not old.is_complete
     found = []
@@ -52,17 +51,28 @@ def matches(old: StateMap, new: StateMap, is_unchanged: bool) -> list[Match] | N
 
 
 def _name(slot: StateSlot) -> str:
-    """Earlier versions kept some values in float32 that are now widened."""
-    return in_double(slot.array)
+    """A field and its float64 twins have one name, since earlier versions kept only the field."""
+    return in_double(slot.array).removesuffix(IN_RANGE)
+
+
+def _role(slot: StateSlot) -> str:
+    return in_double(slot.role)
+
+
+def _precision(slot: StateSlot) -> str:
+    """The end of its name, which tells a field from its twins."""
+    return slot.array.split(" ", 4)[-1]
 
 
 def _match(target: StateSlot, near: list[StateSlot], may_pad: bool) -> Match | None:
     """As many steps as the target holds if the sources have them, and otherwise those that the scans need."""
     for length in filter(None, (target.length, target.feeds)):
         sources = [slot for slot in near if slot.length >= length]
-        sources = [slot for slot in sources if slot.has_elements_of(target)][:1] or sources
-        if sources and ((may_pad and target.feeds) or overlaps.covers(sources, target)):
-            return Match(target, sources, length)
+        alike = [slot for slot in sources if _precision(slot) == _precision(target)]
+        for chosen in filter(None, (alike, sources)):
+            chosen = [slot for slot in chosen if slot.has_elements_of(target)][:1] or chosen
+            if (may_pad and target.feeds) or overlaps.covers(chosen, target):
+                return Match(target, chosen, length)
     return None
 
 

@@ -17,10 +17,10 @@ def overlapping(
     targets: Sequence[StateSlot],
     name: Callable[[StateSlot], Hashable] = attrgetter("array"),
 ) -> Iterator[tuple[StateSlot, list[StateSlot]]]:
-    """Each target, with the sources of the same name that hold some of its elements."""
+    """Each target, with the sources of the same name and number of axes that hold some of its elements."""
     by_name: dict[Hashable, list[StateSlot]] = defaultdict(list)
     for slot in sources:
-        by_name[name(slot)].append(slot)
+        by_name[name(slot), len(slot.box)].append(slot)
     # There can be thousands of each, so NumPy finds the few that are near.
     spans = {
         key: np.array([slot.box for slot in own], np.int64).reshape(len(own), len(own[0].box), 3)
@@ -28,7 +28,7 @@ def overlapping(
     }
     for target in targets:
         near = []
-        if (key := name(target)) in spans:
+        if (key := (name(target), len(target.box))) in spans:
             old, new = spans[key], np.array(target.box, np.int64).reshape(-1, 3)
             meets = (old[..., 0] < new[:, 1]) & (new[:, 0] < old[..., 1])
             near = [by_name[key][place] for place in np.flatnonzero(meets.all(axis=1))]

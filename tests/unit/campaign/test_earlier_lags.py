@@ -1,5 +1,7 @@
 """The lags and windows that feed a scan go on with its state, whatever their size and whatever was edited."""
 
+from functools import partial
+
 import dask
 import numpy as np
 import pytest
@@ -113,6 +115,17 @@ def product(x):
     return time_average(x["a"] * x["b"])
 
 
+def drift(profile):
+    return profile.window(4).mean(axis=1) - time_average(profile)
+
+
+def squares(later, x):
+    """Its window is carried in three precisions, which have one role."""
+    window = (x["a"].astype("f4") ** 2).window(3)
+    sums = total(window.mean(1)) + total(window.max(1)) + total(np.sin(window).sum(1))
+    return getattr(sums, later)(SPACE)
+
+
 EDITS = {
     "a level": (
         *(
@@ -130,6 +143,8 @@ EDITS = {
         3,
     ),
     "another lag after": (lambda x: product(x) - x["a"].lag(1), lambda x: product(x) - x["b"].lag(1), 1),
+    "a level beside a window": (*(lambda x, n=n: drift(x["a"].mean(2)) - n for n in (1, 2)), 3),
+    "a mean for a maximum": (*(partial(squares, name) for name in ("mean", "max")), 0),
     "the same lag after": (lambda x: product(x) - x["a"].lag(1), lambda x: product(x) + x["a"].lag(1), 0),
 }
 
@@ -147,3 +162,39 @@ def test_a_scan_whose_new_lags_have_no_past_says_that_it_misses_steps(monkeypatc
     first, *later = restarted(monkeypatch, lambda x: total(change(x["a"])), lambda x: total(after(x)))
     assert (first.status, first.reason) == ("warmup", WITHOUT_LAGS)
     assert not any(each.reason for each in later)
+
+
+HOPPING = {
+    "one level": lambda y: y.window(4, hop=2).mean(1) - time_average(y.window(2, hop=2).mean(1)),
+    "a lag": lambda y: y.lag(1).window(3, hop=4).mean(1) - time_average(change(y).window(3, hop=2).mean(1)),
+    "nested": lambda y: (
+        y.window(2, hop=2).max(1).window(2, hop=2).mean(1) - time_average(y.window(4, hop=4).mean(1))
+    ),
+}
+
+
+@pytest.mark.parametrize("name", HOPPING)
+def test_hopping_windows_meet_after_an_edit_that_keeps_only_those_of_the_scans(monkeypatch, name):
+    before, after = (lambda x, n=n: HOPPING[name](x["a"].max(SPACE)) * n for n in (1, 2))
+    warm_up = 2 if name == "a lag" else 4
+    assert_as_if_never_stopped(monkeypatch, restarted(monkeypatch, before, after), after, warm_up)
+
+
+LARGE = {
+    "lag": (lambda x: change(x["a"], 3).max(SPACE), 3),
+    "window": (lambda x: x["a"].window(4).max((1, 2, 3)), 3),
+    "window of a lag": (lambda x: change(x["a"], 2).max(SPACE).window(3).mean(1), 4),
+}
+
+
+@pytest.mark.parametrize("name", LARGE)
+def test_a_large_past_that_feeds_no_scan_is_leased_beside_one_that_does(monkeypatch, name):
+    monkeypatch.setattr(expressions, "SMALL_BYTES", 0)
+    monkeypatch.setattr(history, "SMALL_BYTES", 0)
+    large, warm_up = LARGE[name]
+
+    def analysis(x):
+        return large(x) - rate(x)
+
+    assert not any(np.prod(slot.shape) > 1 for slot in run(monkeypatch, analysis, (2,), range(1))[1].history)
+    assert_as_if_never_stopped(monkeypatch, restarted(monkeypatch, analysis, analysis), analysis, warm_up)

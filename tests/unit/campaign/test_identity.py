@@ -14,9 +14,10 @@ import pytest
 from msgspec.structs import replace
 
 import tailrace
-from tailrace.campaign import digests, outside, recipes, sources
+from tailrace.campaign import digests, earlier_lags, outside, recipes, sources
 from tailrace.campaign.rechunk import Rechunk
 from tailrace.protocol.arrays.declaration import assemble
+from tailrace.protocol.control.jobs import NO_ROLE
 from tailrace.protocol.state.snapshots import PADDED, History, Segment, Snapshot
 from tailrace.protocol.wire import campaign_messages
 from tailrace.protocol.wire.documents import Run
@@ -277,9 +278,22 @@ def test_lags_go_with_a_checkpoint_if_they_feed_a_scan_or_are_small():
     def work(x, version=None):
         return tailrace.time_average(x - x.lag(1), version=version)
 
-    assert restart(analysis(work), analysis(lambda x: tailrace.alert(work(x), above=1))).with_history
-    edited = restart(analysis(lambda x: work(x.max(axis=1), 1)), analysis(lambda x: work(x.min(axis=1), 1)))
-    assert edited.origin and edited.with_history
+    def taken_up(before, after):
+        """The roles of the lags that go on, and of those that do not."""
+        old, new = analysis(before), analysis(after)
+        assert (source := restart(old, new)).origin and source.with_history
+        taken = {match.target.role for match in earlier_lags.matches(old.states, new.states, False) or ()}
+        return taken, {slot.role for slot in new.states.history} - taken
+
+    own = {"lag of time", "lag of array phi: float64[36, 20]"}
+    assert taken_up(work, lambda x: tailrace.alert(work(x), above=1)) == (own, set())
+    assert taken_up(work, lambda x: work(x).lag(2)) == (own, {NO_ROLE})
+    assert taken_up(lambda x: work(x, 1), lambda x: tailrace.time_average(x.lag(2), version=1)) == (
+        set(),
+        own,
+    )
+    reduced = {"lag of time", "lag of input 0: float64[1, 20]"}
+    assert taken_up(lambda x: work(x.max(axis=1), 1), lambda x: work(x.min(axis=1), 1)) == (reduced, set())
     assert analysis(work, (600, 600)).states.history
     for large in tailrace.derivative, lambda x: x.window(200).sum(axis=(1, 2, 3)):
         assert not analysis(large, (600, 600)).states.history

@@ -328,11 +328,13 @@ def test_a_transform_of_every_axis_is_not_gathered_on_one_worker():
         (lambda x: x + np.roll(x, 1, SPACE), 0.2),
     ],
 )
-def test_a_stencil_keeps_each_piece_in_one_chunk_and_moves_only_borders(f, pieces):
-    sim = Simulation({"x": np.broadcast_to(np.float32(0), (1, 96, 96, 96))}, (3, 3, 3))
+@pytest.mark.parametrize("dtype", [np.float32, np.float64])
+def test_a_stencil_keeps_each_piece_in_one_chunk_and_moves_only_borders(f, pieces, dtype):
+    """Pieces count in the type of the maximum, which is float64 behind a float32 product."""
+    sim = Simulation({"x": np.broadcast_to(dtype(0), (1, 96, 96, 96))}, (3, 3, 3))
     assert "chunks: 27>" in repr(f(sim["x"]))
-    peak = (+f(sim["x"])).max(SPACE)  # The plus sign keeps the stencil from being computed in float64 too.
-    assert max(sim.compile(peak).scratch_bytes.values()) < pieces * 4 * 32**3
+    peak = f(sim["x"]).max(SPACE)
+    assert max(sim.compile(peak).scratch_bytes.values()) < pieces * peak.dtype.itemsize * 32**3
 
 
 def test_automatic_chunks_stay_near_the_size_of_a_piece():

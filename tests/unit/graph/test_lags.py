@@ -82,6 +82,13 @@ def test_a_lag_of_noise_is_the_noise_that_was_drawn(signal, after):
         np.testing.assert_array_equal(rows[step][1:], [rows[step - 1][0], rows[step - 2][0]])
 
 
+def test_all_slices_of_elementwise_noise_have_the_same_noise():
+    y = X.map(lambda x: x + np.random.default_rng().normal(size=x.shape), elementwise=True)
+    rows = by_step(y.map(lambda now, before: (now[0], before), y[:, 0].lag(1)))
+    for step in range(2, STEPS):
+        np.testing.assert_array_equal(rows[step][1], rows[step - 1][0])
+
+
 def test_a_scan_counts_no_step_on_which_the_lag_of_a_function_is_missing():
     y = CALLS["apply"](np.sin)
     counts = by_step(failing_at({5}, count_steps(y - y.lag(1))))

@@ -33,6 +33,10 @@ BETWEEN = {
     "pad": lambda y: np.pad(y, [(0, 0), (1, 1), (0, 0)], "edge"),
     "repeat": lambda y: np.repeat(y, 2, 2),
     "broadcast": lambda y: np.broadcast_to(y[:, :1], y.shape),
+    "maximum": lambda y: np.minimum(np.maximum(y, 0), 2 * y),
+    "clip": lambda y: np.clip(y, 0, None),
+    "clip to an array": lambda y: y.clip(y / 2, 2 * y),
+    "select": lambda y: np.select([y < -1, y >= -1], [-y, y]),
     "gradient": lambda y: abs(np.gradient(y, axis=1)),
 }
 
@@ -43,8 +47,8 @@ def test_a_mean_a_maximum_and_an_alert_see_the_true_values(product, between):
     y = BETWEEN[between](PRODUCTS[product](N, PHI))
     true = BETWEEN[between](PRODUCTS[product](DENSITY.astype(float), POTENTIAL.astype(float)))
     np.testing.assert_allclose(SIM.values(y.mean(SPACE)), true.mean(SPACE), rtol=1e-6)
-    if product == "underflow on the way" and between != "nothing":
-        return  # Behind another operation, only a result that is out of range shows the need for float64.
+    if product == "underflow on the way" and between == "gradient":
+        return  # Behind a gradient, only a result that is out of range shows the need for float64.
     np.testing.assert_allclose(SIM.values(y.max(SPACE)), true.max(SPACE), rtol=1e-6)
     found = SIM.values(alert(y, above=2 * true.max()))
     np.testing.assert_allclose([each.peak for each in found], true.max(SPACE), rtol=1e-6)
@@ -56,6 +60,11 @@ def test_a_window_a_derivative_and_argmax_see_them_too():
     np.testing.assert_allclose(SIM.values((N * N).window(4).mean((1, 2, 3))), [true.mean()])
     np.testing.assert_allclose(SIM.values(derivative(N * N).mean(SPACE)), np.diff(true.mean(SPACE)))
     np.testing.assert_array_equal(SIM.values(np.argmax(N * N, 1)), true.argmax(1))
+
+
+def test_a_window_under_a_maximum_is_carried_once():
+    carried = SIM.compile((X / 3).window(4).max((1, 2, 3))).state_bytes
+    assert sum(carried.values()) == pytest.approx(PLAIN.size * 8, rel=0.01)
 
 
 @pytest.mark.parametrize("between", BETWEEN)

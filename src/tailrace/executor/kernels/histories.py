@@ -139,6 +139,24 @@ def pace(
     return extend(n, stride, stretch, steps, tick is not ABSENT)
 
 
+def pace_beside(
+    n: int,
+    stride: int,
+    delay: int,
+    period: int,
+    hop: int,
+    stretch: WindowState | None,
+    steps: tuple[int, ...],
+    tick: Any,
+    pacer: WindowState,
+) -> WindowState:
+    """As `pace`, but a new count begins in step with another gate, whose count may have outlived an edit.
+
+    The window's input has its first value when that count has passed `delay`, and then one every `period`.
+    """
+    return pace(n, stride, (pacer.length - 1 - delay) // period % hop, stretch, steps, tick)
+
+
 def when_due(n: int, hop: int, stretch: WindowState) -> Any:
     """A window's gate."""
     ticks = _concatenated(stretch.segments)[-n:]

@@ -5,6 +5,7 @@ checkpoint, or the scan would miss steps at each restart. Others go only if all 
 """
 
 from collections.abc import Iterable, Sequence
+from math import inf
 
 from msgspec.structs import replace
 
@@ -13,12 +14,12 @@ from tailrace.executor.program import PIECE, RECALL, TIMESTAMP
 from tailrace.graph.dask.scans import describe, scans_behind
 from tailrace.graph.ir.expressions import Expression, Field
 from tailrace.graph.ir.fields import TIME, Drawn, Source
-from tailrace.graph.ir.history import longest_leased_lag
+from tailrace.graph.ir.history import Window, lagged_views, longest_leased_lag
 from tailrace.graph.ir.indices import IndexList
 from tailrace.graph.ir.subexpressions import inputs_of
 from tailrace.graph.ir.tasks import Graph, Slot, Task
 from tailrace.protocol.arrays import boxes
-from tailrace.protocol.control.jobs import NO_ROLE, StateMap, StateSlot
+from tailrace.protocol.control.jobs import IN_RANGE, NO_ROLE, StateMap, StateSlot
 
 MOST_BYTES = 64 << 20
 """An analysis whose lags and windows hold more than this, and feed no scan, warms up again in each run."""
@@ -28,14 +29,20 @@ LARGEST_RECORD_BYTES = (1 << 31) - (1 << 20)
 
 def make_resumable(graph: Graph, expressions: Sequence[Expression]) -> None:
     graph.is_resumable, graph.leased_lag = True, 0
-    graph.carries_every_lag = _looks_back(_inputs_of_scans(expressions))
+    if not _looks_back(inputs := _inputs_of_scans(expressions)):
+        return
+    graph.scanned_lags[TIME] = inf
+    for view, lag in lagged_views(graph, inputs):
+        graph.scanned_lags[view.field.identity] = max(lag, graph.scanned_lags.get(view.field.identity, 0))
+    pacers = (each for each in _fields_behind(graph, inputs) if isinstance(each, Window) and each.sets_pace)
+    graph.pacer = max(pacers, key=lambda gate: gate.warmup.period, default=None)
 
 
 def has_past_to_keep(expressions: Sequence[Expression]) -> bool:
-    """Whether the expressions look back in time, and can do so without leasing a piece for a lag."""
+    """Whether the expressions look back in time for a scan, or can do so without leasing a piece."""
     trial = Graph(1, max((x.read_bytes for x in expressions), default=0))
     make_resumable(trial, expressions)
-    return _looks_back(expressions) and not longest_leased_lag(trial, expressions)
+    return _looks_back(expressions) and bool(trial.scanned_lags or not longest_leased_lag(trial, expressions))
 
 
 def _looks_back(expressions: Iterable[Expression]) -> bool:
@@ -49,41 +56,49 @@ def _inputs_of_scans(expressions: Sequence[Expression]) -> list[Expression]:
 def with_history(
     states: StateMap, graph: Graph, tasks: Sequence[Task], expressions: Sequence[Expression]
 ) -> StateMap:
-    """Adds the slots of the lags and windows to the map, if all of them can go with a checkpoint."""
-    states = replace(states, lags_feed_scans=graph.carries_every_lag)
+    """Adds the slots of the lags and windows to the map, if they can go with a checkpoint."""
+    states = replace(states, lags_feed_scans=bool(graph.scanned_lags))
     slots = [(slot, slot.past_of) for slot in graph.slots if slot.past_of]
     behind = _fields_behind(graph, _inputs_of_scans(expressions)) | _fields_behind(graph, expressions)
-    with_past = {past.field for _, past in slots}
+    with_past = {_original(graph, past.field) for _, past in slots}
+    feeds, scanned = _behind_scans(graph.slots)
     fields = [field for field in behind if field in with_past]
     sizes = [slot.recall.nbytes or 0 for slot, _ in slots]
+    needed = scanned if states.lags_feed_scans else tasks
     if (
-        any(task.details[-1] for task in tasks if task.kind in (PIECE, TIMESTAMP))
-        or (sum(sizes) > MOST_BYTES and not graph.carries_every_lag)
+        any(task.details[-1] for task in needed if task.kind in (PIECE, TIMESTAMP))
+        or (sum(sizes) > MOST_BYTES and not states.lags_feed_scans)
         or max(sizes, default=0) > LARGEST_RECORD_BYTES
         or len(fields) < len(with_past)
     ):
         return states
-    feeds = _steps_that_feed_scans(graph.slots)
-    names = {field: f"{n} {_kind(field)}" for n, field in enumerate(fields)}
-    roles = _roles(fields, {past.field for slot, past in slots if slot.recall in feeds})
+    numbers = {field: n for n, field in enumerate(fields)}
+    roles = _roles(fields, {_original(graph, past.field) for slot, past in slots if slot.recall in feeds})
     history = []
     for slot, (kind, field, region) in slots:
         assert slot.recall.partition is not None
+        original = _original(graph, field)
         lists = tuple(axis.packed if isinstance(axis, IndexList) else b"" for axis in region)
         history.append(
             StateSlot(
                 slot.recall.details[0],
                 slot.recall.partition,
-                f"{kind} 0 of {names[field]}",
+                f"{kind} 0 of {numbers[original]} {_kind(field)}{IN_RANGE * field.rounds_as_original}",
                 tuple(boxes.span(x if isinstance(x, range) else range(x.start, x.stop)) for x in region),
                 kind,
                 slot.find_update().details[1],
                 feeds.get(slot.recall, 0),
-                f"{kind} of {roles[field]}" if field in roles else NO_ROLE,
+                f"{kind} of {roles[original]}" if original in roles else NO_ROLE,
                 lists if any(lists) else (),
             )
         )
     return replace(states, history=history)
+
+
+def _original(graph: Graph, field: Field) -> Field:
+    """The field itself, or the one whose float64 twin it is. The two share their number and their role."""
+    original: Field = graph.substitutes.get(field.original, field.original) or field
+    return original
 
 
 def _kind(field: Field) -> str:
@@ -99,8 +114,8 @@ def _roles(fields: Sequence[Field], feeding: set[Field]) -> dict[Field, str]:
     return roles | {TIME: "time"}
 
 
-def _steps_that_feed_scans(slots: Sequence[Slot]) -> dict[Task, int]:
-    """By the task that recalls a lag or a window: how many of its steps the scans' states depend on."""
+def _behind_scans(slots: Sequence[Slot]) -> tuple[dict[Task, int], set[Task]]:
+    """How many steps the scans' states need of each lag or window, by its recall, and all that they need."""
     feeds: dict[Task, int] = {}
     stack = [task for slot in slots if not slot.past_of for task in (slot.recall, slot.find_update())]
     seen = set(stack)
@@ -115,7 +130,7 @@ def _steps_that_feed_scans(slots: Sequence[Slot]) -> dict[Task, int]:
                 feeds[task] = update.details[1]
         stack += [each for each in inputs if each not in seen]
         seen.update(inputs)
-    return feeds
+    return feeds, seen
 
 
 def _fields_behind(graph: Graph, expressions: Iterable[Expression]) -> dict[Field, None]:
@@ -127,4 +142,4 @@ def _fields_behind(graph: Graph, expressions: Iterable[Expression]) -> dict[Fiel
         if (field := graph.substitutes.get(field, field)) not in found:
             found[field] = None
             stack += [*inputs_of(field), *(gate.field for gate in field.warmup.gates if gate.field)]
-    return found
+    return dict.fromkeys(_original(graph, field) for field in found)

@@ -11,6 +11,7 @@ import numpy as np
 from tailrace.executor import nested
 from tailrace.graph.api.array import VirtualArray
 from tailrace.graph.api.dispatch import apply_elementwise, refuse_where, virtual_among
+from tailrace.graph.ir.precision import Choice
 from tailrace.graph.rules.calls import USE_APPLY, constant, implements, refuse_argument, refuse_writing
 
 _KEEP_THE_SHAPE = (np.zeros_like, np.ones_like, np.full_like, np.nan_to_num)
@@ -44,7 +45,7 @@ def _by_position(function: Any, *args: Any) -> VirtualArray:
 def _select(_: Any, condlist: Sequence[Any], choicelist: Sequence[Any], default: Any = 0) -> Any:
     if isinstance(condlist, VirtualArray) or isinstance(choicelist, VirtualArray):
         raise TypeError("np.select takes a list of conditions and a list of choices")
-    return apply_elementwise(partial(_selected, len(condlist)), *condlist, *choicelist, default)
+    return apply_elementwise(Choice(_selected, len(condlist)), *condlist, *choicelist, default)
 
 
 def _selected(conditions: int, *operands: Any) -> Any:
@@ -73,7 +74,8 @@ def _elementwise(function: Any, x: Any, **options: Any) -> VirtualArray:
         refuse_argument(function, "shape")
     given = [_as_array(x), {name: _as_array(option) for name, option in options.items()}]
     skeleton, arrays = nested.split(given, (VirtualArray, np.ndarray))
-    result = apply_elementwise(partial(_call, function, skeleton), *arrays)
+    bind = Choice if function is np.clip else partial
+    result = apply_elementwise(bind(_call, function, skeleton), *arrays)
     if function in _KEEP_THE_SHAPE and result.shape != np.shape(x):
         raise ValueError(f"values of the shape {result.shape} cannot fill the shape {np.shape(x)}")
     return result

@@ -51,7 +51,7 @@ def _fold(
     name = _NAMES.get(function, function.__name__)
     x.spatial_axes(axis, function.__name__)
     if name in ("sum", "prod"):
-        x = _widened(x)
+        x = x.with_wide_products()
     if (counted := _mask(function, x, where)) is not True:
         if name not in _NEUTRAL and initial is None:
             raise ValueError(f"{public_name(function)} with `where` needs an `initial`, as it does in NumPy")
@@ -65,7 +65,7 @@ def _mean(
     function: Any, x: Any, axis: Any = None, dtype: Any = None, keepdims: bool = False, where: Any = True
 ) -> Any:
     x.spatial_axes(axis, function.__name__)
-    if (counted := _mask(function, _widened(x), where)) is True:
+    if (counted := _mask(function, x.with_wide_products(), where)) is True:
         return _reduce(x, "mean", axis, keepdims, dtype)
     operations.require_inexact(function.__name__, x.dtype, dtype)
     result = _mean_of(_in_double(x), counted, axis, keepdims)
@@ -93,7 +93,7 @@ def _spread(
     if correction is not None and ddof:
         raise ValueError("`ddof` and `correction` are two names for one thing: give one of them")
     ddof = ddof if correction is None else correction
-    counted = _mask(function, _widened(x), where)
+    counted = _mask(function, x.with_wide_products(), where)
     if counted is True and mean is None:
         variance = _reduce(x, "var", axis, keepdims, ddof=ddof)
     else:
@@ -192,9 +192,5 @@ def _place_of_extreme(function: Any, x: VirtualArray, axis: Any = None, keepdims
     return result.reshape([1] * x.ndim) if keepdims and axis is None else result
 
 
-def _widened(x: VirtualArray) -> VirtualArray:
-    return x.altered(step=precision.widen_products(x.expression))
-
-
 def _in_double(x: VirtualArray) -> VirtualArray:
-    return _widened(x).astype(precision.double(x.dtype))
+    return x.with_wide_products().astype(precision.double(x.dtype))

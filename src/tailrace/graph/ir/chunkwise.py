@@ -183,6 +183,8 @@ class Gradient(Shifting):
     `spacing` is the distance between neighbours, or the coordinates of the whole axis.
     """
 
+    only_moves = False
+
     def __init__(self, argument: Expression, spacing: Expression, axis: int, edge_order: Any) -> None:
         super().__init__([argument, spacing])
         self._argument, self._spacing, self._axis, self._order = argument, spacing, axis, edge_order

@@ -8,7 +8,7 @@ grid, so only what is asked for is ever read.
 
 from abc import ABC, abstractmethod
 from bisect import bisect_left, bisect_right
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Hashable, Sequence
 from dataclasses import dataclass, replace
 from functools import cache, cached_property, lru_cache, partial, reduce
 from itertools import pairwise
@@ -132,6 +132,12 @@ class Field(ABC):
     """Whether the regions that it asks of other fields can be shifted against its own."""
     hides_products = False
     """Whether it only passes on the elements of narrow floats that were multiplied or divided."""
+    original: "Field | None" = None
+    """For a float64 twin: the field that hides products, and that it was made from."""
+    rounds_as_original = False
+    """Whether it is the twin whose elements are the original's, except where those are out of range."""
+    was_single = False
+    """As `precision.was_single`."""
     origin: Origin | None = None
     places: Places | None = None
     """The indices of its elements in the simulation's array, or None if no axis has any."""
@@ -140,6 +146,11 @@ class Field(ABC):
     def form(self) -> tuple[Any, ...] | None:
         """All that its values and its grid depend on, or None if it is like no other field."""
         return None
+
+    @property
+    def identity(self) -> Hashable:
+        """What it has in common with the other fields that read the same simulation array, if it is one."""
+        return self
 
     def chunk(self, graph: Graph, region: Region, lag: int) -> Task:
         """The task for an ascending region within one cell, as it was `lag` used steps ago."""
@@ -219,6 +230,10 @@ class Field(ABC):
     def widened(self) -> "Field":
         """For a field that hides products: one that computes them in float64."""
         return self
+
+    def in_range(self) -> "Field | None":
+        """For a field that hides products: its twin that `rounds_as_original`, if it can have one."""
+        return None
 
     def published(self) -> "Field":
         """The same field, for chunks that go to the analyst as they are."""
@@ -373,11 +388,13 @@ class Selection(Expression):
     def is_carried(self, graph: Graph, lag: int) -> bool:
         """Whether its value `lag` steps ago is better kept as state than computed again."""
         field = self.field
-        if not field.replayable or (graph.carries_every_lag and not field.stage):
+        if not field.replayable or (not field.stage and lag <= graph.scanned_lags.get(field.identity, -1)):
             return True
-        small = CARRY_RATIO * self.nbytes <= max(graph.read_bytes, LEAST_LEASE_BYTES)
-        small |= graph.is_resumable and lag * self.nbytes <= SMALL_BYTES
-        is_leased = lag <= graph.leased_lag and field.repeats
+        # A twin is carried whenever its original would be, so that either can go on from the other's state.
+        nbytes = prod(self.shape) * (field.original or field).dtype.itemsize
+        small = CARRY_RATIO * nbytes <= max(graph.read_bytes, LEAST_LEASE_BYTES)
+        small |= graph.is_resumable and lag * nbytes <= SMALL_BYTES
+        is_leased = lag <= graph.replayed_lag and field.repeats
         return small and not (is_leased or field.opaque or field.keeps_own_past)
 
     @cached_property

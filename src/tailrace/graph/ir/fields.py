@@ -1,7 +1,7 @@
 """The fields that the compiler has its own tasks for."""
 
 from bisect import bisect_right
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Hashable, Mapping, Sequence
 from copy import copy
 from dataclasses import replace
 from functools import cache, partial
@@ -33,7 +33,15 @@ from tailrace.graph.ir.fusing import kernel
 from tailrace.graph.ir.indices import IndexList, Indices
 from tailrace.graph.ir.lowering import KernelCall, compute, gather
 from tailrace.graph.ir.origins import Origin
-from tailrace.graph.ir.precision import cast, double, is_cast, multiplies, widen_products, widen_range
+from tailrace.graph.ir.precision import (
+    cast,
+    double,
+    is_cast,
+    multiplies,
+    was_single,
+    widen_products,
+    widen_range,
+)
 from tailrace.graph.ir.tasks import ANYWHERE, Graph, Task
 from tailrace.graph.ir.warmup import together
 from tailrace.protocol.arrays import boxes
@@ -75,6 +83,10 @@ class Source(Field):
     @property
     def form(self) -> tuple[Any, ...]:
         return self.layout.name, self.edges
+
+    @property
+    def identity(self) -> Hashable:
+        return self.layout.name
 
     def build(self, graph: Graph, region: Region, lag: int) -> Task:
         return self.piece(graph, region, lag, graph.narrowed.get(self.layout.name, ""))
@@ -193,12 +205,19 @@ class Passing(Derived):
     A sum of it can then have the arithmetic behind it done in float64, as if it were not there.
     """
 
-    _twin: "Passing | None" = None
+    only_moves = True
+    """False if it does arithmetic on the elements."""
+    _twins: Mapping[bool, Field] = {}
+    """By their `rounds_as_original`."""
     _passed: Sequence[Expression] = ()
+
+    def __init__(self, arguments: Sequence[Expression]) -> None:
+        super().__init__(arguments)
+        self.was_single = was_single(arguments[0])
 
     def passes_on(self, arguments: Sequence[Expression]) -> None:
         """Names the first of its arguments as those whose elements it passes on."""
-        self._passed = arguments
+        self._passed, self.was_single = arguments, all(map(was_single, arguments))
         is_narrow = self.dtype.kind in "fc" and self.dtype != double(self.dtype)
         self.hides_products = is_narrow and any(map(multiplies, arguments))
 
@@ -207,22 +226,32 @@ class Passing(Derived):
         self._argument = arguments[0]
 
     def widened(self) -> Field:
+        return self._twin(rounds=False)
+
+    def in_range(self) -> Field | None:
+        return self._twin(rounds=True) if self.only_moves else None
+
+    def _twin(self, rounds: bool) -> Field:
         # The earliest come first, since a chain of them can be longer than Python can recurse.
         waiting: dict[Passing, None] = {}
         stack: list[Field] = [self]
         while stack:
             field = stack.pop()
-            if isinstance(field, Passing) and field.hides_products and not (field._twin or field in waiting):
+            if not (isinstance(field, Passing) and field.hides_products) or field in waiting:
+                continue
+            if rounds not in field._twins and (field.only_moves or not rounds):
                 waiting[field] = None
                 stack += [view.field for x in field._passed for view in x.views]
+        widen = widen_range if rounds else widen_products
         for field in sorted(waiting, key=lambda each: each.stage):
             twin = copy(field)
             twin.dtype, twin.hides_products = double(field.dtype), False
-            wide = [cast(widen_products(x), twin.dtype) for x in field._passed]
+            twin.original, twin.rounds_as_original = field, rounds
+            wide = [cast(widen(x), twin.dtype) for x in field._passed]
             twin.arguments = [*wide, *field.arguments[len(wide) :]]
             twin.take_arguments(wide)
-            field._twin = twin
-        return self._twin or self
+            field._twins = {**field._twins, rounds: twin}
+        return self._twins[rounds]
 
 
 class Shifting(Passing):
@@ -260,7 +289,7 @@ class Stored(Passing):
 class Drawn(Stored):
     """The values of an elementwise function that answers otherwise each time, as one that adds noise does."""
 
-    in_whole_cells = replayable = False
+    replayable = False
 
     def __init__(self, argument: Expression) -> None:
         super().__init__(argument)

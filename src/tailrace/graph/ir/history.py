@@ -9,9 +9,10 @@ Either way a lag counts the steps that the analysis was given, also those that f
 the lags of an analysis mean the same steps, and one that lacks its step's value has none.
 """
 
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from dataclasses import replace
 from numbers import Integral
+from typing import Any
 
 import numpy as np
 
@@ -30,7 +31,7 @@ LONGEST_LEASED_WINDOW = 512
 def gates(graph: Graph, warmup: Warmup) -> list[Task]:
     """Returns the gates' tasks. A value exists exactly when none of them gives ABSENT."""
     leases = (lag for field, lag, is_carried in warmup.gates if not (field or is_carried))
-    leased = max((lag for lag in leases if lag <= graph.leased_lag), default=0)
+    leased = max((lag for lag in leases if lag <= graph.replayed_lag), default=0)
     tasks = []
     for field, lag, is_carried in warmup.gates:
         if isinstance(field, Ticks) and not lag:
@@ -106,11 +107,31 @@ class Window(Passing):
         partition = before.fixed_partition
         after: Task
         if is_gate:
-            kind, head_start = (ALWAYS, -inner.first % self._hop) if counts_every_step else (CALL, 0)
-            after = graph.add(kind, (histories.pace, self._n, stride, head_start), inputs, nbytes, partition)
+            kind = ALWAYS if counts_every_step else CALL
+            details: tuple[Any, ...] = (histories.pace, self._n, stride, self._head_start)
+            if self._hop > 1 and graph.pacer not in (None, self):
+                timing = (graph.pacer._head_start + inner.first, inner.period, self._hop)
+                details = (histories.pace_beside, self._n, stride, *timing)
+                inputs.append(graph.pacer._latest_state(graph))
+            after = graph.known[self, "state"] = graph.add(kind, details, inputs, nbytes, partition)
             return graph.add(CALL, (histories.when_due, self._n, self._hop), [after], nbytes)
         after = graph.add(CALL, (histories.extend, self._n, stride), inputs, nbytes, partition)
         return graph.add(CALL, (histories.when_full, self._n), [after, *gates(graph, self.warmup)], nbytes)
+
+    @property
+    def _head_start(self) -> int:
+        """Where a gate's count begins, so that it is due when the window is first full."""
+        return -self._inner.first % self._hop if self._inner.period == 1 else 0
+
+    @property
+    def sets_pace(self) -> bool:
+        """Whether it is a gate that hops, and counts every step."""
+        return self._gate is self and self._hop > 1 and self._inner.period == 1
+
+    def _latest_state(self, graph: Graph) -> Task:
+        """The task for a gate's state after the step."""
+        self.chunk(graph, self.view().ranges, 0)
+        return graph.known[self, "state"]
 
     def _is_leased(self, graph: Graph) -> bool:
         """Whether its values are most of the pieces anyway, and too many bytes to copy on every step."""
@@ -118,7 +139,7 @@ class Window(Passing):
         return (
             isinstance(x, Selection)
             and isinstance(x.field, Source)
-            and not graph.carries_every_lag
+            and self not in graph.scanned_lags
             and self._n + x.lag <= LONGEST_LEASED_WINDOW
             and self._n * x.nbytes > SMALL_BYTES
             and 2 * x.nbytes >= graph.read_bytes
@@ -135,17 +156,27 @@ def window(x: Expression, n: int, hop: int) -> Expression:
 
 def longest_leased_lag(graph: Graph, expressions: Sequence[Expression]) -> int:
     """How far back pieces must be kept, for the lagged values that are too large to carry."""
-    longest = graph.leased_lag
+    lags = (
+        lag
+        for view, lag in lagged_views(graph, expressions)
+        if isinstance(view.field, Source) and _is_computed_again(graph, view, lag)
+    )
+    return max([graph.leased_lag, *lags])
+
+
+def lagged_views(graph: Graph, expressions: Sequence[Expression]) -> Iterator[tuple[Selection, int]]:
+    """The views behind the expressions, each with a lag at which it is asked for."""
     stack = [(view, 0) for x in expressions for view in x.views]
     seen: set[tuple[Field, int]] = set()
     while stack:
         view, lag = stack.pop()
         field, lag = view.field, lag + view.lag
-        if field.static or field.keeps_own_past or view.is_carried(graph, lag):
-            lag = 0
-        if isinstance(field, Source):
-            longest = max(longest, lag)
-        elif isinstance(field, Derived) and (field, lag) not in seen:
+        yield view, lag
+        lag *= _is_computed_again(graph, view, lag)
+        if isinstance(field, Derived) and (field, lag) not in seen:
             seen.add((field, lag))
             stack += [(inner, lag) for x in field.arguments for inner in x.views]
-    return longest
+
+
+def _is_computed_again(graph: Graph, view: Selection, lag: int) -> bool:
+    return not (view.field.static or view.field.keeps_own_past or view.is_carried(graph, lag))

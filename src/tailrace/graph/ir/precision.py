@@ -16,18 +16,15 @@ def spread(values: Any, *_: Any) -> Any:
     return values
 
 
-_PRODUCTS = (np.multiply, np.square, np.power, np.divide, np.reciprocal)
+class Choice(partial[Any]):
+    """A function that picks one of its operands for each element, as `np.clip` and `np.select` do."""
+
+
+_POWERS = (np.multiply, np.square, np.power)
+_PRODUCTS = (*_POWERS, np.divide, np.reciprocal)
 _PARTS = (np.absolute, np.conjugate, np.real, np.imag)
-_ARITHMETIC = (
-    *_PRODUCTS,
-    *_PARTS,
-    np.add,
-    np.subtract,
-    np.negative,
-    np.sqrt,
-    np.where,
-    spread,
-)
+_PLAIN = (*_PRODUCTS, *_PARTS, np.add, np.subtract, np.negative, np.sqrt, np.where)
+_ARITHMETIC = (*_PLAIN, np.maximum, np.minimum, np.fmax, np.fmin, spread)
 _ITEM = methodcaller("item")
 
 
@@ -102,7 +99,34 @@ def _is_arithmetic(x: Elementwise) -> bool:
     """A plus sign ends the arithmetic, except on a derivative of a product."""
     if x.function is np.positive:
         return bool(lags_of_rate(x)) and multiplies(x.operands[0].operands[0])
-    return x.function in _ARITHMETIC and x.dtype.kind in "fc"
+    return (x.function in _ARITHMETIC or isinstance(x.function, Choice)) and x.dtype.kind in "fc"
+
+
+def _is_condition(operand: Any, of: Elementwise) -> bool:
+    return isinstance(of.function, Choice) and isinstance(operand, Expression) and operand.dtype == bool
+
+
+def was_single(x: Expression) -> bool:
+    """Whether it is float64 only because of extremes that Tailrace 0.5.0 gave in float32."""
+    doubles = [v for v in x.views if not v.weak and np.result_type(v.dtype, np.float32) == double(v.dtype)]
+    if not (doubles and x.dtype == double(x.dtype) and all(view.field.was_single for view in doubles)):
+        return False
+    wide = (each for each in in_order(x) if each.dtype == double(each.dtype) and not is_item(each))
+    scalars = np.float64 | np.complex128 | np.int64
+    return not any(is_cast(each) or any(isinstance(y, scalars) for y in each.operands) for each in wide)
+
+
+def extreme_was_single(x: Expression) -> bool:
+    """Whether 0.5.0 gave its maximum in float32. That widened only a product under plain arithmetic."""
+    stack, seen = [x], set()
+    while stack:
+        each = stack.pop()
+        if isinstance(each, Elementwise) and each.function in _PLAIN and each not in seen:
+            if each.function in _POWERS and each.dtype.kind in "fc":
+                return False
+            seen.add(each)
+            stack += each.operands
+    return x.dtype != double(x.dtype) or was_single(x)
 
 
 def multiplies(x: Any, seen: set[int] | None = None) -> bool:
@@ -140,7 +164,7 @@ def _in_double(x: Any, done: dict[Expression, Expression]) -> Any:
         return x
     if x not in done:
         if isinstance(x, Elementwise) and _is_arithmetic(x):
-            operands = [_in_double(operand, done) for operand in x.operands]
+            operands = [y if _is_condition(y, x) else _in_double(y, done) for y in x.operands]
             done[x] = Elementwise(x.function, operands, double(x.dtype))
             if _is_small_power(x):
                 done[x] = operands[0]
@@ -164,7 +188,10 @@ def _in_range(x: Any, done: dict[Expression, Expression]) -> Any:
                 for each in x.operands
             )
             function = x.function if x.dtype == wide else partial(ranges.in_range, x.function, types)
-            done[x] = Elementwise(function, [_in_range(operand, done) for operand in x.operands], wide)
+            operands = [y if _is_condition(y, x) else _in_range(y, done) for y in x.operands]
+            done[x] = Elementwise(function, operands, wide)
+        elif isinstance(x, Selection) and x.field.hides_products and (twin := x.field.in_range()):
+            done[x] = replace(x, field=twin)
         elif (view := _wide_view(x)) is not x:
             done[x] = Elementwise(ranges.unless_out_of_range, [x, view], wide)
         else:

@@ -131,8 +131,13 @@ class Graph:
         """Values up to this lag are computed again from leased pieces, whatever their size."""
         self.is_resumable = False
         """Whether small earlier values are always carried as state, so that they can go with a checkpoint."""
-        self.carries_every_lag = False
-        """Whether large ones are carried too, because a scan takes them in and must not miss a step."""
+        self.scanned_lags: dict[Hashable, float] = {}
+        """By `Field.identity`: up to which lag scans take a field in, if any of them looks back in time.
+
+        Those steps are carried whatever their size, since a scan must not miss one at a restart.
+        """
+        self.pacer: Any = None
+        """The gate of a hopping window that feeds a scan, with which the other windows fall in step."""
         self.tasks: list[Task] = []
         self.slots: list[Slot] = []
         self.uncopied: set[Task] = set()
@@ -148,6 +153,11 @@ class Graph:
         """By digest: the lists that pieces are read by."""
         self.calls: dict[Hashable, Callable[..., Task]] = {}
         """What makes each expression's tasks."""
+
+    @property
+    def replayed_lag(self) -> int:
+        """Up to this lag even small values are computed again. None is if a scan might need it as state."""
+        return 0 if self.scanned_lags else self.leased_lag
 
     def add(
         self,

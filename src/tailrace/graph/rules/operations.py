@@ -9,7 +9,15 @@ import numpy as np
 from tailrace.executor.kernels.reducers import Fold, Variance
 from tailrace.graph.ir.expressions import Elementwise, Expression
 from tailrace.graph.ir.fields import Constant, Reduction
-from tailrace.graph.ir.precision import as_item, cast, double, is_item, widen_products, widen_range
+from tailrace.graph.ir.precision import (
+    as_item,
+    cast,
+    double,
+    extreme_was_single,
+    is_item,
+    widen_products,
+    widen_range,
+)
 from tailrace.graph.rules.calls import USE_APPLY
 
 FOLDS: dict[str, np.ufunc] = {
@@ -81,6 +89,7 @@ def reduce(x: Expression, name: str, axes: tuple[int, ...], dtype: Any = None, d
         x = cast(x, dtype)
     if name in ("sum", "mean", "prod", "var"):
         x = widen_products(x)
+    was_single = name in _EXTREMES and extreme_was_single(x)
     wide = widen_range(x) if name in _EXTREMES else x
     if wide.views != x.views:  # Only a kernel over the same chunks can wait until it is needed.
         x = wide
@@ -95,4 +104,5 @@ def reduce(x: Expression, name: str, axes: tuple[int, ...], dtype: Any = None, d
             total = FOLDS[name].reduce(np.ones(1, x.dtype)).dtype
         count = prod(x.shape[axis] for axis in axes) if name == "mean" else None
         result = Reduction(x, Fold(axes, FOLDS[name], total, count), total)
+    result.was_single = was_single
     return result.view() if dtype is None else cast(result.view(), dtype)

@@ -111,6 +111,8 @@ class Sharer(Struct, frozen=True):
 
 NO_ROLE = "none"
 """The role of a lag or a window that can be recognised only in the very same analysis."""
+IN_RANGE = " in range"
+"""Ends the name of a lag or a window whose float64 values are rounded as float32 wherever they fit it."""
 
 
 class StateSlot(Struct, frozen=True, array_like=True, gc=False):
@@ -143,6 +145,12 @@ class StateSlot(Struct, frozen=True, array_like=True, gc=False):
 def in_double(described: str) -> str:
     """A description of a state's arrays, with every float in double precision."""
     return re.sub(r"complex\d+", "complex128", re.sub(r"float\d+", "float64", described))
+
+
+def only_widens(old: str, new: str) -> bool:
+    """Whether two descriptions of a state's arrays are the same, but for floats that are now wider."""
+    bits = ([*map(int, re.findall(r"(?:float|complex)(\d+)", each))] for each in (old, new))
+    return in_double(old) == in_double(new) and all(a <= b for a, b in zip(*bits, strict=True))
 
 
 OBJECT = "an object"

@@ -1,0 +1,40 @@
+# 1007: Jobs need several times the memory that they did
+
+State: partly fixed. Harm: stops. Found by the tester of the language's fixes.
+
+## How it showed
+
+For a field of 8 MB on two workers, the least memory limit of `(x / 3).window(6).max(...)` rose from 657 MB to 2,223 MB. That of a
+lag of 20 beside a time average of one number's derivative rose from 325 MB to 1,804 MB.
+
+## Cause
+
+A maximum read both the float32 window and its float64 twin, to choose between them. And one flag made an analysis carry all of
+its lags if any fed a scan.
+
+## Fix
+
+A field that only moves elements has a second kind of twin, whose values are NumPy's own unless those are out of range. An extreme
+or an alert reads that one alone. As a side effect, it now sees an underflow on the way behind such a field. A gradient does
+arithmetic, and is still computed in both precisions.
+
+The compiler notes for each simulation array how far back the scans need it (`Graph.scanned_lags`). Longer lags and other windows
+are leased again, and warm up after a restart while the state goes on.
+
+## Test
+
+`test_a_window_under_a_maximum_is_carried_once` in `test_precision.py`, and
+`test_a_large_past_that_feeds_no_scan_is_leased_beside_one_that_does` in `test_earlier_lags.py`. The stencil's memory test no
+longer shields its stencil from the widening. It counts pieces in the type of the result, and runs in both types.
+
+## Cost
+
+The lag of 20 needs 325 MB again, and a window of 20 needs 315 MB, as in 0.5.0. The window of a quotient needs 1,524 MB, since it
+is float64, so the tester's first job is still refused at 1 GB. Written as `x.window(6) / 3` it fits in 300 MB. With `+(x / 3)`,
+which is not widened, it needs 825 MB, and why that is more than 657 MB was not looked into. The changelog has the upgrade step.
+The Laplacian of a Laplacian reserves 2.56 float32 pieces, after 3.75, and 1.38 without the widening.
+
+## What did not work
+
+Keeping a step in float32 unless it is out of range was rejected on paper: the memory that is reserved would no longer be a bound.
+So was moving the arithmetic behind the window, since saved windows hold its results.
