@@ -124,12 +124,19 @@ def test_second_copies_lie_on_another_machine_though_it_has_less_memory(machines
     assert all(machines[worker] != machines[other] for worker, other in enumerate(placement.standbys))
 
 
-def test_they_stay_there_though_captures_then_leave_no_room_for_a_step():
+def test_they_stay_there_though_an_earlier_runs_steps_then_leave_no_room_for_a_step():
     limits = [600 * MB, 600 * MB, 400 * MB]
     placement, demand = placed(limits=limits, machines="aab")
-    crowded = demand.with_reserved(np.full(RANKS, 10 * MB))
+    crowded = demand.with_reserved(demand.reserved, {RANKS: RANKS * 10 * MB})
     placement = assignment.arrange(placement, placement.members, crowded, {})
     assert (placement.standbys[:2], memory_plan.plan(placement, crowded).fits) == ([2, 2], False)
+
+
+def test_a_machine_without_room_for_the_captures_does_not_stop_the_job():
+    placement, demand = placed(limits=[6000 * MB, 6000 * MB, 400 * MB], machines="aab")
+    capturing = demand.with_reserved(np.full(RANKS, 10 * MB))
+    placement = assignment.arrange(placement, placement.members, capturing, {})
+    assert (placement.standbys[:2], memory_plan.plan(placement, capturing).shortfall) == ([1, 0], "")
 
 
 def test_a_machine_without_room_for_a_single_step_does_not_stop_the_job():

@@ -59,7 +59,8 @@ def arrange(
     """Spreads the ranks and the standbys. `barred` has the workers that each machine's ranks must avoid.
 
     Second copies go to another machine even if its workers have less memory, and so limit the backlog. They
-    share a machine with the first copies only if the jobs by themselves would not fit on the other.
+    share a machine with the first copies only if the jobs and the captures would not fit on the other. The
+    steps of an earlier run do not count, because their room will come free.
     """
     weights = memory_plan.memory_weights(members, demand) if demand else [1.0] * len(members)
     roomiest = sorted(range(len(members)), key=lambda worker: -weights[worker])
@@ -68,7 +69,7 @@ def arrange(
     }
     elsewhere = _on_a_second_machine(members, able)
     apart = _spread(before, members, demand, barred, weights, able | elsewhere)
-    if not (elsewhere and demand) or memory_plan.plan(apart, demand.with_reserved(0 * demand.reserved)).fits:
+    if not (elsewhere and demand) or memory_plan.plan(apart, demand.with_reserved(demand.reserved)).fits:
         return apart
     together = _spread(before, members, demand, barred, weights, able)
     return together if memory_plan.plan(together, demand).fits else apart
