@@ -32,7 +32,7 @@ def time_average(x: VirtualArray, *, version: int | str | None = None) -> Virtua
     require_numbers("time_average", x)
     if x.static:
         raise TypeError("a static array has no time axis, and so no time_average")
-    mean = scan(_advance, _initial, (x, x.time), version=version)
+    mean = scan(_advance, _initial, (x.with_wide_products(), x.time), version=version)
     mean.place_on_cells_of(x)
     return mean.altered(axes=x.axes, units=x.units)
 

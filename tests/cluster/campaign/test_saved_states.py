@@ -4,6 +4,7 @@ import shutil
 import time
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import asdict, is_dataclass
+from functools import partial
 
 import numpy as np
 import pytest
@@ -11,7 +12,15 @@ import pytest
 import tailrace
 from tailrace.campaign import files
 from tests.cluster.campaigns import Simulation
-from tests.cluster.saved_states import RESTART, field, lags_recipe, recipe, simulate, sketch_recipe
+from tests.cluster.saved_states import (
+    RESTART,
+    field,
+    float32_recipe,
+    lags_recipe,
+    recipe,
+    simulate,
+    sketch_recipe,
+)
 from tests.system import ROOT
 
 STEPS = range(RESTART, RESTART + 3)
@@ -71,17 +80,22 @@ def test_the_sample_of_a_sketch_resumes_with_its_points(cluster, client, tmp_pat
         np.testing.assert_allclose(result.value.components, expected.components, atol=1e-6)
 
 
-def test_the_lags_and_windows_that_version_0_5_saved_go_on(cluster, client):
+@pytest.mark.parametrize(
+    ("sample", "analyses"), [("lags", lags_recipe), ("float32", partial(float32_recipe, level=1.0))]
+)
+def test_the_lags_and_windows_that_version_0_5_saved_go_on(cluster, client, sample, analyses):
     """That version kept the lag of a scan's output in another form, and some values in float32."""
-    unbroken = tailrace.evaluate(lags_recipe, {"phi": np.array([*map(field, range(STEPS.stop))])})
-    job = client.submit(lags_recipe, name="sample", resume=ROOT / "tests/unit/samples/lags-states-2")
+    unbroken = tailrace.evaluate(analyses, {"phi": np.array([*map(field, range(STEPS.stop))])})
+    job = client.submit(analyses, name="sample", resume=ROOT / f"tests/unit/samples/{sample}-states-2")
     results = simulate(cluster.address, job, STEPS, [0, 5, 17, 24])
     job.cancel()
     for name, own in results.items():
         for result, expected in zip(own, unbroken[name][RESTART:], strict=True):
             assert (result.status, result.reason) == (expected.status, ""), name
             if result.status == "ok":
-                np.testing.assert_allclose(result.value, expected.value, atol=1e-6)
+                np.testing.assert_allclose(
+                    result.value, expected.value, atol=1e-6, rtol=1e-7 if sample == "lags" else 1e-5
+                )
 
 
 def test_a_peek_borrows_a_recipes_lags_and_never_the_zeros_of_a_partial_state(cluster, client):

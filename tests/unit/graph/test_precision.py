@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from tailrace import alert, derivative
+from tailrace import alert, derivative, time_average
 from tests.unit.harness import Simulation
 
 RANDOM = np.random.default_rng(0)
@@ -60,6 +60,13 @@ def test_a_window_a_derivative_and_argmax_see_them_too():
     np.testing.assert_allclose(SIM.values((N * N).window(4).mean((1, 2, 3))), [true.mean()])
     np.testing.assert_allclose(SIM.values(derivative(N * N).mean(SPACE)), np.diff(true.mean(SPACE)))
     np.testing.assert_array_equal(SIM.values(np.argmax(N * N, 1)), true.argmax(1))
+
+
+@pytest.mark.parametrize("product", PRODUCTS)
+def test_a_time_average_sees_them_too(product):
+    true = PRODUCTS[product](DENSITY.astype(float), POTENTIAL.astype(float))
+    found = SIM.values(time_average(PRODUCTS[product](N, PHI)))[-1]
+    np.testing.assert_allclose(found, np.trapezoid(true, axis=0) / (len(true) - 1), rtol=1e-6)
 
 
 def test_a_window_under_a_maximum_is_carried_once():

@@ -4,7 +4,7 @@ from collections.abc import Iterator
 
 from msgspec.structs import replace
 
-from tailrace.protocol.control.jobs import AnalysisSpec, in_double
+from tailrace.protocol.control.jobs import AnalysisSpec, only_widens
 from tailrace.protocol.control.placement import RESUMED, Checkpoint, JobEntry, Pipeline, Watermark
 from tailrace.protocol.state import lineage, snapshots
 from tailrace.protocol.state.snapshots import (
@@ -198,8 +198,7 @@ def _change(old: Signature, new: Signature) -> str:
     if REVISED in new.shapes and REVISED not in old.shapes:
         return new.shapes.partition(REVISED)[2].partition(";")[0]
     # Earlier versions left some arithmetic in float32 that is now widened, and with it the states after it.
-    is_widened = old.whole in ("", new.whole) and in_double(old.shapes) == in_double(new.shapes)
-    if old.shapes != new.shapes and not is_widened:
+    if not only_widens(old.shapes, new.shapes):
         return f"its state had the shape {old.shapes}, and now has {new.shapes}"
     # An analysis that needs the same elements reads nothing that a partial state lacks, however that is cut.
     # Format 1 does not say which analysis it served, so there `Rechunk` looks for what is lacking.
