@@ -15,7 +15,7 @@ Steps are admitted some way ahead of the simulation, and these had been admitted
 
 The scheduler recalls each future step that some analysis asks for and none gets (`scheduler/flow/recalls.py`). It cannot simply strike the step out, because a rank may have put it
 a moment ago, and all ranks must get one verdict. So the step goes back on offer. A rank that had put it as admitted says so, and it is admitted again. Every other rank
-releases it, and it is skipped once all have. A mere offer is withdrawn at once. A recalled step is not offered again while a later one is leased, since the executors may have begun that. At first it never was, and a simulation that waited at such a step for a new job waited for good.
+releases it, and it is skipped once all have. A mere offer is withdrawn at once. [1042](1042-recalled-steps-not-offered-again.md) says when it is offered again.
 
 A step is therefore still `accepted` if one rank put it before it had heard of the cancel. For a solver that holds the GIL that can be the first step after `cancel` has returned, as its rank reads nothing between puts.
 The same goes for steps that are under recall just as a rank leaves or a worker is lost. `cancel` returns the last step of which that can be true.

@@ -88,6 +88,8 @@ class Scheduler(Machine):
             return "a worker"
         if awaited := self._awaited():
             return f"{name_workers(awaited)}, which may hold the only copies of some data"
+        if self._are_all_leaving and self.absences.absent and not self._is_closing:
+            return f"{name_workers(self.absences.absent)} to take the leaving workers' data, or be given up"
         if self._takeover.awaits_ranks(self.placement):
             return "a rank, to show whether the lost workers went on alone"
         if self._awaits_old_workers and self.predecessor is Predecessor.SILENT:
@@ -329,7 +331,7 @@ class Scheduler(Machine):
         is_sealed = self.phase is not phase  # The root's silence may just have caused that.
         if is_sealed or self.membership.blocklist.has_detour_begun(self.ticks):
             return True
-        if self._is_closing and not self.placement.closing:
+        if self.registry.admission.needs_new_epoch or (self._is_closing and not self.placement.closing):
             return True
         moving = self._balance.wants_move
         planned = (
@@ -447,7 +449,11 @@ class Scheduler(Machine):
         """Whether every worker wants to leave, and no silent or new one might come for what they hold."""
         has_data = self.registry.jobs or self.registry.table.campaigns
         may_find_taker = bool(has_data and (self.absences.absent or self._applicants))
-        return not may_find_taker and all(each.leaving for each in self.membership.workers.values())
+        return self._are_all_leaving and not may_find_taker
+
+    @property
+    def _are_all_leaving(self) -> bool:
+        return all(each.leaving for each in self.membership.workers.values())
 
     def _awaited(self) -> list[Member]:
         """The silent workers without which the cluster cannot safely go on."""

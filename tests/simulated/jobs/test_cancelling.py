@@ -85,3 +85,23 @@ def test_a_simulation_that_waits_at_a_recalled_step_gets_it_admitted_for_a_new_j
     assert story.world.run(1, lambda: not any(rank.admitted for rank in ranks))
     story.submit(300, "corner", priority=1)
     assert story.world.run(3, lambda: all(rank.admitted for rank in ranks))
+
+
+@pytest.mark.parametrize("analysis", ["total", "change"])
+@pytest.mark.parametrize("has_new_job", [False, True])
+def test_a_recalled_step_is_offered_again_though_a_later_one_has_begun(analysis, has_new_job):
+    story = behind_an_alert(analysis=analysis)
+    simulation = story.simulation
+    story.world.hung.clear()
+    assert story.world.run(19, lambda: max(story.cursors[100].leased, default=0) > simulation.position + 2)
+    simulation.halted = set(range(SIZE))
+    story.world.run(1)
+    step = simulation.position
+    assert step not in story.cursors[100].leased
+    story.cancel(200)
+    reader = story.submit(300, "corner", priority=1) if has_new_job else story.reader
+    assert story.world.run(3, lambda: all(node.machine.admitted for node in simulation.nodes))
+    simulation.go_on()
+    # The checker has not read job 200, for which alone some earlier steps were accepted.
+    assert [each for each in story.finish() if each.step >= step] == []
+    assert {got.status for got in reader.reading.results if got.step >= step} == {"ok"}

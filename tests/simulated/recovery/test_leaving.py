@@ -96,6 +96,7 @@ def test_it_leaves_once_the_silent_taker_is_known_to_be_dead():
     story.world.kill(taker, silently=True)
     have_left = retire(story, leaving)
     assert not story.world.run(10, have_left)
+    assert story.scheduler.waiting_for.endswith("to take the leaving workers' data, or be given up")
     story.world.reboot(taker)
     assert story.world.run(10, have_left)
 

@@ -104,7 +104,7 @@ class Schedule(Message):
     A rank without a free slot cannot vote. So on slow links, elements are then offered only for free slots.
     """
     recalled: list[int] = []
-    """The future steps that were promised for a cancelled job alone. None is offered to another job."""
+    """The future steps that were promised for a cancelled job alone, until they may be offered again."""
 
     @property
     def version(self) -> tuple[int, int]:

@@ -64,6 +64,8 @@ class Admission:
         """The workers without which the cluster may be unable to go on, in words."""
         self.bottleneck = ""
         """The link or the cores that have been measured to have no headroom, in words."""
+        self.needs_new_epoch = False
+        """Whether there is room for a recalled step that only a new epoch may offer again."""
         self._awaited_priority: int | None = None
         """The highest priority among the recipes that are still being made ready for the run's first step."""
         self._first_offer_at: float | None = None
@@ -179,7 +181,7 @@ class Admission:
         )
         self._sent = self._run_state = replace(
             before,
-            schedule=replace(before.schedule, epoch=placement.epoch, serial=0),
+            schedule=replace(recalls.without_barred(before.schedule), epoch=placement.epoch, serial=0),
             revision=placement.revision,
             cursors={pipeline: cursor for pipeline, cursor in before.cursors.items() if pipeline in running},
             complete=False,
@@ -188,7 +190,7 @@ class Admission:
             and not before.vacated
             and _misses_a_machine(placement, placement.absent),
         )
-        self.progress = None
+        self.progress, self.needs_new_epoch = None, False
         return self.run_state
 
     def first_step_within(self, budget: Budget) -> int:
@@ -383,10 +385,7 @@ class Admission:
             return
         if self._first_offer_at is None:
             self._first_offer_at = now
-        listed, rate = (
-            {*schedule.offers, *schedule.admitted, *schedule.recalled},
-            self._pace.steps_per_s(now) or 0,
-        )
+        listed, rate = {*schedule.offers, *schedule.admitted}, self._pace.steps_per_s(now) or 0
         ahead = min(self.budget.ahead, max(MIN_AHEAD, int(rate * AHEAD_S)))
         # An unbroken row of offers is simply extended. Only a new row has to lead the ranks.
         unbroken = schedule.reached in listed and schedule.reached + 1 in listed
@@ -408,7 +407,11 @@ class Admission:
             if room <= 0 or (may_wait and taken_slots >= self.budget.slots >= LEAST_SLOTS):
                 break
             slowest_rank = progress.low if progress.present else None
-            room -= self._record(step, credit.grant(step, slowest_rank, taken_slots=taken_slots))
+            grant = credit.grant(step, slowest_rank, taken_slots=taken_slots)
+            if grant.is_offered and step in schedule.recalled:
+                self.needs_new_epoch = True
+                break
+            room -= self._record(step, grant)
         if not self.hung:
             self._use(self._planned)
         elif credit.is_top_starved():  # Their steps were admitted when there was more room, as before a loss.

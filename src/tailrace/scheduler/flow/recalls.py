@@ -4,6 +4,9 @@ Steps are admitted ahead of the simulation. If the only job that was to get one 
 for it and have no room, the step must not be `accepted`. But some rank may already have put it, and all ranks
 must get one verdict. So the step goes back on offer. It is admitted again if a rank has put it as admitted,
 and skipped once every rank has released it.
+
+A released step may be offered again. But if a later step is leased, executors may have begun that one, with
+its lags and its starting state. The released step is then barred until a new epoch has made them start over.
 """
 
 from collections.abc import Sequence, Set
@@ -21,7 +24,6 @@ def recall(run_state: RunState, running: Sequence[JobEntry], inherited: Set[int]
     An offer is simply withdrawn, unless it is `inherited` from a scheduler that may have admitted it.
     """
     schedule = run_state.schedule
-    # Executors may have begun a later step that is leased. Without one, a released step may be offered again.
     leased = (
         step for cursor in run_state.cursors.values() if not cursor.is_draining for step in cursor.leased
     )
@@ -52,6 +54,12 @@ def recall(run_state: RunState, running: Sequence[JobEntry], inherited: Set[int]
         if not cursor.is_draining
     }
     return replace(run_state, schedule=schedule, cursors=run_state.cursors | cursors)
+
+
+def without_barred(schedule: Schedule) -> Schedule:
+    """The schedule for a new epoch, in which every released step may be offered again."""
+    listed = {*schedule.offers, *schedule.admitted}
+    return replace(schedule, recalled=[step for step in schedule.recalled if step in listed])
 
 
 def verdicts(schedule: Schedule, progress: ProgressReport) -> tuple[frozenset[int], frozenset[int]]:

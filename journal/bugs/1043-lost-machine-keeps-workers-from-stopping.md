@@ -1,0 +1,29 @@
+# 1043: A lost machine keeps the other workers from stopping
+
+State: partly fixed. Harm: stops. Found by the tester of the copies' fixes.
+
+## How it showed
+
+One of three machines had fallen silent for good, and the run had ended. SIGTERM to the other workers did not stop them, though the manual said that it would.
+The status said that the cluster was waiting for a simulation. In 0.5.0 they left at once.
+
+## Cause
+
+Since the fix for [109](109-sigterm-between-runs.md), a silent worker may yet come back and take the data.
+
+## Fix
+
+The wait stays, because the old bug lost data. The status and the scheduler's log now name the silent worker, and say that it can be given up.
+The manual and the upgrade step say so too. After `tailrace give-up` the tester's workers left at once, with exit code 0. The tester's own case, which gives nobody up, still fails.
+
+## Test
+
+`test_it_leaves_once_the_silent_taker_is_known_to_be_dead` in `tests/simulated/recovery/test_leaving.py`.
+
+## Cost
+
+None.
+
+## What did not work
+
+A limit on the silent worker's age was rejected before it was written. This case and 109 differ only in the length of the silence, and silence never gives data up.
