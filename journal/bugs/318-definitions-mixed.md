@@ -24,7 +24,7 @@ What remains of (a): a function that also writes files, or works its path out in
 
 ## Cost
 
-A recipe's function runs twice more in a run whose blocks differ from an earlier state's. Files of up to 256 MiB are read for each compilation.
+A recipe's function runs twice more in a run whose blocks differ from an earlier state's. Up to 512 MiB of each file are read for each compilation.
 
 ## What did not work
 

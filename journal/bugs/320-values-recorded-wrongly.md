@@ -13,7 +13,7 @@ Values went through `np.asarray` and a cast to text. xarray reads an integer wit
 ## Fix
 
 A record is stored as the text of its numbers. A masked element is missing in recordings, and NaN in tables, summaries and metrics. A large integer never goes into a variable of floats, and `open_results` reads it exactly, as a Python object if the variable has gaps.
-A single flag is None at a step without a value. An array of flags is still False there, and so is any flag in plain xarray.
+A flag is still False at a step without a value, and a test for that is expected to fail.
 
 ## Test
 
@@ -21,9 +21,10 @@ A single flag is None at a step without a value. An array of flags is still Fals
 
 ## Cost
 
-`open_results` reads single integers and flags at once. A flag with gaps is no longer a boolean array, so indexing by it needs `== True`.
+`open_results` reads single integers at once.
 
 ## What did not work
 
-- NaN for a missing flag, as the manual had it, was rejected: NaN counts as true, so `fired.any()` would raise a false alarm for every warm-up step. The tester's case calls `.item()` on the flag, so it has no verdict with None.
+- NaN for a missing flag, as the manual had it, was rejected: NaN counts as true, so `fired.any()` would raise a false alarm for every warm-up step.
+- None for a missing flag was built, and undone for [bug 1031](1031-flags-negate-wrongly.md).
 - A variable for each member of a record was written first. It took the field's own name away from programs that use it.

@@ -12,16 +12,16 @@ A partial state serves only an analysis that needs no more of it, and format 1 d
 
 ## Fix
 
-It is taken up, as format 1 is in general. If a new chunk shares nothing with the old ones, the analysis starts afresh and says why. What a partial state of floats lacks is now NaN and not 0, so a slice that was widened at that restart gives no false number.
+It is taken up, as format 1 is in general. If a new chunk shares nothing with the old ones, the analysis starts afresh and says why.
 
 ## Test
 
-`test_a_partial_state_of_format_1_goes_on_under_other_blocks_and_never_gives_numbers_that_it_lacked` in `tests/unit/campaign/test_identity.py`.
+`test_a_partial_state_of_format_1_goes_on_under_other_blocks_unless_a_whole_chunk_is_lacking` in `tests/unit/campaign/test_identity.py`.
 
 ## Cost
 
-A state of integers has no NaN. So the upgrade step of 0.5.0 still holds: leave a recipe unchanged for its first restart.
+A slice that is widened at that very restart, on other blocks, may read zeros, as in 0.4.0. So the upgrade step of 0.5.0 matters: leave a recipe unchanged for its first restart.
 
 ## What did not work
 
-Taking it up with no other check would bring back the fault of 0.4.0, where a widened slice averaged in zeros.
+Taking it up with no other check would bring back the fault of 0.4.0, where a widened slice averaged in zeros. Filling the blanks with NaN closed the rest of that gap, but was undone for [bug 1025](1025-blanks-fail-a-scan.md).

@@ -12,7 +12,7 @@ Only modules that were loaded by then, directly in the folder, were sent.
 
 ## Fix
 
-The imports are read from the texts. Neighbours at any depth go by value if they have run, and all go as [texts](316-helper-edit-mixes-at-failover.md) too.
+The imports are read from the texts. Neighbours at any depth go as [texts](316-helper-edit-mixes-at-failover.md), and the folder's own modules and packages still go by value if they have run.
 
 ## Test
 

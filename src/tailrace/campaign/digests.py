@@ -184,10 +184,9 @@ class Digests:
         }
         if names & {"environ", "getenv"}:
             strings = [*variables.values(), *(each for inner in codes for each in inner.co_consts)]
-            used |= {
-                f"${name}": os.environ[name]
-                for name in sorted(os.environ.keys() & {s for s in strings if type(s) is str})
-            }
+            # The shell sets `_` to the program that it starts, and an f-string often has that character.
+            strings = [each for each in strings if type(each) is str and (each != "_" or self._as_before)]
+            used |= {f"${name}": os.environ[name] for name in sorted(os.environ.keys() & set(strings))}
         text = self._text_of(code)
         for inner in codes[1:]:  # The function may make and return these, when its file is out of reach.
             self._look_up(inner)
@@ -308,6 +307,11 @@ def _is_generated(function: FunctionType) -> bool:
     return function.__code__.co_qualname.startswith("__create_fn__") or _package(function).startswith(
         "namedtuple_"
     )
+
+
+def is_own_class(item: Any) -> bool:
+    module = sys.modules.get(item.__module__) if isinstance(item, type) else None
+    return isinstance(item, type) and not (module and _is_installed(module))
 
 
 def _is_installed(module: ModuleType) -> bool:

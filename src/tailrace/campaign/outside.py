@@ -6,22 +6,31 @@ call can reach. It errs towards counting too much.
 
 import hashlib
 import os
+import re
 import sys
 from collections.abc import Iterator
+from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import cache
 from importlib.metadata import packages_distributions, version
+from importlib.util import find_spec
 from itertools import islice, product
 from pathlib import Path
 
 from tailrace.campaign.sources import SourceFile, is_library
 
 HASHED_BYTES = 256 << 20
-"""A larger file counts by its size and its date."""
+"""Of a file of twice this size or more, about this much counts, in evenly spread blocks."""
+BLOCK_BYTES = 1 << 20
 MOST_PATHS = 10_000
 MOST_FILES = 100
 """A package with more is taken for a library, whose text changes only with its version."""
-_READING = ("open", "read", "load", "fromfile", "genfromtxt", "memmap", "File", "Dataset")
+_READING = re.compile(
+    "open|load|loadtxt|loadmat|fromfile|genfromtxt|memmap|imread|File|Dataset"
+    "|read_(text|bytes|csv|table|parquet|hdf|json|excel|pickle)"
+    "|(open|load)_(dataset|dataarray|mfdataset|zarr)"
+)
+"""The functions of Python and the usual libraries that are given a file's name, and read it."""
 _WRITING = ("write", "save", "dump", "tofile", "to_csv", "to_netcdf", "to_zarr", "to_hdf", "FileHandler")
 _WRITING_MODES = {"a", "ab", "at", "a+", "w", "wb", "wt", "w+", "r+", "rb+", "r+b"}
 
@@ -51,17 +60,21 @@ class Words:
         if self.names & {"environ", "getenv"}:
             words = self.strings | self.constants
             words |= {word.upper() for word in words if "upper" in self.names}
-            yield from (f"${name}={value}" for name, value in os.environ.items() if _is_made_of(words, name))
+            named = (name for name in os.environ if name != "_" and _is_made_of(words, name))
+            yield from (f"${name}={os.environ[name]}" for name in named)
 
     def _files(self) -> Iterator[str]:
         """Code that also writes files is passed over, or a log that it appends to would reset its state."""
-        reads, writes = (any(name.startswith(each) for name in self.names) for each in (_READING, _WRITING))
+        reads = any(map(_READING.fullmatch, self.names))
+        writes = any(name.startswith(_WRITING) for name in self.names)
         if not reads or writes or (self.names & {"open", "File"} and self.constants & _WRITING_MODES):
             return
         words = sorted(map(os.path.expanduser, (w for w in self.strings | self.constants if "\0" not in w)))
         joined = (f"{folder}/{name}" for folder, name in product(filter(os.path.isdir, words), words))
         for path in filter(os.path.isfile, [*words, *islice(joined, MOST_PATHS)]):
-            if os.access(path, os.R_OK) and not Path(path).resolve().is_relative_to("/proc"):
+            # Code counts by its own rules, and `__file__` names the recipe itself.
+            is_data = not (path.endswith(".py") or Path(path).resolve().is_relative_to("/proc"))
+            if is_data and os.access(path, os.R_OK):
                 yield _content(path)
 
 
@@ -75,22 +88,25 @@ def _is_made_of(words: set[str], name: str) -> bool:
 
 
 def _content(path: str) -> str:
-    if (status := os.stat(path)).st_size > HASHED_BYTES:
-        return f"{status.st_size} bytes of {status.st_mtime_ns}"
+    size_bytes = os.path.getsize(path)
+    content, stride = (
+        hashlib.sha256(str(size_bytes).encode()),
+        max(1, size_bytes // HASHED_BYTES) * BLOCK_BYTES,
+    )
     with open(path, "rb") as file:
-        return hashlib.file_digest(file, "sha256").hexdigest()
+        for start in range(0, size_bytes, stride):
+            content.update(os.pread(file.fileno(), BLOCK_BYTES, start))
+    return content.hexdigest()
 
 
 def _package(name: str) -> tuple[str, str, str] | None:
-    module = sys.modules.get(name)
-    file = getattr(module, "__file__", None)
-    if not (file and is_library(file)):
+    spec = None
+    with suppress(ImportError, ValueError):  # A function may import it only when it runs.
+        spec = find_spec(name)
+    if not (spec and spec.has_location and spec.origin and is_library(spec.origin)):
         return None
-    found = (
-        Path(file).parent.rglob("*.py")
-        if hasattr(module, "__path__")
-        else Path(file).parent.glob(f"{name}.py")
-    )
+    folder = Path(spec.origin).parent
+    found = folder.rglob("*.py") if spec.submodule_search_locations else folder.glob(f"{name}.py")
     if len(files := sorted(islice(found, MOST_FILES + 1))) > MOST_FILES:
         return None
     texts = repr([SourceFile(str(each)).digest() for each in files])

@@ -69,7 +69,7 @@ class Rechunk:
                 state[target.number] = value
                 continue
             if target.number not in state:  # The signature says which analyses may read what stays blank.
-                state[target.number] = stored_values.blank_like(value, target, not self._old.is_complete)
+                state[target.number] = stored_values.blank_like(value, target)
             places = overlaps.shared(source, target)
             assert places
             stored_values.copy_elements(value, state[target.number], target, length, *places)

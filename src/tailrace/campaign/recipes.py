@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from tailrace.campaign import sources
 from tailrace.campaign.definitions import Definition, Definitions
-from tailrace.campaign.digests import Digests, digest, texts_behind
+from tailrace.campaign.digests import Digests, digest, is_own_class, texts_behind
 from tailrace.executor import bytecode, own_modules
 from tailrace.graph import Analysis, VirtualArray, compile_job, source
 from tailrace.graph.api import fallbacks
@@ -34,6 +34,8 @@ Recipe: TypeAlias = Callable[[Mapping[str, VirtualArray]], Mapping[str, Analysis
 ALL_VERSIONS = 2 * KEPT_CHECKPOINTS + 1
 """The most that a campaign retains of a state: its checkpoints, and those and the end of a superseded run."""
 COPIES = 2
+ANY_BLOCKS = "any"
+"""The `Signature.blocks` of a state whose version is the analyst's word that it goes on."""
 
 
 class _Arrays(dict[str, VirtualArray]):
@@ -101,7 +103,7 @@ def _with_blocks(job: JobSpec, packed: Payload, run: Run, order: Compile) -> Job
     doubted = {
         each.analysis
         for each in order.earlier
-        if each.signature.blocks not in ("", blocks) and each.signature.shapes
+        if each.signature.blocks not in ("", ANY_BLOCKS, blocks) and each.signature.shapes
     } & shapes.keys()
     by_block = set()
     if doubted:
@@ -120,7 +122,9 @@ def _with_blocks(job: JobSpec, packed: Payload, run: Run, order: Compile) -> Job
     def noted(pipeline: AnalysisSpec) -> AnalysisSpec:
         if (signature := pipeline.states.signature) is None:
             return pipeline
-        signature = replace(signature, blocks=blocks, is_by_block=pipeline.name in by_block)
+        signature = replace(
+            signature, blocks=signature.blocks or blocks, is_by_block=pipeline.name in by_block
+        )
         return replace(pipeline, states=replace(pipeline.states, signature=signature))
 
     return replace(job, analyses=[*map(noted, job.analyses)])
@@ -190,12 +194,21 @@ def _compile_signed(analyses: Mapping[str, Analysis], definitions: Definitions, 
         if pipeline.name not in stateful:
             return pipeline
         signature = _signature(analyses[pipeline.name], pipeline, definition)
-        classes = [item for item, _ in definition.shared.values() if isinstance(item, type)]
+        classes = [
+            item for item, _ in definition.shared.values() if is_own_class(item) and _can_be_sent(item)
+        ]
         pickled = bytecode.dumps((own_modules.to_send(), classes)) if classes else b""
         states = replace(pipeline.states, signature=signature, classes=pickled)
         return replace(pipeline, states=states, snapshots=versions)
 
     return replace(job, analyses=[*map(signed, job.analyses)])
+
+
+def _can_be_sent(kind: type) -> bool:
+    """A class that the recipe uses only while it is traced need not be."""
+    with suppress(TypeError, pickle.PicklingError):
+        return bool(bytecode.dumps(kind))
+    return False
 
 
 def _signature(written: Analysis, analysis: AnalysisSpec, whole: Definition) -> Signature:
@@ -220,5 +233,6 @@ def _signature(written: Analysis, analysis: AnalysisSpec, whole: Definition) -> 
         optional=states.optional,
         inputs=digest(*sorted({line for each in own for line in each.inputs})),
         packages=tuple(sorted({package for each in own for package in each.packages})),
+        blocks=ANY_BLOCKS if all(each.is_versioned for each in own) else "",
         reach=digest(*sorted(whole.reach)),
     )

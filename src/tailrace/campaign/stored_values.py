@@ -66,16 +66,10 @@ def to_carried(stored: Mapping[int, Any], states: StateMap) -> dict[int, Any]:
     return {**stored, **{slot.number: _from_record(stored[slot.number], slot) for slot in records}}
 
 
-def blank_like(value: Any, slot: StateSlot, is_partial: bool) -> Any:
-    """A stored value for the slot, which is like one of another slot but has blanks for its elements.
-
-    Those of a scan's floats are NaN, so that no number is ever computed from what a partial state lacked.
-    """
+def blank_like(value: Any, slot: StateSlot) -> Any:
+    """A stored value for the slot, which is like one of another slot but has zeros for its elements."""
     if slot.kind == "value":
-        blank = np.zeros_like(value, shape=slot.shape, order="C", subok=not is_plain(value))
-        if is_partial and blank.dtype.kind in "fc":
-            blank[...] = np.nan
-        return blank
+        return np.zeros_like(value, shape=slot.shape, order="C", subok=not is_plain(value))
     return _record(slot, value["values"].dtype, value["last"], value["length"], value["present"])
 
 

@@ -11,7 +11,7 @@ from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager
 from contextvars import ContextVar
 from importlib.abc import MetaPathFinder, SourceLoader
-from importlib.machinery import ModuleSpec
+from importlib.machinery import ModuleSpec, SourceFileLoader
 from importlib.util import decode_source, spec_from_file_location
 from typing import Any
 
@@ -25,6 +25,10 @@ class Text(SourceLoader):
 
     def get_filename(self, fullname: str) -> str:
         return self.file
+
+    def get_resource_reader(self, fullname: str) -> Any:
+        """A package's data files stay on the disk, where `importlib.resources` finds them."""
+        return SourceFileLoader(fullname, self.file).get_resource_reader(fullname)
 
     def get_data(self, path: str) -> bytes:
         if path == self.file:

@@ -75,6 +75,8 @@ class _Occasion(NamedTuple):
     campaign: int
     run: str
     is_served: bool
+    first_steps: int
+    """How many of its first two steps are accepted. Their times may show that it began at a wrong step."""
     checkpoint: int | None
     ahead: frozenset[tuple[str, int]]
     """The runs and steps of other checkpoints: those of an analysis that is far ahead, or left behind."""
@@ -283,8 +285,10 @@ class Keeper:
                 else:
                     ahead |= {(job.run, each.step) for each in watermark.checkpoints}
         checkpoint = self._checkpoint if latest.run == present else None
+        first_steps = min(2, run_state.accepted) if latest.run == present else 0
+        is_served = not latest.unserved
         return _Occasion(
-            campaign.id, latest.run, not latest.unserved, checkpoint, frozenset(ahead), frozenset(finished)
+            campaign.id, latest.run, is_served, first_steps, checkpoint, frozenset(ahead), frozenset(finished)
         )
 
     def _save(self) -> None:

@@ -43,23 +43,18 @@ def open_results(directory: str | os.PathLike[str], superseded: bool = False) ->
 
 
 def _exact_values(data: "xr.Dataset", path: Path) -> dict[str, "xr.Variable"]:
-    """The variables that xarray would read wrongly: integers that it rounds to floats, and flags.
-
-    They hold Python's objects if a value is missing. A missing flag is None, since NaN would count as true.
-    """
+    """The integers that xarray would round to floats. They are Python's objects if a value is missing."""
     import zarr
 
-    exact, has_value, keys = {}, data["status"].values == "ok", stores.read_commit(path).keys_by_name()
+    exact, keys = {}, stores.read_commit(path).keys_by_name()
     for name, each in data.items():
         each.attrs.pop(BLANK_ROWS, None)
         is_large = each.attrs.pop(LARGE, False)
-        if each.dtype == bool and each.ndim == 1 and not has_value.all():
-            exact[str(name)] = each.variable.copy(data=np.where(has_value, each.values, np.array(None)))
-        elif is_large or (each.ndim == 1 and np.dtype(each.encoding.get("dtype", float)).kind in "iu"):
+        if is_large or (each.ndim == 1 and np.dtype(each.encoding.get("dtype", float)).kind in "iu"):
             array = zarr.open_array(
                 zarr.storage.LocalStore(path, read_only=True), path=keys[str(name)], mode="r"
             )
-            if has_large_integers(stored := np.asarray(array[: len(has_value)])):
+            if has_large_integers(stored := np.asarray(array[: data.sizes[ROW]])):
                 is_missing = stored == missing(stored.dtype)
                 cells = np.where(is_missing, np.nan, stored.astype(object)) if is_missing.any() else stored
                 exact[str(name)] = each.variable.copy(data=cells)

@@ -322,3 +322,15 @@ def test_a_replacement_that_the_run_never_reaches_claims_no_later_step(cluster, 
     job = client.submit(analyses, name="edge", resume=tmp_path)
     simulate(cluster.address, [4])
     assert "left out" in next(job.results("sum", timeout=60)).reason
+
+
+def test_a_mistaken_run_that_is_killed_before_a_checkpoint_has_left_its_times(cluster, keeping, tmp_path):
+    def times():
+        return [each.clock.times for each in files.read_history(tmp_path / "kept" / "states").segments]
+
+    with keeping(), bridge_at(cluster.address, 5) as bridge:
+        eventually(times, "the run to be noted")
+        for step in 20, 21:
+            assert bridge.wait_for_analysis(60)
+            bridge.put({"u": np.zeros(2)}, time=step).wait(60)
+        assert eventually(lambda: times()[0], "the run's times")[0] == (5, 20)

@@ -1,11 +1,15 @@
 """A campaign and the analyst's own modules and classes."""
 
 import os
+import pickle
 import signal
+import subprocess
+import sys
 
 import pytest
 
 import tailrace
+from tailrace.executor.own_modules import OwnModules, Text
 from tests.cluster.batch_jobs import RECIPE, bridge_at, put, simulate
 from tests.cluster.commands import Command, run
 
@@ -53,7 +57,9 @@ def batch_job(keep, steps):
 @pytest.mark.parametrize("is_late", [False, True])
 def test_a_neighbour_in_a_subfolder_is_sent_and_an_edit_of_it_is_no_rerun(keep, tmp_path, is_late):
     (tmp_path / "lib").mkdir()
-    (tmp_path / "lib/gains.py").write_text("def scaled(x): return 2 * x")
+    (tmp_path / "lib/gains.py").write_text(
+        "import threading\nL = threading.Lock()\ndef scaled(x): return L and 2 * x"
+    )
     line = "from lib.gains import scaled\n"
     late = WITH_HELPER.replace("    u = ", f"    {line}    u = ")
     (tmp_path / "edge.py").write_text(late if is_late else line + WITH_HELPER)
@@ -87,3 +93,11 @@ def test_the_objects_of_a_resumed_state_keep_their_types_and_get_the_recipes_cla
         client.job("edge").cancel()
     last = tailrace.open_results(tmp_path / "kept")["seen"].isel(step=-1)
     assert (last.since, last.is_high, last.reading, last.corner, last.is_float) == (0, True, 2, 2, True)
+
+
+def test_a_package_whose_text_was_copied_finds_its_data(tmp_path):
+    (tmp_path / "gain.txt").write_text("7")
+    source = b"from importlib.resources import files\nprint(files(__name__).joinpath('gain.txt').read_text())"
+    modules = OwnModules({"lab": Text(str(tmp_path / "__init__.py"), source)})
+    command = [sys.executable, "-c", "import pickle, sys; pickle.load(sys.stdin.buffer); import lab"]
+    assert subprocess.check_output(command, input=pickle.dumps(modules)) == b"7\n"

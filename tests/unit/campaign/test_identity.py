@@ -328,6 +328,7 @@ def test_every_public_way_to_a_virtual_array_is_marked():
 READING = {
     "through a function": "def get(name): return os.environ[name]\ndef f(x): return get('TEST_GAIN')",
     "by a joined name": "def get(n): return os.getenv(f'TEST_{n.upper()}')\ndef f(x): return get('gain')",
+    "by two parts": "def f(x, kind='TEST', name='GAIN'): return os.environ[f'{kind}_{name}']",
     "from a list": "NAMES = ['TEST_GAIN']\ndef f(x): return sum(float(os.environ[n]) for n in NAMES)",
     "a file": "PATH = FOLDER + '/gain.txt'\ndef f(x): return float(open(PATH).read())",
     "a file in a folder": "def f(x): return np.loadtxt(os.path.join(FOLDER, 'gain.txt'))",
@@ -339,6 +340,7 @@ def test_what_a_function_reads_from_outside_counts(tmp_path, monkeypatch, way):
     def version(name, gain):
         monkeypatch.setenv("TEST_GAIN", gain)
         monkeypatch.setenv("TEST_OTHER", name)
+        monkeypatch.setenv("_", name)
         (tmp_path / "gain.txt").write_text(gain)
         return submitted(tmp_path / name, f"import os\nFOLDER = {str(tmp_path)!r}\n{READING[way]}")
 
@@ -355,7 +357,8 @@ def test_a_log_that_a_function_appends_to_does_not_count(tmp_path):
     assert restart(old, submitted(tmp_path / "new", head)).origin
 
 
-def test_an_installed_helper_counts_by_its_text_until_its_version_changes(tmp_path, monkeypatch):
+@pytest.mark.parametrize("head", ["from lab import f", "def f(x):\n    import lab\n    return lab.f(x)"])
+def test_an_installed_helper_counts_by_its_text_until_its_version_changes(tmp_path, monkeypatch, head):
     def installed(gain, version):
         (info := tmp_path / f"{gain} {version}" / "site-packages" / f"lab-{version}.dist-info").mkdir(
             parents=True
@@ -366,7 +369,7 @@ def test_an_installed_helper_counts_by_its_text_until_its_version_changes(tmp_pa
         outside._distributions.cache_clear()
         with monkeypatch.context() as patches, mock.patch.dict(sys.modules):
             patches.syspath_prepend(info.parent)
-            return submitted(info.parent.parent / "recipe", "from lab import f")
+            return submitted(info.parent.parent / "recipe", head)
 
     old = installed(1, "1.0")
     assert "the installed package 'lab' has changed" in restart(old, installed(2, "1.0")).note
@@ -408,7 +411,7 @@ def test_a_threshold_after_a_slice_keeps_a_partial_state_that_was_cut_anew():
     assert not restore_sources.restore_source_of(3, watched(2, width=3), later, None, 5).origin
 
 
-def test_a_partial_state_of_format_1_goes_on_under_other_blocks_and_never_gives_numbers_that_it_lacked():
+def test_a_partial_state_of_format_1_goes_on_under_other_blocks_unless_a_whole_chunk_is_lacking():
     def sliced(width, split):
         return compiled(
             lambda x: tailrace.scan(lambda a, b: (a + b,) * 2, 0.0, x)[:, :width], split
@@ -420,7 +423,7 @@ def test_a_partial_state_of_format_1_goes_on_under_other_blocks_and_never_gives_
     rechunk = Rechunk(old.states, new.states, [0])
     rechunk.take(0, {slot.number: np.ones(slot.shape) for slot in old.states.slots})
     (chunk,) = dict(rechunk.states())[0].values()
-    assert (chunk[:18] == 1).all() and np.isnan(chunk[18:]).all()
+    assert (chunk[:18] == 1).all() and not chunk[18:].any()
     with pytest.raises(LookupError, match="only a part"):
         Rechunk(old.states, sliced(36, (2, 1)).states, [0, 1])
 
@@ -475,3 +478,32 @@ def test_a_file_counts_though_its_function_also_writes_a_log(tmp_path):
     old = submitted(tmp_path / "old", head)
     (tmp_path / "gain").write_text("2")
     assert not restart(old, submitted(tmp_path / "new", head)).origin
+
+
+@pytest.mark.parametrize(
+    "head",
+    [
+        "import os\ndef f(x): return np.load(os.path.dirname(__file__) + '/gain.npy')",
+        "import types\nC = types.SimpleNamespace(load_factor=2, log=LOG)\ndef f(x): return C.load_factor",
+    ],
+)
+def test_a_file_that_is_named_but_is_no_input_does_not_count(tmp_path, head):
+    def version(comment):
+        (log := tmp_path / "log").write_text(comment)
+        (path := tmp_path / "recipe.py").write_text(RECIPE.format(f"LOG = {str(log)!r}\n{head}") + comment)
+        return analysis_of(recipes.pack(runpy.run_path(str(path))["analyses"]))
+
+    assert restart(version("# One."), version("# Another.")).origin
+
+
+def test_a_large_file_counts_by_its_content_and_not_by_its_date(tmp_path, monkeypatch):
+    monkeypatch.setattr(outside, "HASHED_BYTES", 2)
+
+    def version(name, text):
+        (path := tmp_path / "gains").write_text(text)
+        os.utime(path, (len(name), len(name)))
+        return submitted(tmp_path / name, f"def f(x): return len(open({str(path)!r}).read())")
+
+    old = version("old", "12345")
+    assert restart(old, version("same", "12345")).origin
+    assert not restart(old, version("new", "54321")).origin

@@ -87,6 +87,8 @@ def test_only_a_clock_that_goes_on_from_the_checkpoint_shows_a_second_mistake(cl
         (5, range(10, 13), "a"),
         (5, range(5, 8), "b"),
         (9, range(9, 10), "b"),
+        (9, [9.1, 10.2], "b"),
+        (9, range(10, 13), "a"),
     ],
 )
 def test_the_times_of_the_runs_tell_a_wrong_first_step_without_any_state(first_step, times, follows):
@@ -143,3 +145,10 @@ def test_runs_that_only_the_directory_has_stay_the_latest():
     held = [Segment("a", 0, 20), Segment("b", 20, 40, "a", Clock((30, 40)))]
     saved = History([*held, Segment("d", 20, 60, "a", Clock((50, 60)))])
     assert restarted(History(lineage.merged_segments(saved, held)), 40).segments[-1].follows == "d"
+
+
+@pytest.mark.xfail(strict=True, reason="bug 1028")
+def test_a_restart_passes_over_a_mistaken_run_that_another_has_followed():
+    runs = [timed("a", 0, range(10), (10,)), timed("b", 0, range(10, 30), (10, 20))]
+    runs.append(timed("d", 20, range(30, 33), follows="b"))
+    assert restarted(History(runs), 10).segments[-1].follows == "a"

@@ -191,11 +191,13 @@ def _should_have_begun_at(history: History, segment: Segment, step: int) -> bool
     for other in history.segments:
         if other.run != segment.run and other.first_step < step and _can_restart(history, other, step):
             before = [each for each in _moments(history, other) if each.step < step]
-            if before and own[0].step < before[-1].step:
+            if before and own[0].step <= before[-1].step:
                 steps_between = step - before[-1].step + own[0].step - segment.first_step
                 longest = TIME_STEP_SLACK * steps_between * max(_time_step(own), _time_step(before))
+                # A true rollback that repeats the other run's last step gives it about the same time.
+                shortest = 0.0 if own[0].step < before[-1].step else _time_step(before) / 2
                 is_new_start = len(before) > 1 and own[0].time <= before[0].time
-                if longest and not is_new_start and 0 <= own[0].time - before[-1].time <= longest:
+                if longest and not is_new_start and shortest <= own[0].time - before[-1].time <= longest:
                     return True
     return False
 
