@@ -1,6 +1,6 @@
 # 901: Two joiners without a module fail a job's accepted steps
 
-State: partly fixed. Harm: lost. Found by the core tester.
+State: fixed. Harm: lost. Found by the core tester.
 
 This entry has the design for [905](905-sigterm-beside-unfit-workers.md) and [980](980-unfit-worker-never-tried-again.md) too.
 
@@ -19,9 +19,7 @@ so a joiner without ranks became a veteran without ever having tried.
 `scheduler/membership/fitness.py` benches an unfit worker as long as any other is left. So a pipeline fails only once every worker that stays has tried it. The pipelines are taken one at a time,
 from the highest priority down, so one that nobody can load does not keep an unfit worker on another.
 
-**What remains.** A job below the top priority still fails, with the load error as the reason, if two of the workers that it *started* beside cannot load it. That needs a job so small that it started
-on just the few workers which have its module, and then a move. Benching all the others would hand the higher jobs' capacity to it. To keep both promises, the placement would have to keep
-that one pipeline's partitions off serving workers. There was no time to try that.
+A job below the top priority that is failing already benches nobody, or the higher ones would be crowded onto the next worker to join.
 
 ## Test
 
@@ -29,9 +27,9 @@ that one pipeline's partitions off serving workers. There was no time to try tha
 
 ## Cost
 
-Each group of unfit workers that gets work takes one more epoch to find. A job of the top priority can bench all workers but one, and the status is then `degraded`.
+Each group of unfit workers that gets work takes one more epoch to find. A job of any priority can bench all workers but one, and the status is then `degraded`. See [982](982-lower-job-benches-workers.md).
 
 ## What did not work
 
-These were rejected on paper. Counting as a veteran only a worker that has loaded the program never blames a job, since such a worker is never unfit, and a low job could then bench most of a cluster.
+The first fix still blamed a lower job if two of the workers that it had started beside could not load it. That spared the higher jobs' capacity, but failed accepted steps, which matters more.
 Having every worker load every program would not find a missing module, because an executor loads only its own partitions' tasks.

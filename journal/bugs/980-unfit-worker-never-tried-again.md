@@ -12,7 +12,7 @@ Its load error was kept until the pipeline ended.
 
 ## Fix
 
-It serves terms like any benched worker, and its errors are forgotten when one ends. See [901](901-unfit-joiners-fail-steps.md).
+The unfit workers serve one common term, and their errors are forgotten when it ends. See [901](901-unfit-joiners-fail-steps.md).
 
 ## Test
 
@@ -20,8 +20,9 @@ It serves terms like any benched worker, and its errors are forgotten when one e
 
 ## Cost
 
-While the module is missing, each try takes two epochs: after 3, 9 and 27 s, and then every 45 s. A job that no worker can load is not tried again on those workers.
+While the module is missing, each try takes two epochs or more: after 3, 9 and 27 s, and then every 45 s. A job that no worker can load is not tried again on those workers.
 
 ## What did not work
 
+At first each unfit worker had its own term. With six of them and slow copies, a simulated cluster went through 37 epochs and had published only 18 steps.
 Sharing the terms of the workers that are benched for a cut was rejected on paper. Such a term would outlast the job, and keep a worker idle for no reason.

@@ -198,7 +198,7 @@ class Store(Machine):
             self._scheduler_link.tell_once(m.Accuse(self.view.epoch, suspects))
         elif self.leaving and self.suspects:
             self._scheduler_link.tell_once(m.Stalled(self.view.epoch))
-        for unfit in self.pipelines.unfit():
+        for unfit in self.pipelines.unfit() if self.running else ():  # A sealing scheduler would ignore it.
             self._scheduler_link.tell_once(unfit)
         if self.view.epoch and self.is_drained:
             self._scheduler_link.tell_once(m.Drained(self.view.epoch))

@@ -1,0 +1,28 @@
+# 982: A lower job's missing module keeps workers from the higher jobs
+
+State: open. Harm: promise. Found while fixing [901](901-unfit-joiners-fail-steps.md).
+
+## How it showed
+
+A worker that cannot load a job of a low priority is benched, and so does nothing for the higher ones either. In 0.5.0 that could bench any number of joiners, but at most one worker that had served for longer.
+Now it can be all but those that have the module. No step is lost. Installing the module, or cancelling the job, brings them back.
+
+## Cause
+
+A rank has one primary for all jobs, and a worker either serves or does not.
+
+## Fix
+
+None. The placement would have to keep just that pipeline's ranks and coordinators off the unfit workers. That helps only if the job reads few ranks, and there was no time to try it.
+
+## Test
+
+`test_workers_that_cannot_load_a_lower_job_still_work_for_a_higher_one` in `tests/simulated/recovery/test_benching.py` is an expected failure.
+
+## Cost
+
+The higher jobs have fewer workers meanwhile, and may skip steps.
+
+## What did not work
+
+Failing the lower job's steps instead was bug 901.
