@@ -200,7 +200,8 @@ class Bridge:
         with self._lock:
             if machine.closing:
                 raise ValueError("the bridge is closed")
-            self._copying = machine.position
+            # A signal handler may put a step in the middle of another put.
+            interrupted, self._copying = self._copying, machine.position
             receipt, reservation = machine.begin(checkpoint)
             try:
                 checked, lent = self._arguments.take_back(checked, reservation)
@@ -213,7 +214,7 @@ class Bridge:
                         )
                     else:  # With nothing to send, the step may be accepted at once.
                         machine.finish(receipt.step, timestamp, [])
-                    self._copying, receipt.hurry = None, shell.hurry
+                    self._copying, receipt.hurry = interrupted, shell.hurry
                     if wait or (wait is None and machine.session and machine.session.assignment.small):
                         wait_until = self._plan_wait(receipt, wait, began, starved)
             except BaseException:
@@ -221,7 +222,7 @@ class Bridge:
                 shell.send_after(0)
                 raise
             finally:
-                self._copying = None
+                self._copying = interrupted
         copied = reservation is not None
         del reservation, lent  # Their buffers may be wanted for another step while this thread waits.
         if starved:

@@ -91,6 +91,15 @@ def test_a_signal_handler_can_close_the_bridge_in_the_middle_of_a_put(client, th
     assert rank.returncode == 0
 
 
+def test_a_signal_handler_can_put_a_last_step_before_it_closes(client):
+    script = CLOSES_DURING_COPY.replace(
+        "    summary = ", "    Cut.fill = fill\n    bridge.put(dict(x=np.ones(size)))\n    summary = "
+    )
+    with client.start(script.format(then="sys.exit()"), 5) as rank:
+        assert sums(client)[:2] == [("ok", 5), ("lost", None)]
+    assert rank.returncode == 0
+
+
 def test_a_rank_without_standard_streams_ends_well(client):
     start = "import os; os.closerange(0, 3)" + START
     rest = "bridge.put({'x': np.ones(size)}); bridge.close(); assert os.stat(2) == os.stat(os.devnull)"

@@ -387,6 +387,16 @@ def test_an_alert_counts_until_its_replacement_has_a_value(priority):
     assert (room.metric("alert_fired"), room.metric("result_value")) == (1, 13)
 
 
+def test_the_metrics_drop_an_alert_that_has_ended_though_its_replacement_has_no_value():
+    room = Room()
+    room.put(alert(1))
+    room.news = {"jobs": [replace(room.job, id=1, first_step=1), room.job]}
+    room.wait(1)
+    assert room.metric("alert_fired") == 0
+    room.panel.finished_run = "run"
+    assert "\ntailrace_alert_fired{" not in generate_latest(SnapshotCollector(room.snapshot)).decode()
+
+
 def test_a_refused_replacement_leaves_the_banner_to_the_job_that_goes_on():
     room = Room()
     new = replace(room.job, id=1, state="refused", first_step=None, analyses=[], reason="it raises")

@@ -144,7 +144,7 @@ class Board:
         """The panels that speak for their names, to the banner and the metrics.
 
         Of the jobs that share a name, the one that began last serves it. But an earlier job's analysis counts
-        until its namesake has a value or, if it has none, until its own last result.
+        until its own last result, unless its namesake has a value before that.
         """
         run = self.status.run.id if self.status and self.status.run else ""
         begun = [job for job in self._jobs.values() if job.panels]
@@ -154,7 +154,7 @@ class Board:
             successors = {panel.analysis: panel for panel in job.panels}
             for panel in [each for each in serving if each.job == job.status.name]:
                 successor = successors.get(panel.analysis)
-                if successor.latest if successor else panel.ended:
+                if panel.ended or (successor and successor.latest):
                     serving.remove(panel)
             serving += job.panels
         return serving
