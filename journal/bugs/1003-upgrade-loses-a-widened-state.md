@@ -1,6 +1,6 @@
 # 1003: The upgrade erases states that follow the maximum of a quotient
 
-State: fixed. Harm: lost. Found by the tester of the language's fixes. The tester of the campaigns' fixes found it too, as 1026.
+State: partly fixed. Harm: lost. Found by the tester of the language's fixes. The tester of the campaigns' fixes found it too, as 1026.
 
 ## How it showed
 
@@ -23,15 +23,19 @@ was float64 then too, and stays so.
 ## Test
 
 The sample `float32-states-2` has both PODs and both scans, and is resumed with another level.
-`test_a_version_overrides_the_code_and_nothing_else` has both directions.
+`tests/unit/campaign/test_widened_states.py` has the types.
 
 ## Cost
 
-Such a PCA sees float32's range, as in 0.5.0 and as for the quotient itself. `was_single` follows arithmetic, extremes, indexing,
-windows and transforms. It does not follow an analyst's function or scan between the maximum and the POD. If that hands on the
-wider type, the POD still starts afresh, and says so. That was not tried.
+Such a PCA sees float32's range, as in 0.5.0 and as for the quotient itself, unless the analyst casts to float64. Of 136
+expressions, the type differed from 0.5.0's where `map`, `map_blocks`, a scan, or a join with a float32 array lay between the
+maximum and the PCA. The types there are not known to follow from the input's. Such a POD still starts afresh at the upgrade, and
+says so.
 
 ## What did not work
 
 Converting the saved basis was rejected on paper: the number of arrays in the state can differ between the two types. So was
 giving the maximum in float32 again, which would bring back 0 for `(phi / n).max()`.
+
+The first version overlooked `.astype("float64")`, which did nothing to a float64 maximum. A POD after it would have been
+narrowed, and its saved state erased. Comparing types with the installed 0.5.0 showed that.

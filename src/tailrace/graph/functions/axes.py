@@ -128,7 +128,9 @@ def _broadcast_to(_: Any, x: VirtualArray, shape: Any) -> VirtualArray:
         raise ValueError(f"a virtual array cannot have the empty shape {lengths}")
     # One short constant for each axis gives the result its shape, and none is as large as the result.
     spans = [np.zeros((length, *[1] * n), bool) for n, length in enumerate(lengths[::-1])]
-    spread = apply_elementwise(precision.spread, x.astype(x.dtype), *spans)
+    spread = apply_elementwise(
+        precision.spread, x.altered(step=precision.cast(x.expression, x.dtype)), *spans
+    )
     if x.static and timed:
         return spread.altered(timeline=replace(x.timeline, window=range(FOREVER)))
     return spread

@@ -53,9 +53,10 @@ def require_portable(dtype: np.dtype[Any]) -> None:
         )
 
 
-def cast(x: Expression, dtype: Any) -> Expression:
+def cast(x: Expression, dtype: Any, is_asked_for: bool = False) -> Expression:
+    """A cast that the analyst asked for stays in the expression wherever `was_single` must see it."""
     dtype = number_type(dtype)
-    if x.dtype == dtype and not x.weak:
+    if x.dtype == dtype and not (x.weak or (is_asked_for and was_single(x))):
         return x
     return Elementwise(methodcaller("astype", dtype), [x], dtype)
 

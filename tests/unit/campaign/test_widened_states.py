@@ -1,0 +1,41 @@
+"""Extremes that Tailrace 0.5.0 gave in float32 are float64 now, and the states that follow them go on."""
+
+import numpy as np
+import pytest
+
+from tailrace import derivative
+from tailrace.protocol.control.jobs import only_widens
+from tests.unit.harness import Simulation
+
+X = Simulation({"x": np.ones((3, 4, 4, 4), "f4")}, (2,))["x"]
+PEAK = (X / 3).max(3)
+OPEN = pytest.mark.xfail(strict=True, reason="bug 1003")
+
+
+@pytest.mark.parametrize(
+    ("y", "former"),
+    [
+        (PEAK, "f4"),
+        (np.roll(X * X, 1, 1).min(3), "f4"),
+        (np.roll(derivative(PEAK), 1, 1) - X[..., 0], "f4"),
+        (np.stack([PEAK, np.broadcast_to(PEAK[:, :1], PEAK.shape)], 1), "f4"),
+        (PEAK.window(2).max(1), "f4"),
+        ((X * X).max(3), "f8"),
+        ((PEAK * PEAK).max(1), "f8"),
+        (PEAK - PEAK.mean(1, keepdims=True), "f8"),
+        (PEAK.astype("f8"), "f8"),
+        (np.stack([PEAK, PEAK], 1, dtype="f8"), "f8"),
+        pytest.param(PEAK.map_blocks(np.sin), "f4", marks=OPEN),
+        pytest.param(np.concatenate([PEAK, X[..., 0]], 1), "f4", marks=OPEN),
+    ],
+    ids=lambda each: each if isinstance(each, str) else "",
+)
+def test_a_pod_gets_the_type_that_its_saved_basis_was_made_from(y, former):
+    assert (y.dtype, y.in_former_precision().dtype) == ("f8", former)
+
+
+def test_a_state_goes_on_into_wider_floats_and_never_into_narrower_ones():
+    single, double = "float64[2], complex64[4]", "float64[2], complex128[4]"
+    assert only_widens(single, double) and only_widens(single, single)
+    assert not only_widens(double, single)
+    assert not only_widens(single, "float64[2], complex128[5]")
