@@ -71,3 +71,15 @@ def test_ranks_of_two_simulations_form_no_run_together(cluster, client, monkeypa
             bridges[member, rank].close()
     results = job.results("u", timeout=PATIENCE_S)
     assert [next(results).value.tolist() for _ in range(2)] == [[served] * 2, [3 - served] * 2]
+
+
+@pytest.mark.xfail(strict=True, reason="bug 119")
+def test_ranks_of_two_simulations_that_were_started_by_hand_form_no_run_together(cluster, client):
+    """Rank 0 is of one simulation, and rank 1 of another."""
+    job = client.submit(lambda arrays: {"u": arrays["u"]}, name="by hand")
+    bridges = [tailrace.Bridge(cluster.address, rank=n, size=2, arrays=BLOCKS[n]) for n in range(2)]
+    is_one_run = all(bridge.wait_for_analysis(15) for bridge in bridges)
+    for bridge in bridges:
+        bridge.close()
+    job.cancel()
+    assert not is_one_run

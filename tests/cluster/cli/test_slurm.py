@@ -131,3 +131,12 @@ def test_of_two_jobs_that_start_together_one_carries_the_campaign_on(slurm, fold
     eventually(lambda: "FAILED" in slurm.jobs().values(), "a job that gives way")
     wait_for_recorded_steps(folder)
     assert sorted(slurm.jobs().values()) == ["FAILED", "RUNNING"]
+
+
+@pytest.mark.xfail(strict=True, reason="bug 339")
+def test_a_chain_goes_on_after_its_script_has_been_killed(slurm, folder):
+    first = start_chain(slurm, folder)
+    wait_for_recorded_steps(folder)
+    slurm.run("scancel", "--batch", "--signal=KILL", first)
+    eventually(lambda: slurm.jobs()[first] not in ("RUNNING", "COMPLETING"), "the job's end")
+    assert {"PENDING", "RUNNING"} & set(slurm.jobs().values())

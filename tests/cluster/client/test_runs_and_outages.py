@@ -3,6 +3,8 @@
 import json
 import os
 import signal
+import subprocess
+import sys
 from contextlib import contextmanager
 
 import numpy as np
@@ -179,3 +181,20 @@ def test_a_name_means_the_replacement_though_the_old_job_ends_later(cluster, cli
         eventually(lambda states=states: sorted(job.state for job in client.status().jobs) == states)
         assert [job.id for job in client.jobs()] == [old.id, new.id]
         gate.unlink(missing_ok=True)
+
+
+EXITS_WITH_1 = """
+import sys, numpy as np, tailrace
+bridge = tailrace.Bridge(sys.argv[1], rank=0, size=1, arrays={"u": tailrace.Block((2,), (0,), (2,), float)})
+assert bridge.wait_for_analysis()
+bridge.put({"u": np.ones(2)})
+sys.exit(1)
+"""
+
+
+@pytest.mark.xfail(strict=True, reason="bug 602")
+def test_a_rank_that_exits_with_an_error_code_outside_with_aborts_its_run(cluster, client):
+    with subprocess.Popen([sys.executable, "-c", EXITS_WITH_1, cluster.address]):
+        job = client.submit(field(client.arrays()))
+        assert len(list(job.results("u", timeout=PATIENCE_S))) == 1
+    assert job.aborted

@@ -9,6 +9,7 @@ from pathlib import Path
 import matplotlib.image
 import msgspec
 import numpy as np
+import pytest
 from playwright.sync_api import expect
 
 import tailrace
@@ -21,6 +22,7 @@ from tailrace.dashboard.server import link, serving
 from tailrace.dashboard.views.sheets import Viewpoint
 from tailrace.dashboard.views.values import summary
 from tailrace.protocol.arrays.labels import Labels
+from tailrace.recording import archive
 from tests.cluster.browser import PHONE, card, hover, open_page, point, saved_table
 from tests.cluster.commands import Command, run
 from tests.system import eventually
@@ -291,3 +293,11 @@ def test_a_recording_keeps_each_steps_own_unit_slice_and_shape(tmp_path):
         assert (waterfall.title, waterfall.y.values.tolist()) == (f"in {units}", [*range(*span)])
         assert waterfall.x.values[waterfall.counts > 0].tolist() == [first, first + 1]
         assert (f"before {first}" in sheet.left_out) == (first > 0)
+
+
+@pytest.mark.xfail(strict=True, reason="bug 613")
+def test_a_blank_picture_keeps_its_shape_in_a_recording_that_does_not_note_blank_rows(tmp_path, monkeypatch):
+    """Version 0.5.0 noted none."""
+    monkeypatch.setattr(archive, "_note_blank_rows", lambda *_: None)
+    record_job(tmp_path, Job("run", {"picture": ok([np.ones((2, 3)), np.full((3, 4), np.nan)])}))
+    assert Recording(tmp_path).sheet("recorded picture", Viewpoint(1)).plots[0].values.shape == (3, 4)

@@ -252,3 +252,25 @@ def test_a_local_cluster_ends_with_its_process_although_a_forked_child_lives_on(
         owner.stdout.readline()
         owner.kill()
         eventually(lambda: all(map(has_ended, processes)))
+
+
+@pytest.mark.xfail(strict=True, reason="bug 420")
+def test_the_memory_of_children_that_have_lost_their_parent_counts(cluster):
+    def spreads(step):
+        reader, writer = os.pipe()
+        if (parent := os.fork()) == 0:
+            parent = os.getpid()
+            for _ in range(6):
+                if os.fork() == 0:
+                    while os.getppid() == parent:
+                        time.sleep(0.01)
+                    _scratch = np.ones(100 << 20, np.uint8)
+                    time.sleep(6)
+                    break
+            os._exit(0)
+        os.waitpid(parent, 0)
+        os.close(writer)
+        return len(os.read(reader, 1))  # This waits until all of them have ended.
+
+    (result,) = results_of(cluster, spreads, steps=1)
+    assert "ran out of memory" in result.reason

@@ -178,3 +178,23 @@ def test_a_recipe_waits_for_its_own_slow_job_of_the_run_before_and_leaves_no_ste
     (job,) = campaign.placement.fed()
     assert job.by_name()["total"].past.origin.step == 8
     assert all(pipeline.past.is_whole for pipeline in job.pipelines)
+
+
+@pytest.mark.xfail(strict=True, reason="bug 862")
+def test_a_replacement_that_waits_beyond_its_runs_end_claims_no_later_step():
+    campaign = Campaign(0)
+    world, campaign.world.task_s = campaign.world, 0.001
+    campaign.propose()
+    first = Run(world, "first", 0, 0.2)
+    assert world.run(20, first.is_admitted)
+    first.stop = 4
+    world.pipeline_task_s[campaign.placement.jobs[0].by_name()["total"].id] = 2.0
+    first.put()
+    world.run(1)
+    campaign.propose()
+    world.run(1)
+    first.end(killed=False)
+    second = Run(world, "second", 5, 1.0)
+    assert world.run(300, second.is_admitted)
+    (job,) = campaign.placement.fed()
+    assert "left out" in job.by_name()["total"].past.note

@@ -105,3 +105,16 @@ def test_a_recalled_step_is_offered_again_though_a_later_one_has_begun(analysis,
     # The checker has not read job 200, for which alone some earlier steps were accepted.
     assert [each for each in story.finish() if each.step >= step] == []
     assert {got.status for got in reader.reading.results if got.step >= step} == {"ok"}
+
+
+@pytest.mark.xfail(strict=True, reason="bug 116")
+def test_no_step_is_accepted_for_its_sake_after_cancel_if_the_solver_holds_the_gil():
+    story = behind_an_alert(period_s=0.1, holds_gil=True)
+    story.simulation.halted = set(range(SIZE))
+    story.world.run(0.3)
+    story.cancel(200)
+    position = story.simulation.position
+    story.simulation.go_on()
+    used = finish(story)
+    accepted = {step for step, told in enumerate(verdicts(story)) if told == {"accepted"}}
+    assert {step for step in accepted if step >= position} <= used

@@ -551,3 +551,21 @@ def test_a_suspended_analysis_ends_once_the_silent_worker_with_its_pending_step_
         world.hung.clear()
         assert world.run(30, lambda: story.reader.done)
         assert {got.step for got in story.results if got.status == "lost"} <= set(first.closed[1].undelivered)
+
+
+@pytest.mark.xfail(strict=True, reason="bug 114")
+@pytest.mark.usefixtures("without_spare_cover")
+def test_the_last_steps_of_a_hung_analysis_outlive_the_crash_of_a_worker():
+    with tight_story(3.2) as story:
+        story.world.kill(close_beside_a_hang(story))
+        story.world.run(10)
+        story.world.hung.clear()
+        assert story.world.run(20, lambda: story.reader.done)
+    assert "lost" not in statuses(story.reader)
+
+
+@pytest.mark.xfail(strict=True, reason="bug 521")
+def test_a_higher_job_is_not_refused_for_the_lag_of_a_lower_one():
+    with tight_story(4, analysis="climb") as story:
+        refusal = refusal_of(story, 200, "climb", priority=1)
+    assert not refusal

@@ -263,3 +263,20 @@ def test_a_machine_that_is_cut_off_from_the_ranks_too_neither_publishes_nor_conf
     assert [got.value for got in local.reading.results] == [
         got.value for got in story.results[: len(local.reading.results)]
     ]
+
+
+@pytest.mark.xfail(strict=True, reason="bug 127")
+def test_the_death_of_ranks_is_noticed_although_they_held_the_gil_while_their_workers_left():
+    story = Story(holds_gil=True, period_s=1.0)
+    world, cluster, old = story.world, story.cluster, list(story.cluster.workers)
+    story.simulation.halted = set(range(SIZE))
+    world.run(2)
+    for _ in old:
+        cluster.add_worker()
+    world.run(1)
+    for node in old:
+        cluster.retire(node)
+    assert world.run(20, lambda: not any(node.alive for node in old))
+    for node in story.simulation.nodes:
+        world.kill(node)
+    assert world.run(LONG_S, lambda: story.aborted)

@@ -27,6 +27,7 @@ CORNER = Term(2, -2, Steps(), [Read("x", ((4, 5, 1),))], priority=1)
 MESH = Term(1, -1, Steps(), [Read("mesh", ((4, 8, 1),))])
 PEAK = Term(3, -3, Steps(), [Read("x", ((4, 8, 1),), summary=SummarySpec(LEVELS.pack(-1, 1)))])
 VALUES = np.arange(4, dtype="float32")
+LONG = 1 << 23
 STATIC = m.Key(m.Kind.PIECE, -1, 1)
 
 
@@ -386,8 +387,9 @@ def test_a_rank_holds_one_jobs_static_piece_at_a_time_and_cuts_it_again_when_ask
     deliver("new")
 
 
-def test_a_change_of_the_contract_replaces_one_buffer_at_a_time_and_a_peek_none(monkeypatch):
-    length, living, counts, allocate = 1 << 23, [], [], pages.allocate
+def watch_buffers(monkeypatch):
+    """Returns a function that sets what jobs read, the count at each allocation, and the buffers."""
+    living, counts, allocate = [], [], pages.allocate
 
     def watched(size_bytes):
         living.append(weakref.ref(buffer := allocate(size_bytes)))
@@ -405,11 +407,16 @@ def test_a_change_of_the_contract_replaces_one_buffer_at_a_time_and_a_peek_none(
                 task()
 
     monkeypatch.setattr(pages, "allocate", watched)
-    buffers = Buffers({"x": Block((length,), (0,), (length,), "float32")}, None)
-    read(length // 2)
-    read(length // 2, 10)
+    buffers = Buffers({"x": Block((LONG,), (0,), (LONG,), "float32")}, None)
+    return read, counts, living
+
+
+def test_a_change_of_the_contract_replaces_one_buffer_at_a_time_and_a_peek_none(monkeypatch):
+    read, counts, living = watch_buffers(monkeypatch)
+    read(LONG // 2)
+    read(LONG // 2, 10)
     assert counts == [1, 2, 3, 4]
-    read(length)
+    read(LONG)
     assert counts[4:] == [5] * 4
     assert sum(each() is not None for each in living) == 4
 
@@ -572,3 +579,19 @@ def test_a_turn_waits_after_a_ping_until_the_route_comes_or_the_worker_turns_out
         (dial,) = (action for action in rank.flush(0.0) if isinstance(action, Dial))
         rank.lose(dial.link, Ending.REFUSED)
     assert not rank.is_reaching_holders
+
+
+@pytest.mark.xfail(strict=True, reason="bug 507")
+def test_a_rank_holds_no_fifth_buffer_while_its_piece_grows(monkeypatch):
+    read, counts, _ = watch_buffers(monkeypatch)
+    read(LONG // 2)
+    read(LONG)
+    assert max(counts) == 4
+
+
+@pytest.mark.xfail(strict=True, reason="bug 503")
+def test_a_rank_votes_for_an_alerts_steps_while_it_works_out_the_cut_of_a_job_that_starts_later():
+    driven = Driven([PEAK])
+    later = replace(WHOLE, steps=Steps(10))
+    driven.hear("old", m.Assignment(1, 2, [PEAK, later]), Schedule(offers=[0, 1]))
+    assert any(1 in sent.message.yes for sent in driven.flush(m.RankStatus, deferred_tasks=False))

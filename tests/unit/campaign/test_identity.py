@@ -507,3 +507,9 @@ def test_a_large_file_counts_by_its_content_and_not_by_its_date(tmp_path, monkey
     old = version("old", "12345")
     assert restart(old, version("same", "12345")).origin
     assert not restart(old, version("new", "54321")).origin
+
+
+@pytest.mark.xfail(strict=True, reason="bug 307")
+def test_an_unchanged_function_without_source_goes_on_on_another_cluster():
+    add = "def f(old, new): return (old + new,) * 2"
+    assert restart(typed_in(add, 1), typed_in(add, 2)).origin

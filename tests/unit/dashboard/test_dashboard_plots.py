@@ -198,3 +198,20 @@ def test_a_place_is_global_or_says_that_it_is_not():
 )
 def test_a_coordinate_has_the_digits_that_tell_it_from_its_neighbours(at, text):
     assert summary(Alert(True, 1, 9.0, (3,), (True,), coords={"r": at})).endswith(f"r = {text}")
+
+
+@pytest.mark.xfail(strict=True, reason="bug 606")
+def test_an_alert_on_a_windows_mean_of_a_transposed_array_has_no_ring_on_another_cell():
+    def analyses(arrays):
+        x = arrays["x"]
+        turned = x.transpose(0, 2, 1).window(2).mean(axis=1)
+        return {"plain": tailrace.alert(x, above=1), "turned": tailrace.alert(turned, above=1)}
+
+    field = np.zeros((2, 64, 64))
+    field[:, 3, 5] = 9
+    picture = past(field[1], Legend(origin=((0, 0, 64, 1), (1, 0, 64, 1)), grids=GRID))
+    marks = {
+        name: compose(picture, Viewpoint(), [past(results[1].value, Legend(grids=GRID))]).plots[0].marks
+        for name, results in tailrace.evaluate(analyses, {"x": field}).items()
+    }
+    assert marks["plain"] and marks["turned"] in ([], marks["plain"])

@@ -2,6 +2,7 @@
 
 import pickle
 import sys
+from contextlib import suppress
 from dataclasses import dataclass
 from functools import partial
 from importlib import import_module
@@ -181,3 +182,14 @@ def test_a_table_that_a_module_fills_itself_is_no_setting(text, tmp_path, monkey
     del sys.modules["own_table"]
     assert pickle.loads(sent)() == 2
     del sys.modules["own_table"]
+
+
+@pytest.mark.xfail(strict=True, reason="bug 813")
+def test_a_computed_setting_reaches_the_workers_or_is_refused(tmp_path, monkeypatch):
+    (tmp_path / "computed.py").write_text("LEVEL = abs(-1)\ndef above(x):\n    return x > LEVEL\n")
+    monkeypatch.syspath_prepend(tmp_path)
+    (module := import_module("computed")).LEVEL = 5
+    sent = bytecode.dumps(frozen(module.above))
+    del sys.modules["computed"]  # As on a worker, it is imported afresh.
+    with suppress(ValueError):
+        assert not pickle.loads(sent)(3)

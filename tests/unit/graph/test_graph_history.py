@@ -261,3 +261,10 @@ def test_the_warm_up_of_a_window_does_not_hide_a_new_clock():
 def test_memory_is_reserved_for_a_joined_step_and_for_its_chunks():
     spec = large(lambda x: x.apply(np.max, shape=(), dtype="float32"))
     assert max(spec.scratch_bytes.values()) >= (15 + 16) * 48e6
+
+
+@pytest.mark.xfail(strict=True, reason="bug 220")
+def test_a_time_average_begins_afresh_on_a_new_clock_that_passes_the_old_one_at_once():
+    values, times = np.array([100.0, 100, 1, 1, 1]), [3, 4, 0, 10, 20]
+    results = evaluate(lambda arrays: {"mean": time_average(arrays["x"])}, {"x": values}, times)["mean"]
+    assert results[-1].value == pytest.approx(1)

@@ -167,3 +167,9 @@ def test_copies_and_masks_of_the_coordinates_never_meet_a_flipped_array_by_posit
     assert np.isfinite(SIM.values(f(X, X.coords["r"]))[0]).all()
     with pytest.raises(ValueError, match="coordinates"):
         f(np.flip(X, "r"), X.coords["r"])
+
+
+@pytest.mark.xfail(strict=True, reason="bug 218")
+def test_a_derivative_of_a_scaled_derivative_is_right_after_a_skip():
+    sim = Simulation({"x": np.arange(8.0)[:, None] ** 2})
+    np.testing.assert_allclose(sim.values(derivative(3 * derivative(sim["x"])), skipped={3}), 6)

@@ -109,3 +109,9 @@ def test_the_bits_of_a_sum_do_not_depend_on_what_other_jobs_read(monkeypatch, to
     alone, piece, whole = sim.values(analysis), sim.piece, sim.compile(sim["x"]).reads
     monkeypatch.setattr(sim, "piece", lambda reads, *rest: piece(whole[int(reads[0].box[0][0] > 0)], *rest))
     assert sim.values(analysis) == alone
+
+
+@pytest.mark.xfail(strict=True, reason="bug 1007")
+def test_a_window_of_a_quotient_needs_no_more_memory_than_its_float32_steps():
+    carried = SIM.compile((X / 3).window(4).max((1, 2, 3))).state_bytes
+    assert sum(carried.values()) <= 1.01 * PLAIN.nbytes

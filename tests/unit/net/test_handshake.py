@@ -34,3 +34,10 @@ def test_a_scheduler_answers_to_its_address_and_to_its_role(meant):
 def test_a_proof_that_is_passed_on_to_another_process_is_refused(meant, names):
     with pytest.raises(ClusterError):
         relay(meant, names)
+
+
+@pytest.mark.xfail(strict=True, reason="bug 402")
+def test_a_proof_for_a_plain_address_is_no_good_at_another_scheduler():
+    """One who has only `tcp://host:port` names just "scheduler", and every scheduler answers to that."""
+    with pytest.raises(ClusterError):
+        relay("scheduler", ["tcp://spare:3", "scheduler"])

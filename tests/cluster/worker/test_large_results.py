@@ -1,0 +1,47 @@
+"""A worker's memory beside large results whose size nobody has declared."""
+
+import threading
+from contextlib import suppress
+
+import dask
+import numpy as np
+import psutil
+import pytest
+
+import tailrace
+from tests.cluster.playing import run
+
+LIMIT_BYTES = 500_000_000
+
+
+def memory_bytes(worker):
+    total_bytes = 0
+    for pid in worker.pids:
+        with suppress(psutil.Error):
+            total_bytes += psutil.Process(pid).memory_full_info().pss
+    return total_bytes
+
+
+@pytest.mark.xfail(strict=False, reason="bug 406")
+def test_a_worker_stays_within_its_limit_beside_several_results_of_no_declared_size():
+    """The peak is brief, so a sample can miss it."""
+    samples, done = [], threading.Event()
+
+    def sample():
+        while not done.wait(0.02):
+            samples.extend(map(memory_bytes, cluster.workers))
+
+    with (
+        tailrace.LocalCluster(2, memory_limit=LIMIT_BYTES) as cluster,
+        tailrace.Client(cluster.address) as client,
+        run(cluster, {"x": np.ones((6, 1500))}, {"x": (1,)}) as ranks,
+    ):
+        x = client.array("x")
+        client.submit({f"a{n}": x.map(dask.delayed(lambda x, n=n: np.outer(x, x + n))) for n in range(6)})
+        threading.Thread(target=sample, daemon=True).start()
+        try:
+            ranks.put(6)
+        finally:
+            done.wait(3)
+            done.set()
+    assert max(samples) <= LIMIT_BYTES
