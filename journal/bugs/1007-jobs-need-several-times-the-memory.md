@@ -27,6 +27,8 @@ are leased again, and warm up after a restart while the state goes on.
 `test_a_large_past_that_feeds_no_scan_is_leased_beside_one_that_does` in `test_earlier_lags.py`. The stencil's memory test no
 longer shields its stencil from the widening. It counts pieces in the type of the result, and runs in both types.
 
+For what remains, `test_a_window_of_a_quotient_needs_no_more_memory_than_its_float32_steps` in `tests/unit/graph/test_precision.py` is expected to fail.
+
 ## Cost
 
 The lag of 20 needs 325 MB again, and a window of 20 needs 315 MB, as in 0.5.0. The window of a quotient needs 1,524 MB, since it

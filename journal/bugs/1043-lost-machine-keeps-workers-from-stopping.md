@@ -20,6 +20,8 @@ The manual and the upgrade step say so too. After `tailrace give-up` the tester'
 
 `test_it_leaves_once_the_silent_taker_is_known_to_be_dead` in `tests/simulated/recovery/test_leaving.py`.
 
+For what remains, `test_workers_stop_after_the_run_although_another_is_silent_for_good` in `tests/simulated/recovery/test_lost_workers.py` is expected to fail.
+
 ## Cost
 
 None.

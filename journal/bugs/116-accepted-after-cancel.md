@@ -1,6 +1,6 @@
 # 116: Steps are accepted for a job that has been cancelled
 
-State: fixed. Harm: wrong. Found by the record tester.
+State: partly fixed. Harm: wrong. Found by the record tester.
 
 ## How it showed
 
@@ -23,6 +23,9 @@ The same goes for steps that are under recall just as a rank leaves or a worker 
 ## Test
 
 `tests/simulated/jobs/test_cancelling.py`.
+
+For what remains, `test_no_step_is_accepted_for_its_sake_after_cancel_if_the_solver_holds_the_gil` in `tests/simulated/jobs/test_cancelling.py` is expected to fail.
+It has the solver that holds the GIL. The scheduler's crash during `cancel` has no test of this kind, and was not checked again.
 
 ## Cost
 

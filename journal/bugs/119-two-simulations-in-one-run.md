@@ -29,6 +29,8 @@ A launch with fewer processes than the simulation has ranks gives no name, so a 
 
 `tests/cluster/bridge/test_launch.py`. Under MPICH and under Open MPI, the case's two simulations were analysed one after the other, with no mixed result.
 
+For what remains, `test_ranks_of_two_simulations_that_were_started_by_hand_form_no_run_together` in `tests/cluster/bridge/test_launch.py` is expected to fail.
+
 ## Cost
 
 A simulation made of several launches, each with at least as many processes as there are ranks, now waits until it is given `TAILRACE_SIMULATION`. The status says so.

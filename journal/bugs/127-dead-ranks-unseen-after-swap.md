@@ -20,6 +20,9 @@ A worker's `Report` names the ranks whose links have closed, and `Install` hands
 
 `test_the_death_of_ranks_is_noticed_although_the_workers_that_saw_it_leave` in `tests/simulated/recovery/test_evidence.py`, which fails without the fix. The case passes.
 
+For what remains, `test_the_death_of_ranks_is_noticed_although_they_held_the_gil_while_their_workers_left` in `tests/simulated/recovery/test_evidence.py` is expected to fail.
+It has the ranks that hold the GIL, and not the raw `clone`.
+
 ## Cost
 
 A report and an install may list ranks.

@@ -17,3 +17,4 @@ None.
 ## Test
 
 None. Five runs of the case side by side, at a load of about 35 on 32 cores, all had a longest gap of 25.0 or 25.1 s, which is one step. That is no proof of a cure.
+No test is marked as expected to fail: the cause is not known, and the one showing took minutes and came by chance.

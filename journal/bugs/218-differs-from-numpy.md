@@ -29,6 +29,9 @@ still reports it, and ends at the refusal.
 `tests/unit/graph/test_mistakes.py` and `tests/unit/graph/test_precision.py`. An older test drew fixed numbers from Dask's global
 generator, and now has a seed.
 
+For what remains, `test_a_derivative_of_a_scaled_derivative_is_right_after_a_skip` in `tests/unit/graph/test_mistakes.py` is expected to fail.
+It shows the maths between two derivatives, which gives 4.5 and 9 for 6 after a skip.
+
 ## Cost
 
 A program that draws fixed numbers from a global generator inside `map` must use a seeded one.

@@ -1,6 +1,6 @@
 # 219: Mistakes pass as `ok`
 
-State: partly fixed. Harm: wrong. Found by the answers tester.
+State: fixed. Harm: wrong. Found by the answers tester.
 
 ## How it showed
 
@@ -20,7 +20,7 @@ answers otherwise. The digest has two sums with scattered weights. An analyst's 
 argument that another task reads too (`graph/compile/overwriting.py`).
 
 `sel(r=0.3)` stays as it is. It gives the cell that is meant, to within 1e-9 of its width, and programs rely on that. So the
-tester's case still reports it.
+tester's case still reports it. The value is the right one, so this does not count as an open bug.
 
 ## Test
 

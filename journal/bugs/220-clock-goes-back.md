@@ -27,6 +27,9 @@ says.
 
 `test_a_new_clock_leaves_the_other_scans_their_steps_and_gives_them_no_failed_one` in `tests/unit/graph/test_graph_history.py`.
 
+For what remains, `test_a_time_average_begins_afresh_on_a_new_clock_that_passes_the_old_one_at_once` in `tests/unit/graph/test_graph_history.py` is expected to fail.
+It has case (a).
+
 ## Cost
 
 Beside other scans, an average begins with the new clock's second step.

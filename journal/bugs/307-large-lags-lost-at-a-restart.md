@@ -25,6 +25,9 @@ or window of which one rank's chunk exceeds 2 GiB is not saved.
 `test_a_scan_misses_no_step_at_a_restart` in `tests/unit/campaign/test_earlier_lags.py`, with nine kinds of input. An older test
 asserted that a large lag is not saved, and now asserts that only where no scan needs it.
 
+For what remains, `test_an_unchanged_function_without_source_goes_on_on_another_cluster` in `tests/unit/campaign/test_identity.py` is expected to fail.
+It has the function without source, and not the lag of 2 GiB.
+
 ## Cost
 
 Such an analysis keeps one more copy of the field for each step of its lag, on two workers and in each saved state. That holds for

@@ -13,7 +13,7 @@ Values went through `np.asarray` and a cast to text. xarray reads an integer wit
 ## Fix
 
 A record is stored as the text of its numbers. A masked element is missing in recordings, and NaN in tables, summaries and metrics. A large integer never goes into a variable of floats, and `open_results` reads it exactly, as a Python object if the variable has gaps.
-A flag is still False at a step without a value, and a test for that is expected to fail.
+A flag is still False at a step without a value, and `test_a_step_without_a_value_has_a_flag_that_is_neither_true_nor_false` is expected to fail.
 
 ## Test
 

@@ -20,6 +20,8 @@ A chain still ends silently if its script is killed outright, because a link que
 
 `test_of_two_jobs_that_start_together_one_carries_the_campaign_on` in `tests/cluster/cli/test_slurm.py`.
 
+For what remains, `test_a_chain_goes_on_after_its_script_has_been_killed` in `tests/cluster/cli/test_slurm.py` is expected to fail.
+
 ## Cost
 
 None that was measured.

@@ -20,6 +20,8 @@ The proof covers a name. A worker's is its advertised address. A scheduler's is 
 
 `tests/unit/net/test_handshake.py` relays the bytes between two ends.
 
+For what remains, `test_a_proof_for_a_plain_address_is_no_good_at_another_scheduler` in `tests/unit/net/test_handshake.py` is expected to fail.
+
 ## Cost
 
 None measured.

@@ -25,9 +25,13 @@ Memory is looked at once a second, and the results of unknown size may take the 
 The two tests of `later_steps_wait` in `tests/unit/executor/test_runner.py`, `test_large_results_are_charged_to_the_workers_that_may_come_to_hold_them` in `tests/unit/scheduler/test_budget.py`,
 and `test_large_results_of_no_declared_size_get_room_by_priority` in `tests/unit/worker/test_results.py`.
 
+For what remains, `test_a_worker_stays_within_its_limit_beside_several_results_of_no_declared_size` in `tests/cluster/worker/test_large_results.py` is expected to fail.
+The peak is sampled and can be missed, so the mark is not strict. It was 673 MB in the first run.
+
 ## Cost
 
-With results of over 4 MiB, a step begins only once the scheduler has heard of the last commit. So those steps no longer overlap, and they pause while the scheduler is away.
+With results of over 4 MiB, a step begins only once the last one is known to be committed. So those steps no longer overlap.
+They go on while the scheduler is away, since the root then announces the commits: see [971](971-results-pile-up-without-scheduler.md).
 
 ## What did not work
 

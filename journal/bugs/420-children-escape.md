@@ -1,6 +1,6 @@
 # 420: An analysis' children escape the limit, and outlive their job
 
-State: fixed. Harm: promise. Found by the stress tester.
+State: partly fixed. Harm: promise. Found by the stress tester.
 
 ## How it showed
 
@@ -18,6 +18,9 @@ Twice a second a thread adds up the descendants' private memory, which counts as
 ## Test
 
 `test_the_memory_of_children_counts` and `test_children_end_with_their_job_and_with_their_worker` in `tests/cluster/worker/test_ordinary_process.py`. The case passes.
+
+For what remains, `test_the_memory_of_children_that_have_lost_their_parent_counts` in `tests/cluster/worker/test_ordinary_process.py` is expected to fail.
+Six orphans of 100 MB each outlast a limit of 500 MB in it.
 
 ## Cost
 

@@ -22,6 +22,9 @@ A rank also keeps the layout of every combination of jobs that it has cut, which
 
 `test_a_change_of_the_contract_replaces_one_buffer_at_a_time_and_a_peek_none` in `tests/unit/bridge/test_rank.py` counts the living buffers.
 
+For what remains, `test_a_rank_holds_no_fifth_buffer_while_its_piece_grows` in `tests/unit/bridge/test_rank.py` is expected to fail.
+It shows the fifth buffer.
+
 ## Cost
 
 A sixty-fourth of each buffer, and 1 MiB at most, but never beyond `buffer_bytes`.

@@ -14,6 +14,11 @@ The copy alone needs about 10 ms of a core, and the rank gets a sixtieth of one.
 
 None. The kernel's share has none.
 
+## Test
+
+`test_put_keeps_its_bound_on_a_core_with_60_busy_processes` in `tests/cluster/bridge/test_busy_core.py` is expected to fail.
+A fast copy can fit into one turn on the core, so the mark is not strict.
+
 ## What did not work
 
 Telling the two apart by the thread's time in the run queue was considered, and not built. A thread that waits for the GIL wakes every 5 ms, so on a busy core it queues as well.

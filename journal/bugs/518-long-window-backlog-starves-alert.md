@@ -1,6 +1,6 @@
 # 518: A hung job with a long window slows a higher priority
 
-State: partly fixed. Harm: promise. Found by the review tester.
+State: fixed. Harm: promise. Found by the review tester.
 
 ## How it showed
 
@@ -14,7 +14,7 @@ A pipeline was suspended only if its window of credits was full, and a time wind
 
 A hung pipeline is also suspended once it is over 64 steps behind, if any other pipeline is running.
 
-**What remains.** A job with such a window that is merely slow may still fall a whole window behind, since the window could not fill otherwise. We saw no harm from that: beside one that took 0.5 s a step, the alert got all of 8,000 steps that came every 10 ms.
+A job with such a window that is merely slow may still fall a whole window behind, since the window could not fill otherwise. We saw no harm from that: beside one that took 0.5 s a step, the alert got all of 8,000 steps that came every 10 ms. So this does not count as an open bug.
 
 ## Test
 

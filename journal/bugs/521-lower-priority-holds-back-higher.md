@@ -29,6 +29,9 @@ On slow links a higher job that needs elements waits behind a lower one's tile t
 Three tests asserted the refusal. They now demand that the higher job gets its steps: `test_a_higher_job_gets_its_steps_beside_the_lag_of_an_earlier_one`,
 `test_a_higher_job_starts_though_an_earlier_one_leaves_it_few_buffers` and `test_a_higher_job_takes_the_room_of_a_lower_one_where_there_is_room_for_only_one`.
 
+For what remains, `test_a_higher_job_is_not_refused_for_the_lag_of_a_lower_one` in `tests/simulated/jobs/test_memory.py` is expected to fail.
+It has the refusal, and not the two delays.
+
 ## Cost
 
 A running job may get no more steps once a higher one comes. An endless loop at a high priority takes half of a core from the next one, until it is cancelled.

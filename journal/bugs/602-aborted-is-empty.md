@@ -22,6 +22,8 @@ The coordinator's answer that ends the results now says why the run was aborted,
 
 `test_a_job_knows_that_its_run_was_aborted_unread_and_without_the_scheduler` in `tests/cluster/client/test_runs_and_outages.py`.
 
+For what remains, `test_a_rank_that_exits_with_an_error_code_outside_with_aborts_its_run` in `tests/cluster/client/test_runs_and_outages.py` is expected to fail.
+
 ## Cost
 
 A field in `Records`. Asking a job that runs costs a round trip to a worker, and so needs an open client.

@@ -1,6 +1,6 @@
 # 606: An alert's ring is on the wrong cell
 
-State: fixed. Harm: wrong. Found by the dashboard's tester.
+State: partly fixed. Harm: wrong. Found by the dashboard's tester.
 
 ## How it showed
 
@@ -16,11 +16,14 @@ A ring is placed by index only if the index has an entry for every axis of the g
 
 Reading showed a relative. A picture of a rolled array was drawn on the simulation's indices as if it had not been rolled. Its schema now gives that axis no range.
 
-**Known from reading, and not fixed:** an alert on a window's mean of a transposed array has every axis, in another order, and nothing in its value says so.
+**What remains:** an alert on a window's mean of a transposed array has every axis, in another order, and nothing in its value says so.
 
 ## Test
 
 `test_an_alert_whose_index_lacks_a_reduced_axis_has_no_ring` in `tests/unit/dashboard/test_dashboard_plots.py`, and `test_a_rolled_axis_is_not_described_as_a_range_of_the_simulations_indices` in `tests/cluster/client/test_results.py`.
+
+For what remains, `test_an_alert_on_a_windows_mean_of_a_transposed_array_has_no_ring_on_another_cell` in `tests/unit/dashboard/test_dashboard_plots.py` is expected to fail.
+It confirms what reading showed: the ring's two coordinates are swapped.
 
 ## Cost
 

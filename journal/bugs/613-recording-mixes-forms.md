@@ -1,6 +1,6 @@
 # 613: The page of a recording mixes units, slices and shapes
 
-State: fixed. Harm: wrong. Found by the dashboard's tester.
+State: partly fixed. Harm: wrong. Found by the dashboard's tester.
 
 ## How it showed
 
@@ -19,6 +19,9 @@ A series is kept by its title, which has the unit. A curve keeps a waterfall for
 ## Test
 
 `test_a_recording_keeps_each_steps_own_unit_slice_and_shape` in `tests/cluster/dashboard/test_dashboard_recording.py`.
+
+For what remains, `test_a_blank_picture_keeps_its_shape_in_a_recording_that_does_not_note_blank_rows` in `tests/cluster/dashboard/test_dashboard_recording.py` is expected to fail.
+It records as today, but without the attribute.
 
 ## Cost
 

@@ -39,6 +39,8 @@ Overfull stores are now excused only after losses on two machines (see [408](408
 The last three rows are from an earlier draft of the draws. The new checks also found [830](830-drained-worker-unheard.md), a gap in the first fix of 104,
 and a last worker that left while the scheduler was still calling a new one back.
 
+What remains is a check that some seeds leave out, and not a known fault of the product, so no test is marked for it.
+
 ## Cost
 
 A maintenance seed takes about 4 s.

@@ -23,6 +23,8 @@ or imported inside the function. In `evaluate`, a call that was written before t
 
 `test_a_setting_that_the_workers_would_not_have_is_refused` in `tests/unit/graph/test_freezing.py`.
 
+For what remains, `test_a_computed_setting_reaches_the_workers_or_is_refused` in `tests/unit/graph/test_freezing.py` is expected to fail.
+
 ## Cost
 
 None that was measured.

@@ -18,6 +18,9 @@ A state's step is cut off at its run's end. That needs the run's end to be at ha
 
 `test_a_replacement_that_the_run_never_reaches_claims_no_later_step` in `tests/cluster/campaign/test_batch_jobs.py`.
 
+For what remains, `test_a_replacement_that_waits_beyond_its_runs_end_claims_no_later_step` in `tests/simulated/jobs/test_campaigns.py` is expected to fail.
+There, a state that ends with step 3 claims to be good up to 7, and a restart at 5 says nothing of step 4.
+
 ## Cost
 
 None that was measured.

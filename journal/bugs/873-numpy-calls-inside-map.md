@@ -21,6 +21,8 @@ indexing.
 
 `test_numpy_calls_inside_map_give_numpys_answer` in `tests/unit/graph/test_mistakes.py`.
 
+For what remains, `test_an_integer_and_a_list_with_a_slice_between_them_index_as_in_numpy_inside_map` there is expected to fail.
+
 ## Cost
 
 None that was measured.
