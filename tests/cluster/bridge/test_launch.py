@@ -78,7 +78,7 @@ def test_ranks_of_two_simulations_that_were_started_by_hand_form_no_run_together
     """Rank 0 is of one simulation, and rank 1 of another."""
     job = client.submit(lambda arrays: {"u": arrays["u"]}, name="by hand")
     bridges = [tailrace.Bridge(cluster.address, rank=n, size=2, arrays=BLOCKS[n]) for n in range(2)]
-    is_one_run = all(bridge.wait_for_analysis(15) for bridge in bridges)
+    is_one_run = all(bridge.wait_for_analysis(PATIENCE_S) for bridge in bridges)
     for bridge in bridges:
         bridge.close()
     job.cancel()
