@@ -20,4 +20,4 @@ That thread has a stack of 64 MiB, which is added to the limit. Python threads t
 
 ## Cost
 
-A task cannot use more than 64 MiB of stack. Threads that a C library starts still follow `ulimit -s`.
+A task could not use more than 64 MiB of stack, until [bug 1106](1106-large-stack-frame-crashes.md). Threads that a C library starts still follow `ulimit -s`.

@@ -29,9 +29,10 @@ UNTOUCHED_BYTES = 104 << 20
 
 The kernel limits address space, of which BLAS and thread stacks reserve more than they use.
 """
-TASK_STACK_BYTES = 64 << 20
+TASK_STACK_BYTES = min(max(64 << 20, resource.getrlimit(resource.RLIMIT_STACK)[0]), 4 << 30)
+"""The stack of the thread that runs the tasks follows `ulimit -s`, and is added to the limit."""
 STACK_BYTES = 8 << 20
-"""The stacks of the thread that runs the tasks, and of those that it starts.
+"""The stacks of the threads that a task starts.
 
 They count against the limit whole, so they cannot follow `ulimit -s`, which sites set to gigabytes.
 """
@@ -51,6 +52,23 @@ class MemoryLimit:
         self._activity, self._applied_bytes = activity, -1
         self._base_bytes: int = psutil.Process().memory_info().data + TASK_STACK_BYTES + UNTOUCHED_BYTES
         self._site_bytes, self._hard_bytes = resource.getrlimit(resource.RLIMIT_DATA)
+        self._has_sufficed = False
+
+    def calls_for_a_new_process(self) -> bool:
+        """After each step: whether it ran out of something that may have leaked.
+
+        A process that is far from full, and has yet to get through a step, is no worse than a new one.
+        """
+        if not failures.shortage.is_set():
+            self._has_sufficed = True
+            return False
+        failures.shortage.clear()
+        if self._has_sufficed:
+            return True
+        with suppress(OSError):  # It may have no file left to find that out with.
+            taken_bytes: int = psutil.Process().memory_info().data - self._base_bytes
+            return taken_bytes > self._applied_bytes // 2
+        return True
 
     def follow(self) -> None:
         if (limit_bytes := self._activity.limit_bytes()) != self._applied_bytes:
@@ -124,7 +142,7 @@ def _run_tasks(
                 if type(outputs[-1][0]) is tasks.Finished:
                     before, cpu_ns = cpu_ns, time.process_time_ns()
                     activity.charge(cpu_ns - before)
-                    if failures.shortage.is_set():
+                    if limit.calls_for_a_new_process():
                         activity.mark(IDLE)
                         os._exit(SPOILED_STATUS)
     activity.step_down()

@@ -59,6 +59,8 @@ That is their results, and what their values for other workers take beyond the c
 
 SPENT = -1
 """Among the values for another worker, in the place of a task's number: the step's `spent_ticks`."""
+LEAST_SPENT_TICKS = 0.1
+"""Less is not worth sending."""
 
 Emitted: TypeAlias = list[tuple[Output, Payload]]
 _Arrival: TypeAlias = tuple[int, int, int]
@@ -68,9 +70,9 @@ _Arrival: TypeAlias = tuple[int, int, int]
 class Stopwatch(Protocol):
     """Times the step that is being worked on, for its deadline."""
 
-    def count_from(self, spent_ticks: int) -> None: ...
+    def count_from(self, spent_ticks: float) -> None: ...
 
-    def spent_ticks(self) -> int: ...
+    def exact_ticks(self) -> float: ...
 
 
 @dataclass(slots=True)
@@ -105,7 +107,7 @@ class _Step:
     opened: dict[int, packing.PackedState] = field(default_factory=dict)
     """By partition: the packed state that it started from, until the new state is packed."""
     remark: str = ""
-    spent_ticks: int = 0
+    spent_ticks: float = 0
     """The longest chain of work that has led to here, on any workers. Waiting for inputs does not count."""
 
 
@@ -347,10 +349,10 @@ class Runner:
             if out_of_time():
                 break
         if self._stopwatch:
-            step.spent_ticks = self._stopwatch.spent_ticks()
+            step.spent_ticks = self._stopwatch.exact_ticks()
         if not step.ready:
             for worker in list(step.outbox):
-                if step.spent_ticks:
+                if step.spent_ticks >= LEAST_SPENT_TICKS:
                     step.outbox[worker][SPENT] = step.spent_ticks
                 values = packing.pack(step.outbox.pop(worker), "a value that goes to another worker")
                 self._emit(Value(self._load.epoch, step.number, worker), values)

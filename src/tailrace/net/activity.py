@@ -7,11 +7,13 @@ so an executor runs its tasks in a thread that it can replace: a new one starts 
 import mmap
 import os
 import threading
+import time
 import weakref
 from collections import deque
 from contextlib import suppress
 
 from tailrace.net.system.memfd import memfd
+from tailrace.protocol.state_machine import TICK_S
 
 IDLE = -1
 LOADING = -2
@@ -47,6 +49,8 @@ class Activity:
         self._words = memoryview(mmap.mmap(self.fd, _SIZE_BYTES)).cast("q")
         self._recent: deque[int] = deque(maxlen=COSTED_STEPS)
         self._promotions = self._scheduled_ns = 0
+        self._ticks_by_clock = 0.0
+        """When the marked step's work would have begun, had it been done in one stretch."""
         if fd is None:
             self.mark(LOADING)
 
@@ -59,9 +63,14 @@ class Activity:
             self.count_from(0)
             self._words[_STEP] = step
 
-    def count_from(self, spent_ticks: int) -> None:
+    def count_from(self, spent_ticks: float) -> None:
         """Notes for how many of the stores' ticks the marked step has been worked on already."""
-        self._words[_BEGAN_AT] = self._words[_TICKS] - spent_ticks
+        self._words[_BEGAN_AT] = self._words[_TICKS] - int(spent_ticks)
+        self._ticks_by_clock = time.monotonic() / TICK_S - spent_ticks
+
+    def exact_ticks(self) -> float:
+        """As `spent_ticks`, with fractions. The store's count bounds it, since a pause is no work."""
+        return min(time.monotonic() / TICK_S - self._ticks_by_clock, self.spent_ticks() + 2)
 
     def spent_ticks(self) -> int:
         """For how many ticks the marked step has been worked on by now. The store asks this too."""

@@ -1,5 +1,6 @@
 """The processes that an analysis has started, found without reading the machine's whole process table."""
 
+import re
 from collections.abc import Iterator
 from contextlib import suppress
 from pathlib import Path
@@ -21,9 +22,11 @@ def of(pid: int) -> Iterator[psutil.Process]:
 
 
 def private_bytes(pid: int) -> int:
-    """The memory that the descendants share with no other process. It can take long to count."""
+    """The memory that the descendants share with no other process and no file. It can take long to count."""
     size_bytes = 0
     for each in of(pid):
         with suppress(psutil.Error, OSError):
-            size_bytes += each.memory_full_info().uss
+            maps = Path(f"/proc/{each.pid}/smaps_rollup").read_text()
+            sizes_kb = re.findall(r"^(?:Private_Dirty|Anonymous): +(\d+)", maps, re.MULTILINE)
+            size_bytes += 1024 * min(map(int, sizes_kb), default=0)
     return size_bytes
