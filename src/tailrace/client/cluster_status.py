@@ -31,7 +31,7 @@ class Survey:
         """A run and its latest state, which stands in while no worker of the present epoch answers."""
 
     async def status(self) -> Status:
-        placement, waiting_for, absent = self._directory.placement, "", []
+        placement, waiting_for, absent = self._directory.placement, "", None
         stats = await self._probe(placement)
         if not _tells_all(placement, stats):
             try:
@@ -46,6 +46,8 @@ class Survey:
             if self._directory.placement is not placement:
                 placement = self._directory.placement
                 stats = await self._probe(placement)
+        if absent is not None:
+            placement = _without_the_dead(placement, absent)
         current = [each for each in stats if each and each.run_state.schedule.epoch == placement.epoch]
         if current:
             latest = max((each.run_state for each in current), key=lambda each: each.schedule.serial)
@@ -59,7 +61,7 @@ class Survey:
             for each in placement.listed()
         ]
         workers = _workers(placement, stats)
-        silent = _silent(absent, workers, current)
+        silent = _silent(absent or [], workers, current)
         return Status(
             state_of(placement, stats, run_state),
             placement.epoch,
@@ -80,6 +82,12 @@ class Survey:
             return None
 
         return await asyncio.gather(*map(probe, placement.members + placement.benched))
+
+
+def _without_the_dead(placement: Placement, silent: list[Silence]) -> Placement:
+    """A placement lists those that were silent when it was made. The scheduler knows which still are."""
+    names = {each.name for each in silent}
+    return replace(placement, absent=[each for each in placement.absent if each.name in names])
 
 
 def _is_current(placement: Placement, stats: list[m.WorkerStats | None]) -> bool:
