@@ -46,7 +46,9 @@ def _without_history(self, original, old, new, partitions, with_history, is_unch
 )
 def test_a_planted_bug_is_found(monkeypatch, owner, name, bug):
     monkeypatch.setattr(owner, name, bug)
-    with pytest.raises(AssertionError, match=r"goes on from|starts afresh"):
+    # A partial state that is taken up wrongly may lack a whole chunk, which shows as a lost step.
+    complaint = r"goes on from|starts afresh" + "|'sliced'.*no copy is left" * (name == "_change")
+    with pytest.raises(AssertionError, match=complaint):
         for seed in SEEDS:
             Campaign(seed).play()
 
