@@ -23,7 +23,7 @@ was float64 then too, and stays so.
 ## Test
 
 The sample `float32-states-2` has both PODs and both scans, and is resumed with another level.
-`tests/unit/campaign/test_widened_states.py` has the types.
+`tests/unit/campaign/test_widened_states.py` has the types, and those that still differ are expected to fail there.
 
 ## Cost
 
