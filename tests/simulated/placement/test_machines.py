@@ -1,7 +1,14 @@
 """Second copies lie on another machine, and the status is `healthy` only while they do."""
 
+from functools import partial
+
+import pytest
+
 from tailrace.client.cluster_status import degradation_of, state_of
-from tests.simulated.story import Story
+from tests.simulated.campaign import Campaign, Run
+from tests.simulated.jobs.test_neighbours import data_room
+from tests.simulated.scenario import MACHINE_BYTES, Cluster
+from tests.simulated.story import SIZE, Story
 from tests.simulated.world import both_ways
 
 
@@ -67,3 +74,38 @@ def test_a_worker_whose_data_was_copied_again_is_not_waited_for_by_the_next_sche
     )
     assert story.cluster.scheduler.machine.waiting_for == ""
     assert story.finish() == []
+
+
+def test_copies_that_a_large_job_brought_together_move_apart_once_it_is_cancelled():
+    story = Story(workers=2, machines=1)
+    large_machine = list(story.cluster.workers)
+    story.cluster.add_worker(130 << 20, "small")
+    assert story.world.run(5, lambda: len(story.scheduler.placement.members) == 3)
+    assert status(story)[1] == ""
+    story.cluster.submit(200, SIZE, ("chunked", "change", "rare", "corner", "recent", "peaks"))
+    story.world.run(5)
+    assert status(story)[1].endswith("have too little memory")
+    story.cancel(200)
+    assert story.world.run(5, lambda: status(story) == ("healthy", ""))
+    for node in large_machine:
+        story.world.kill(node)
+    assert story.finish() == []
+
+
+@pytest.mark.parametrize(("divisor", "state"), [(100, "degraded"), (2, "healthy")])
+def test_a_waiting_recipes_states_go_only_to_a_machine_that_has_room_for_them(monkeypatch, divisor, state):
+    monkeypatch.setattr("tests.simulated.campaign.Cluster", partial(Cluster, machines=1))
+    campaign = Campaign(0)
+    world, campaign.scheduler = campaign.world, campaign.cluster.scheduler.machine
+    campaign.propose()
+    run = Run(world, "first", 0, 1.0)
+    assert world.run(20, run.is_admitted)
+    run.put()
+    world.run(8)
+    run.end(killed=False)
+    assert world.run(20, lambda: campaign.placement.snapshots() and not campaign.placement.running())
+    with data_room(50_000):
+        campaign.cluster.add_worker(MACHINE_BYTES // divisor, "small")
+        world.run(5)
+    assert "small" in {member.machine for member in campaign.placement.members}
+    assert status(campaign)[0] == state

@@ -62,6 +62,32 @@ def test_it_waits_for_a_taker_that_is_paused_between_runs():
     assert_results_kept(story)
 
 
+def test_it_waits_for_a_taker_that_is_paused_while_the_scheduler_restarts():
+    story = Story(workers=3)
+    end_the_run(story)
+    leaving = coordinators(story)
+    (taker,) = set(story.cluster.workers).difference(leaving)
+    story.world.kill(story.cluster.scheduler)
+    taker.paused = True
+    have_left = retire(story, leaving)
+    story.world.run(LONG_S)
+    assert any(node.alive for node in leaving)
+    story.world.resume(taker)
+    story.cluster.restart_scheduler()
+    assert story.world.run(10, have_left)
+    assert_results_kept(story)
+
+
+@pytest.mark.xfail(strict=True, reason="bug 1045")
+def test_it_waits_for_a_new_worker_that_has_started_while_the_scheduler_is_away():
+    story = Story(workers=2)
+    end_the_run(story)
+    leaving = list(story.cluster.workers)
+    story.world.kill(story.cluster.scheduler)
+    story.cluster.add_worker()
+    assert not story.world.run(LONG_S, retire(story, leaving))
+
+
 def test_it_waits_for_a_taker_that_is_cut_off_with_the_scheduler():
     story = Story(workers=3)
     end_the_run(story)
@@ -119,8 +145,11 @@ def test_a_whole_cluster_stops_quickly(scheduler):
     assert story.world.run(QUICK_S, retire(story, story.cluster.workers))
 
 
-def test_it_stops_without_a_machine_that_was_lost():
+@pytest.mark.parametrize("has_run_ended", [False, True])
+def test_it_stops_without_a_machine_that_was_lost(has_run_ended):
     story = Story(workers=3)
+    if has_run_ended:
+        end_the_run(story)
     lost, *others = story.cluster.workers
     story.world.lose_power(lost)
     story.world.run(5)

@@ -290,12 +290,13 @@ class JobRegistry:
                 self._end(job, "finished", watermarks)
 
     def needs_new_epoch(self, placement: Placement) -> bool:
-        """Whether a new job makes it worth moving ranks, which an amendment cannot do."""
+        """Whether a change of the jobs makes it worth moving ranks or copies, which an amendment cannot."""
+        if self._can_separate_copies(placement):
+            return True
         new = [self.jobs[job_id] for job_id in self._specs.keys() - {job.id for job in placement.jobs}]
         if not new or (self.admission.run_state.cursors and all(job.is_peek for job in new)):
             return False
-        demand = self._demand()
-        better = assignment.arrange(placement, placement.members, demand, self._barred)
+        demand, better = self._demand(), self._arrange(placement, placement.members)
         if (better.primaries, better.standbys) == (placement.primaries, placement.standbys):
             return False
         now, then = memory_plan.plan(placement, demand), memory_plan.plan(better, demand)
@@ -304,9 +305,17 @@ class JobRegistry:
         most, least = (np.bincount(each.primaries, demand.piece).max() for each in (placement, better))
         return bool(most - least >= max(WORTHWHILE_BYTES, WORTHWHILE_SHARE * most))
 
+    def _can_separate_copies(self, placement: Placement) -> bool:
+        """Whether second copies that share a machine with the first would now fit on another."""
+        is_cancelling = any(job.state == "cancelling" for job in self.jobs.values())  # It still holds steps.
+        if is_cancelling or not (self.open_run and assignment.keeps_copies_together(placement)):
+            return False
+        better, budget = self.preview(placement)
+        return budget.fits and not assignment.keeps_copies_together(better)
+
     def preview(self, placement: Placement) -> tuple[Placement, memory_plan.Budget]:
         """Where a new epoch with the same workers would put the ranks, and the room that would leave."""
-        better = assignment.arrange(placement, placement.members, self._demand(), self._barred)
+        better = self._arrange(placement, placement.members)
         return better, memory_plan.plan(better, self._demand())
 
     def amend(self, before: Placement) -> Placement:
@@ -327,9 +336,7 @@ class JobRegistry:
         """The placement of a new epoch. `workers` has those that serve, and those on the bench."""
         serving, self._barred = len(workers[0]), barred
         everyone = assignment.with_limits([*workers[0], *workers[1]])
-        placement = assignment.arrange(
-            before, everyone[:serving], self._demand() if self.run else None, barred
-        )
+        placement = self._arrange(before, everyone[:serving])
         placement = replace(placement, epoch=epoch, benched=everyone[serving:])
         run_state, verdicts_unknown = self.admission.run_state, self.admission.verdicts_unknown
         for job in list(self.jobs.values()):
@@ -356,6 +363,29 @@ class JobRegistry:
         """By pipeline: why its steps are to fail."""
         for job in self.unfinished():
             self.table.put_pipelines(job.id, [replace(n, error=errors.get(n.id, "")) for n in job.pipelines])
+
+    def _arrange(self, before: Placement, members: Sequence[Member]) -> Placement:
+        """Spreads the ranks and the standbys, with room also for the states that wait for a recipe's job."""
+        demand = self._demand() if self.run else None
+        if demand:
+            reserved = demand.reserved + self._waiting_state_bytes() / demand.run.size
+            demand = demand.with_reserved(reserved, demand.draining_bytes)
+        return assignment.arrange(before, members, demand, self._barred)
+
+    def _waiting_state_bytes(self) -> int:
+        """One copy of the states of the recipes without a job in this run. Such a job counts its own."""
+        with_job = {self.jobs[job_id].campaign for job_id in self._specs}
+        waiting = (each for each in self.table.campaigns.values() if each.id not in with_job)
+        held = {each.id: each for campaign in waiting for each in campaign.history.snapshots if each.held}
+        specs = {
+            job_id: documents.unpack(self.documents[self.jobs[job_id].outline], JobSpec)
+            for job_id in {each.job for each in held.values()} & self.jobs.keys()
+        }
+        return sum(
+            sum(specs[each.job].analyses[each.pipeline - each.job].state_bytes.values())
+            for each in held.values()
+            if each.job in specs
+        )
 
     def _own(self) -> list[JobEntry]:
         """The unfinished jobs of the present run."""

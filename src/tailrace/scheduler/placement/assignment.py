@@ -60,7 +60,7 @@ def arrange(
 
     Second copies go to another machine even if its workers have less memory, and so limit the backlog. They
     share a machine with the first copies only if the jobs and the captures would not fit on the other. The
-    steps of an earlier run do not count, because their room will come free.
+    steps of an earlier run keep the copies from moving there, but do not drive them away again.
     """
     weights = memory_plan.memory_weights(members, demand) if demand else [1.0] * len(members)
     roomiest = sorted(range(len(members)), key=lambda worker: -weights[worker])
@@ -69,10 +69,22 @@ def arrange(
     }
     elsewhere = _on_a_second_machine(members, able)
     apart = _spread(before, members, demand, barred, weights, able | elsewhere)
-    if not (elsewhere and demand) or memory_plan.plan(apart, demand.with_reserved(demand.reserved)).fits:
+    if not (elsewhere and demand):
+        return apart
+    moved = new_places(before, members)
+    are_there = any(moved[standby] in elsewhere for standby in before.standbys)
+    if memory_plan.plan(apart, demand.with_reserved(demand.reserved) if are_there else demand).fits:
         return apart
     together = _spread(before, members, demand, barred, weights, able)
     return together if memory_plan.plan(together, demand).fits else apart
+
+
+def keeps_copies_together(placement: Placement) -> bool:
+    """Whether some worker's standby is on its own machine, although another machine serves."""
+    machines = [member.machine for member in placement.members]
+    return len(set(machines)) > 1 and any(
+        machines[worker] == machines[standby] for worker, standby in enumerate(placement.standbys)
+    )
 
 
 def _on_a_second_machine(members: Sequence[Member], able: Set[int]) -> set[int]:

@@ -44,10 +44,7 @@ class Departure:
             return bool(self._unanswered_ticks) or self._empty_ticks > TIMEOUTS.failover
         if self._unanswered_ticks <= TIMEOUTS.failover:
             return False
-        # One fault cannot both end the scheduler and silence a peer. This is how a batch job that has lost a
-        # node stops its cluster, and it must not wait for that node.
-        is_abandoned = self._has_scheduler_ended and self._lonely_ticks > TIMEOUTS.rejoin
-        return is_abandoned or not self.has_takers(view)
+        return self._is_abandoned(view) or not self.has_takers(view)
 
     def scheduler_closed(self, ending: Ending) -> None:
         self._has_scheduler_ended = self._has_scheduler_ended or ending is not Ending.UNKNOWN
@@ -80,6 +77,15 @@ class Departure:
         name = self._probes.pop(link)
         if ending is Ending.REFUSED:
             self._ruled_out.add(name)
+
+    def _is_abandoned(self, view: View) -> bool:
+        """Whether the scheduler has ended, and only workers that it may have missed already are left.
+
+        This is how a batch job that has lost a node stops its cluster, and it must not wait for that node.
+        """
+        serving = set() if view.is_sealed else {each.id for each in view.placement.members}
+        has_serving_taker = any(each.id in serving for each in self._takers(view))
+        return self._has_scheduler_ended and self._lonely_ticks > TIMEOUTS.rejoin and not has_serving_taker
 
     def _takers(self, view: View) -> list[Member]:
         """The other workers that may be alive and staying. Silence is no evidence against that."""
