@@ -1,7 +1,10 @@
 """Exact algebra on strided boxes of a global array."""
 
-from collections.abc import Collection, Iterable
+from bisect import bisect_left, bisect_right
+from collections.abc import Collection, Iterable, Iterator
+from itertools import accumulate
 from math import gcd, prod
+from operator import or_
 from typing import TypeAlias
 
 Span: TypeAlias = tuple[int, int, int]
@@ -134,3 +137,35 @@ def hull(boxes: Iterable[Box]) -> Box:
         strides = (gcd(start - first, stride if stop - start > 1 else 0) for start, stop, stride in spans)
         axes.append((first, max(stop for _, stop, _ in spans), gcd(*strides) or 1))
     return tuple(axes)
+
+
+class Index:
+    """Some boxes, among which those that meet another box are found without comparing each.
+
+    A set of them is an integer with a bit for each. It takes memory that is quadratic in their number.
+    """
+
+    def __init__(self, boxes: Iterable[Box]) -> None:
+        self._boxes = sorted(boxes)
+        self._axes = [
+            (*_ranked(start for start, _, _ in spans), *_ranked(stop for _, stop, _ in spans))
+            for spans in zip(*self._boxes, strict=True)
+        ]
+        self._all = (1 << len(self._boxes)) - 1
+
+    def meeting(self, box: Box) -> Iterator[Box]:
+        """Those that have an element in common with `box`, in order."""
+        near = self._all
+        for (start, stop, _), (starts, started, stops, stopped) in zip(box, self._axes, strict=True):
+            near &= started[bisect_left(starts, stop)] & ~stopped[bisect_right(stops, start)]
+        while near:
+            lowest = near & -near
+            near ^= lowest
+            if intersect(box, other := self._boxes[lowest.bit_length() - 1]) is not None:
+                yield other
+
+
+def _ranked(values: Iterable[int]) -> tuple[list[int], list[int]]:
+    """The values in order, and for each n the places of the n lowest, as the bits of an integer."""
+    ordered = sorted((value, 1 << place) for place, value in enumerate(values))
+    return [value for value, _ in ordered], list(accumulate((bit for _, bit in ordered), or_, initial=0))

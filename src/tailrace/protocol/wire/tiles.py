@@ -8,7 +8,7 @@ Summaries have tiles of their own, unless all their readers wait for a tile of e
 """
 
 from collections import Counter
-from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from typing import NamedTuple
 
 from msgspec import Struct
@@ -24,7 +24,7 @@ MINOR_SHARE = 1 / 64
 LAGGING_SHARE = 1 / 2
 """Replaces `MINOR_SHARE` for a pipeline that keeps several earlier steps."""
 MOST_SHARED_READS = 512
-"""No more different reads of an array are compared with each other, since that work is quadratic."""
+"""No more different reads of an array are compared with each other, since at worst that is quadratic."""
 MOST_FRAGMENTS = 1024
 """Sharing adds no more boxes than this to a piece. Each costs `put` about as much as copying 10 kB."""
 
@@ -87,13 +87,13 @@ def counted_once(divided: Sequence[Tile]) -> list[Read]:
     reads = [read for tile in divided for read in tile.reads]
     if len(divided) < 2:
         return reads
-    sharing, taken, once = _Sharing(), dict[Read, None](), [read for read in reads if read.summary]
+    sharing, taken, once = _Sharing(), _Taken(), [read for read in reads if read.summary]
     for tile in divided:
         elements = [read for read in tile.reads if not read.summary]
         if (fresh := sharing.without(elements, taken)) is None:
             return reads
         once += fresh
-        taken |= dict.fromkeys(elements)
+        taken.add(elements)
     return pushdown.distinct(once)
 
 
@@ -102,6 +102,28 @@ def static_tile(by_pipeline: Iterable[list[Read]]) -> Tile:
     own = dict.fromkeys(tuple(reads) for reads in by_pipeline if reads)
     largest_first = sorted(own, key=lambda reads: -sum(boxes.size(read.box) for read in reads))
     return Tile((), list(dict.fromkeys(counted_once([Tile((), list(reads)) for reads in largest_first]))))
+
+
+class _Taken:
+    """The reads that have had their share. Their indexes keep the work of sharing close to linear.
+
+    That matters most to the scheduler, which shares out the piece of every rank that differs from the others.
+    """
+
+    def __init__(self) -> None:
+        self.readers: dict[Read, list[int]] = {}
+        self.indexes: dict[documents.Form, list[boxes.Index]] = {}
+
+    def add(self, reads: Sequence[Read], pipelines: Sequence[int] = ()) -> None:
+        for form, found in documents.by_form(read for read in reads if read not in self.readers).items():
+            self.indexes.setdefault(form, []).append(boxes.Index(found))
+        for read in reads:
+            self.readers.setdefault(read, []).extend(pipelines)
+
+    def meeting(self, read: Read) -> Iterator[Read]:
+        """Those that have an element in common with `read`, in the same form."""
+        form = documents.form_of(read)
+        return (form.read(box) for index in self.indexes.get(form, ()) for box in index.meeting(read.box))
 
 
 class _Sharing:
@@ -116,40 +138,33 @@ class _Sharing:
         alike: dict[tuple[Read, ...], list[int]] = {}
         for term in terms:
             alike.setdefault(tuple(term.reads), []).append(term.pipeline)
-        taken: dict[Read, list[int]] = {}
-        shares = []
+        taken, shares = _Taken(), []
         for reads, pipelines in alike.items():
             if len(alike) == 1 or (fresh := self.without(reads, taken)) is None:
                 yield Tile(tuple(sorted(pipelines)), list(reads))
                 continue
             shares.append(fresh)
-            for read in reads:
-                taken.setdefault(read, []).extend(pipelines)
+            taken.add(reads, pipelines)
         for fresh in filter(None, shares):
-            met = (read for read in taken if any(_overlap(read, other) for other in fresh))
-            yield Tile(tuple(sorted({pipeline for read in met for pipeline in taken[read]})), fresh)
+            met = {other for read in fresh for other in taken.meeting(read)}
+            yield Tile(tuple(sorted({pipeline for read in met for pipeline in taken.readers[read]})), fresh)
 
-    def without(self, reads: Sequence[Read], taken: Collection[Read]) -> list[Read] | None:
+    def without(self, reads: Sequence[Read], taken: _Taken) -> list[Read] | None:
         """What is left of the reads, or None if that is beyond the limits."""
-        fresh = [read for read in reads if read not in taken]
-        counts = Counter(read.array for read in fresh)
+        unsettled = [read for read in reversed(reads) if read not in taken.readers]
+        counts = Counter(read.array for read in unsettled)
         if any(self._compared[array] + count > MOST_SHARED_READS for array, count in counts.items()):
             return None
         self._compared.update(counts)
-        for other in taken:
-            fresh = [rest for read in fresh for rest in _subtract(read, other)]
-            if len(fresh) - len(reads) > self._spare_boxes:
+        fresh, added = [], 0
+        while unsettled:
+            read = unsettled.pop()
+            if (other := next(taken.meeting(read), None)) is None:
+                fresh.append(read)
+                continue
+            rest = boxes.subtract(read.box, other.box)
+            if (added := added + max(0, len(rest) - 1)) > self._spare_boxes:
                 return None
-        self._spare_boxes -= max(0, len(fresh) - len(reads))
+            unsettled += [replace(read, box=box) for box in reversed(rest)]
+        self._spare_boxes -= added
         return fresh
-
-
-def _subtract(read: Read, other: Read) -> list[Read]:
-    if not _overlap(read, other):
-        return [read]
-    return [replace(read, box=box) for box in boxes.subtract(read.box, other.box)]
-
-
-def _overlap(a: Read, b: Read) -> bool:
-    are_alike = a.array == b.array and a.narrowed == b.narrowed and a.lists == b.lists
-    return are_alike and boxes.intersect(a.box, b.box) is not None
