@@ -176,13 +176,13 @@ class RankContract:
         self._cuts: dict[tuple[tuple[bool, ...], frozenset[str]], Cut] = {}
         self.largest = self._cut((True,) * len(terms), frozenset())
         static: dict[int, list[list[Read]]] = {}
-        for term in terms:
+        for term in sorted(terms, key=lambda term: -term.priority):
             if reads := [read for read in term.reads if blocks[read.array].static]:
                 static.setdefault(term.static_step, []).append(reads)
-        self.static = {
-            step: Cut([tiles.static_tile(by_pipeline)], declared, self._lists)
-            for step, by_pipeline in static.items()
-        }
+        wanted = {step: tuple(tiles.static_tile(each).reads) for step, each in static.items()}
+        cuts = {reads: Cut([Tile((), list(reads))], declared, self._lists) for reads in set(wanted.values())}
+        self.static = {step: cuts[reads] for step, reads in wanted.items()}
+        """By static step, the most urgent first: each job's cut. Jobs that read the same have the same."""
 
     def at(self, step: int, withheld: Collection[int], lent: frozenset[str] = frozenset()) -> Cut:
         """The step's cut, for a simulation that computes the `lent` arrays into the bridge's buffers."""

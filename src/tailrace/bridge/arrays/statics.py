@@ -31,11 +31,13 @@ class Statics:
             kept[key] = room.view(given[key].dtype).reshape(given[key].shape, order="F" if fortran else "C")
         self.arrays = kept
 
-    def cut(self, step: int, rank: int, cut: Cut) -> None:
-        """Cuts one job's piece.
+    def cut(self, steps: list[int], rank: int, cut: Cut) -> None:
+        """Cuts one piece for all the jobs that have these static steps.
 
         It runs as a deferred task and releases the GIL, which a `put` may need meanwhile.
         """
         assert self.arrays is not None
         piece = np.empty(cut.size_bytes, np.uint8).data
-        (self.pieces[step],) = cut.copy(self.arrays, piece, step, rank, hold_gil=False)
+        orders = cut.fill(self.arrays, piece, hold_gil=False)
+        for step in steps:
+            (self.pieces[step],) = cut.tiles(orders, piece, step, rank)

@@ -9,6 +9,7 @@ from functools import partial
 from typing import NamedTuple
 
 from tailrace.bridge.arrays.buffers import Buffers, Promise
+from tailrace.bridge.arrays.cutting import Cut
 from tailrace.bridge.arrays.statics import Statics
 from tailrace.bridge.outbox import Outbox, OutboxEntry
 from tailrace.bridge.run.links import Links
@@ -25,7 +26,7 @@ Reports of every skipped step would take up a flooded worker's time. The first r
 that the scheduler's offers stay ahead of the simulation.
 """
 STATIC_BYTES = 4 << 20
-"""No further job's piece of the static arrays is cut while this much is on its way to the primary."""
+"""No further piece of the static arrays is cut while this much is on its way to the primary."""
 
 
 class SolverState(NamedTuple):
@@ -274,14 +275,22 @@ class RunSession:
             elif self._is_static_wanted(step):
                 outbox.fill(step, [(copy, payload)])
                 outbox.supply([copy.key])
-        moving_bytes = sum(outbox.entries[step].size_bytes for step in cuts if step in outbox.entries)
+        due: dict[Cut, list[int]] = {}
         for step, cut in cuts.items():
-            if moving_bytes < STATIC_BYTES and (
-                step not in self._static_copies or self._is_static_wanted(step)
-            ):
+            if step not in self._static_copies or self._is_static_wanted(step):
+                due.setdefault(cut, []).append(step)
+        moving_bytes = self._moving_bytes(cuts)
+        for cut, steps in due.items():
+            if moving_bytes < STATIC_BYTES:
                 moving_bytes += cut.size_bytes
-                self._machine.delegate(partial(self._statics.cut, step, self._rank, cut))
+                self._machine.delegate(partial(self._statics.cut, steps, self._rank, cut))
         return cuts.keys() <= self._static_copies.keys()
+
+    def _moving_bytes(self, steps: Collection[int]) -> int:
+        """The memory that these static steps' payloads take. A piece that several share counts once."""
+        entries = (self._outbox.entries[step] for step in steps if step in self._outbox.entries)
+        views = (memoryview(payload) for entry in entries for _, payload in (entry.copies or {}).values())
+        return sum({id(view.obj): len(view) for view in views}.values())
 
     def _is_static_wanted(self, step: int) -> bool:
         entry = self._outbox.entries.get(step)
