@@ -14,7 +14,9 @@
 #define BATCH_PARTS 16
 #define BAND_WIDTH_BYTES 128 /* A band takes this much from each place in memory that it visits. */
 #define BAND_BYTES (4 << 20)
-#define BAND_RUNS 8 /* So many lines fit in the cache even if they all fall into one set. */
+#define CACHED_BYTES (256 << 10) /* The lines of a row stay in any core's cache if they take no more of it than this. */
+#define BAND_RUNS 16 /* So many lines fit in the second cache even if they all fall into one set. */
+#define SQUARE_BYTES 16 /* The side of the squares that are transposed in registers. */
 
 typedef struct {
     Py_ssize_t count, stride, index;
@@ -25,7 +27,7 @@ typedef struct {
 typedef struct {
     Axis *across; /* The axis that leads from row to row, or NULL if the array needs no band. */
     char *memory;
-    Py_ssize_t row_bytes, most_rows, rows, row, done_bytes;
+    Py_ssize_t row_bytes, most_rows, pitch_bytes, rows, row, done_bytes;
 } Band;
 
 /* One part: how it is made, and how far that has come. Its array is walked as runs of neighbouring bytes. */
@@ -83,6 +85,8 @@ static void pick(char *to, const char *from, Py_ssize_t count, Py_ssize_t stride
     if (run == 4 && stride == 8) PICK(4); /* With the stride known, the compiler makes vectors of it. */
     else if (run == 4) PICK(4);
     else if (run == 8) PICK(8);
+    else if (run == 1) PICK(1);
+    else if (run == 2) PICK(2);
     else if (run < 8 || run > 128) PICK(run);
     else if (run <= 16) PICK_ENDS(8);
     else if (run <= 32) PICK_ENDS(16);
@@ -95,12 +99,20 @@ static Py_ssize_t part_bytes(const Move *move) {
     return move->real_bytes ? move->source.len / move->real_bytes * move->narrow_bytes : move->source.len;
 }
 
-/* The rows of a band are a cache line further apart than they need be, or they could all fall into one set. */
 INLINE char *band_row(const Band *band, Py_ssize_t row) {
-    return band->memory + row * (band->row_bytes + CACHE_LINE_BYTES);
+    return band->memory + row * band->pitch_bytes;
 }
 
-/* Gives a large array a band if an axis other than the walk's fastest has its neighbours in one cache line. */
+/* Whether the lines of a row are still in the cache when the walk comes back to them for the next row. Lines whose
+ * distances are multiples of a power of two fall into few sets, and so each takes that much of the cache. */
+static int stays_cached(const Axis *across, const Axis *fastest) {
+    Py_ssize_t lines = 1, strides = 0;
+    for (const Axis *axis = fastest; axis > across; axis--) lines *= axis->count, strides |= axis->stride;
+    return lines <= CACHED_BYTES / Py_MAX(CACHE_LINE_BYTES, strides & -strides);
+}
+
+/* Gives a large array a band if an axis other than the walk's fastest has its neighbours in one cache line,
+ * and a plain walk would be slow. */
 static void plan_band(Move *move) {
     Band *band = &move->band;
     *band = (Band){0};
@@ -108,9 +120,15 @@ static void plan_band(Move *move) {
     Axis *fastest = move->axes + move->depth - 1;
     if (llabs(fastest->stride) < CACHE_LINE_BYTES) return;
     Py_ssize_t row_bytes = move->run_bytes * fastest->count;
-    for (Axis *axis = fastest; axis-- > move->axes && 2 * row_bytes <= BAND_BYTES; row_bytes *= axis->count)
+    for (Axis *axis = fastest; axis-- > move->axes; row_bytes *= axis->count)
         if (llabs(axis->stride) < CACHE_LINE_BYTES) {
-            *band = (Band){axis, NULL, row_bytes, Py_MIN(BAND_WIDTH_BYTES / move->run_bytes, BAND_BYTES / row_bytes)};
+            Py_ssize_t rows = BAND_WIDTH_BYTES / move->run_bytes;
+            if (move->real_bytes) rows = Py_MIN(rows, BAND_BYTES / row_bytes); /* A plain copy's band is the piece. */
+            /* Runs of one or two bytes take too long one by one, even from the cache. */
+            int needs_squares = move->run_bytes <= 2 && axis->stride == move->run_bytes &&
+                                Py_MIN(axis->count, fastest->count) >= BAND_RUNS;
+            if (rows > 1 && (needs_squares || !stays_cached(axis, fastest)))
+                *band = (Band){axis, NULL, row_bytes, rows, row_bytes};
             return;
         }
 }
@@ -153,6 +171,40 @@ INLINE void skip_runs(Move *move, Py_ssize_t count) {
     if (move->depth) skip_along(move, move->axes + move->depth - 1, count);
 }
 
+/* Transposes a square of runs of 1, 2, 4 or 8 bytes, by interleaving its upper rows with its lower ones. */
+INLINE void transpose_square(char *to, Py_ssize_t pitch, const char *from, Py_ssize_t stride, const int run) {
+    const int side = SQUARE_BYTES / run;
+#ifdef __SSE2__
+#define UNPACK(half, a, b) \
+    (run == 1 ? _mm_unpack##half##_epi8(a, b) : run == 2 ? _mm_unpack##half##_epi16(a, b) : \
+     run == 4 ? _mm_unpack##half##_epi32(a, b) : _mm_unpack##half##_epi64(a, b))
+    __m128i rows[SQUARE_BYTES], mixed[SQUARE_BYTES];
+    for (int i = 0; i < side; i++) rows[i] = _mm_loadu_si128((const __m128i *)(from + i * stride));
+    for (int width = 1; width < side; width *= 2) {
+        for (int i = 0; i < side / 2; i++) {
+            mixed[2 * i] = UNPACK(lo, rows[i], rows[i + side / 2]);
+            mixed[2 * i + 1] = UNPACK(hi, rows[i], rows[i + side / 2]);
+        }
+        for (int i = 0; i < side; i++) rows[i] = mixed[i];
+    }
+    for (int i = 0; i < side; i++) _mm_storeu_si128((__m128i *)(to + i * pitch), rows[i]);
+#else
+    for (int i = 0; i < side; i++)
+        for (int j = 0; j < side; j++) memcpy(to + i * pitch + j * run, from + j * stride + i * run, run);
+#endif
+}
+
+/* Copies `BAND_RUNS` runs to each of the rows that make up whole squares, and returns how many rows those are. */
+INLINE Py_ssize_t transpose_rows(char *to, Py_ssize_t pitch, const char *from, Py_ssize_t stride, Py_ssize_t rows,
+                                 const int run) {
+    const int side = SQUARE_BYTES / run;
+    Py_ssize_t row = 0;
+    for (; row + side <= rows; row += side)
+        for (int n = 0; n < BAND_RUNS; n += side)
+            transpose_square(to + row * pitch + n * run, pitch, from + row * run + n * stride, stride, run);
+    return row;
+}
+
 static void fill_band(Move *move) {
     const Band band = move->band;
     const Axis *fastest = move->axes + move->depth - 1;
@@ -160,7 +212,11 @@ static void fill_band(Move *move) {
     for (Py_ssize_t done = 0, runs; done < band.row_bytes; done += runs * run, skip_runs(move, runs)) {
         runs = Py_MIN(BAND_RUNS, fastest->count - fastest->index);
         for (Py_ssize_t n = BAND_RUNS; n < 2 * BAND_RUNS; n++) __builtin_prefetch(move->from + n * fastest->stride, 0, 2);
-        for (Py_ssize_t row = 0; row < count; row++)
+        Py_ssize_t row = 0;
+#define TRANSPOSE(size) transpose_rows(band.memory + done, band.pitch_bytes, move->from, fastest->stride, count, size)
+        if (runs == BAND_RUNS && band.across->stride == run)
+            row = run == 1 ? TRANSPOSE(1) : run == 2 ? TRANSPOSE(2) : run == 4 ? TRANSPOSE(4) : run == 8 ? TRANSPOSE(8) : 0;
+        for (; row < count; row++)
             pick(band_row(&band, row) + done, move->from + row * band.across->stride, runs, fastest->stride, run);
     }
     skip_along(move, band.across, count - 1); /* The loop has passed the first row. */
@@ -224,12 +280,23 @@ INLINE void take(const Loops *loops, Move *move, const char *stretch, Py_ssize_t
     move->to += size;
 }
 
+/* Makes a plain copy band by band, straight into the piece, so that its rows may have any length. */
+static void copy_in_bands(Move *move) {
+    while (move->left_bytes) {
+        move->band.memory = move->to;
+        fill_band(move);
+        Py_ssize_t size = move->band.rows * move->band.row_bytes;
+        move->to += size, move->left_bytes -= size;
+    }
+}
+
 /* Takes one stretch of the array, and more until it has passed `limit`. */
 static void advance(const Loops *loops, Move *move, uintptr_t limit) {
     _Alignas(CACHE_LINE_BYTES) char staged[STRETCH_BYTES];
     Band *band = &move->band;
     if (band->across) { /* It keeps the turn, so that there is one band at a time. Without memory it is just slower. */
-        band->memory = malloc(band->most_rows * (band->row_bytes + CACHE_LINE_BYTES));
+        band->pitch_bytes += CACHE_LINE_BYTES; /* Otherwise the rows could all fall into one set. */
+        band->memory = malloc(band->most_rows * band->pitch_bytes);
         limit = UINTPTR_MAX;
     }
     do {
@@ -272,7 +339,8 @@ static void gather_batch(const Loops *loops, char *piece, Move **moves, Py_ssize
             if (ahead) limit = Py_MIN(limit, (uintptr_t)ahead->from);
         }
         if (!last) break;
-        advance(loops, last, limit);
+        if (last->band.across && !last->real_bytes) copy_in_bands(last);
+        else advance(loops, last, limit);
     }
 }
 

@@ -56,8 +56,20 @@ def test_a_large_array_is_packed_with_its_axes_in_any_order(dtype):
             assert piece == source.tobytes(order)
 
 
-def test_a_transposed_array_is_narrowed_and_surveyed_in_the_same_pass():
-    source = np.random.default_rng(0).normal(size=(3, 300, 1100)).transpose(0, 2, 1)
+@pytest.mark.parametrize("dtype", ["uint8", "float16", "float32", "float64", "complex128"])
+def test_an_array_whose_rows_would_crowd_each_other_out_of_the_cache_is_packed_in_any_order(dtype):
+    whole = np.empty((3, 37, 70, 4096), "uint8").view(dtype)[..., :141]
+    whole[:] = np.random.default_rng(0).integers(100, size=whole.shape)
+    for axes in permutations(range(4)):
+        for source in (each.transpose(axes) for each in (whole, whole[:, ::-1, 1:, ::-1], whole[..., ::2])):
+            piece = memoryview(bytearray(source.nbytes + 64))
+            order = "CF"[gather(source, piece, 0, 0, True)]
+            assert piece.tobytes() == source.tobytes(order) + bytes(64)
+
+
+@pytest.mark.parametrize("length", [1100, 1024])
+def test_a_transposed_array_is_narrowed_and_surveyed_in_the_same_pass(length):
+    source = np.random.default_rng(0).normal(size=(3, 300, length)).transpose(0, 2, 1)
     spec = SummarySpec(LEVELS.pack(-2, 2), seeks_lowest=True, seeks_highest=True)
     piece = memoryview(bytearray(64 + source.nbytes // 2))
     reductions = native_reduction("float64", "", spec), native_reduction("float64", "float32", None)
@@ -85,6 +97,25 @@ def test_the_work_is_linear_in_the_number_of_parts():
     piece = np.empty_like(values)
     _native.gather(piece.data.cast("B"), parts, True)
     np.testing.assert_array_equal(piece, places)
+
+
+def test_a_transposed_array_of_bytes_is_not_copied_byte_by_byte():
+    memory = np.ones(8 * 1000 * 1000, "uint8")
+    small, large = (memory.view(dtype).reshape(8, 1000, -1).transpose(0, 2, 1) for dtype in ("u1", "f8"))
+    assert cpu_s([(small, 0, 0, None)], memory.nbytes) < 8 * cpu_s([(large, 0, 0, None)], memory.nbytes)
+
+
+@pytest.mark.parametrize(
+    "levels", [None, pytest.param((-2, 2), marks=pytest.mark.xfail(strict=True, reason="bug 1068"))]
+)
+def test_a_stack_of_large_fortran_arrays_takes_about_as_long_as_one_of_small_ones(levels):
+    large = np.ones((2, 64, 128, 72, 16), "float32")
+    small = large.reshape(32, 64, 8, 72, 16)
+    reduction = levels and native_reduction("float32", "", SummarySpec(LEVELS.pack(*levels)))
+    large_s, small_s = (
+        cpu_s([(each.transpose(0, 4, 3, 2, 1), 0, 0, reduction)], large.nbytes) for each in (large, small)
+    )
+    assert large_s < 5 * small_s
 
 
 def assert_packed(source, offset):
