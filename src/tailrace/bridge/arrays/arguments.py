@@ -85,8 +85,8 @@ class PutArguments:
         if room is None:
             size_bytes = prod(shape) * dtype.itemsize
             room = self._scratch.setdefault(name, Pool(size_bytes, _untouched)).take(size_bytes)
-        pages.pass_to_children(room, True)  # A forked helper may write a checkpoint from this array.
         self._lent[name] = np.frombuffer(room, dtype, prod(shape)).reshape(shape, order=order)
+        pages.pass_to_children(self._lent[name], True)  # A forked helper may write a checkpoint from it.
         return self._lent[name]
 
     def take_back(self, arrays: Arrays, reservation: Reservation | None) -> tuple[Arrays, Arrays]:

@@ -9,6 +9,8 @@ from dataclasses import dataclass, field
 from functools import partial
 from typing import NamedTuple
 
+import numpy as np
+
 from tailrace.bridge.arrays.cutting import Cut, RankContract
 from tailrace.bridge.outbox import OutboxEntry
 from tailrace.bridge.receipt import Receipt
@@ -101,6 +103,7 @@ class Buffers:
             return False
         elif self.pool.idle:
             piece = self.pool.take(self.pool.size_bytes)
+            pages.pass_to_children(np.asarray(piece), False)  # An earlier step may have lent some of it.
         else:
             self.deferred_task = self.deferred_task or self._grow
             return False
@@ -173,7 +176,8 @@ class Buffers:
 
 
 def touched(size_bytes: int) -> Buffer:
-    """Allocates a buffer and faults its pages in now, so that `put` does not have to."""
+    """Allocates a buffer and faults its pages in now, so that `put` need not, even after a fork."""
     buffer = pages.allocate(size_bytes)
     buffer.fill(0)
+    pages.pass_to_children(buffer, False)
     return buffer

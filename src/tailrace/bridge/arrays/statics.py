@@ -1,12 +1,13 @@
 """A rank's static arrays: its own copy from the first step, from which it cuts each job's piece."""
 
+from itertools import accumulate
 from math import prod
 
 import numpy as np
 
 from tailrace.bridge.arrays.blocks import all_blocks
 from tailrace.bridge.arrays.buffers import touched
-from tailrace.bridge.arrays.cutting import Arrays, Cut
+from tailrace.bridge.arrays.cutting import ALIGN_BYTES, Arrays, Cut
 from tailrace.protocol.arrays.declaration import Declaration
 from tailrace.protocol.wire.messages import TileCopy
 from tailrace.simd import _native
@@ -18,11 +19,15 @@ class Statics:
         """The rank's own copy of its static arrays, or None until the first step."""
         self.pieces: dict[int, tuple[TileCopy, memoryview]] = {}
         """By static step, the pieces that have been cut and are waiting to be sent."""
-        self._room = {
-            key: touched(prod(block.shape) * np.dtype(block.dtype).itemsize)
+        sizes = {
+            key: prod(block.shape) * np.dtype(block.dtype).itemsize
             for key, block in all_blocks(blocks).items()
             if block.static
         }
+        # The blocks lie in one buffer, since only a large one is kept from forked children.
+        starts = [0, *accumulate(size + -size % ALIGN_BYTES for size in sizes.values())]
+        memory = touched(starts.pop())
+        self._room = {key: memory[at : at + sizes[key]] for key, at in zip(sizes, starts, strict=True)}
 
     def keep(self, given: Arrays) -> None:
         kept = {}

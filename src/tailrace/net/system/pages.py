@@ -7,6 +7,7 @@ are unmapped with their last view, and the kernel keeps those that it still need
 
 import mmap
 from contextlib import suppress
+from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
@@ -50,14 +51,16 @@ def _in_huge_pages(mapping: mmap.mmap, start: int, size_bytes: int) -> NDArray[n
     return np.ndarray(size_bytes, np.uint8, mapping, start)
 
 
-def pass_to_children(view: object, is_passed: bool) -> None:
-    """Sets whether a forked child sees the contents of these pages, or zeros.
+def pass_to_children(array: NDArray[Any], is_passed: bool) -> None:
+    """Sets whether a forked child sees the contents of a contiguous array's pages, or zeros.
 
     If it does, the parent's next write to each page takes a fault, and a copy while the child lives.
     """
-    if mapping := behind(view):
+    if mapping := behind(array):
+        offset = array.ctypes.data - np.frombuffer(mapping, np.uint8).ctypes.data
+        start = offset - offset % mmap.PAGESIZE
         with suppress(OSError):  # Kernels before 4.14 always pass them.
-            mapping.madvise(MADV_KEEPONFORK if is_passed else MADV_WIPEONFORK)
+            mapping.madvise(MADV_KEEPONFORK if is_passed else MADV_WIPEONFORK, start, offset - start + array.nbytes)
 
 
 def behind(view: object) -> Pages | None:
