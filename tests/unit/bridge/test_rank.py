@@ -362,7 +362,7 @@ def test_a_static_array_is_offered_again_in_each_epoch_and_sent_again_to_a_job_t
 
 def test_a_rank_holds_one_jobs_static_piece_at_a_time_and_cuts_it_again_when_asked(monkeypatch):
     monkeypatch.setattr(run_session, "STATIC_BYTES", 1, raising=False)
-    terms = [replace(MESH, pipeline=n, static_step=-n) for n in (1, 2, 3)]
+    terms = [Term(n, -n, Steps(), [Read("mesh", ((4, 5 + n, 1),))]) for n in (1, 2, 3)]
     keys = [m.Key(m.Kind.PIECE, -n, 1) for n in (1, 2, 3)]
     driven = Driven(terms)
     driven.rank.statics.keep({"mesh": VALUES})
@@ -370,7 +370,7 @@ def test_a_rank_holds_one_jobs_static_piece_at_a_time_and_cuts_it_again_when_ask
     def deliver(primary):
         for key in keys:
             (sent,) = driven.flush()
-            assert (sent.message.key, bytes(sent.payload)) == (key, VALUES.tobytes())
+            assert (sent.message.key, bytes(sent.payload)) == (key, VALUES[: 1 - key.step].tobytes())
             piece = weakref.ref(sent.payload.obj)
             del sent
             driven.actions = []
@@ -409,6 +409,20 @@ def watch_buffers(monkeypatch):
     monkeypatch.setattr(pages, "allocate", watched)
     buffers = Buffers({"x": Block((LONG,), (0,), (LONG,), "float32")}, None)
     return read, counts, living
+
+
+def test_the_most_urgent_static_piece_goes_first_and_serves_every_job_that_reads_the_same(monkeypatch):
+    monkeypatch.setattr(run_session, "STATIC_BYTES", 1)
+    half = [Read("mesh", ((4, 6, 1),))]
+    terms = [replace(MESH, pipeline=n, static_step=-n) for n in (1, 2, 3)]
+    driven = Driven([*terms, Term(4, -4, Steps(), half), Term(5, -5, Steps(), half, priority=1)])
+    driven.rank.statics.keep({"mesh": VALUES})
+    for steps, values in ({-4, -5}, VALUES[:2]), ({-1, -2, -3}, VALUES):
+        sent = driven.flush()
+        assert {each.message.key.step for each in sent} == steps
+        assert {bytes(each.payload) for each in sent} == {values.tobytes()}
+        assert len({id(each.payload.obj) for each in sent}) == 1
+        driven.hear("old", m.Got([each.message.key for each in sent]))
 
 
 def test_a_change_of_the_contract_replaces_one_buffer_at_a_time_and_a_peek_none(monkeypatch):

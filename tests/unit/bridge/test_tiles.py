@@ -136,6 +136,24 @@ def test_jobs_together_cost_a_rank_little_more_than_each_alone(name, monkeypatch
     assert sum(len(copy.parts) for copy, _ in sent) <= sum(map(len, CROSSING[name])) + 1024
 
 
+@pytest.mark.parametrize("reads", [(points(0, 250), points(1, 250)), (lines(0, 250), ALL)])
+def test_sharing_compares_each_read_with_only_a_few_others(reads, monkeypatch):
+    """The scheduler shares out the piece of every rank that has probes of its own."""
+    calls, intersect = count(), boxes.intersect
+    monkeypatch.setattr(boxes, "intersect", lambda a, b: (next(calls), intersect(a, b))[1])
+    divided = tiles.divide([term(1, reads[0], priority=1), term(2, reads[1])], LARGE)
+    static = tiles.static_tile(reads)
+    assert next(calls) < 10 * sum(map(len, reads))
+    distinct = tiles.read_bytes(documents.union([*reads[0], *reads[1]]), LARGE)
+    assert sum(tiles.read_bytes(tile.reads, LARGE) for tile in divided) == distinct
+    assert tiles.read_bytes(static.reads, LARGE) == distinct
+
+
+@given(st.sets(st.tuples(axes(), axes()), min_size=1), st.tuples(axes(), axes()))
+def test_an_index_finds_exactly_the_boxes_that_meet_another(some, box):
+    assert list(boxes.Index(some).meeting(box)) == [b for b in sorted(some) if boxes.intersect(b, box)]
+
+
 def test_a_static_array_that_is_read_by_crossing_lines_keeps_its_boxes_and_its_values():
     rows, columns = lines(0, 200), lines(1, 200)
     blocks = {"x": Block((4000, 4000), (0, 0), (4000, 4000), "uint8", static=True)}
