@@ -21,4 +21,4 @@ The case holds 259 MB, within its 330.
 
 ## Cost
 
-Large static pieces of several jobs leave one after another, with a round trip between them.
+Large static pieces of several jobs leave one after another, with a round trip between them. See [1062](1062-static-pieces-wait-for-the-gil.md).

@@ -20,7 +20,7 @@ Such an array is read in bands of rows, which use whole lines. Copying, narrowin
 
 ## Cost
 
-Up to 4 MiB during the put. A view with over 2 MiB behind each index of that middle axis gets no band.
+Up to 4 MiB during the put. The first band made other views slower ([1067](1067-band-slows-transposed-views.md)), and one with long rows can still overrun ([1068](1068-stack-of-fortran-arrays.md)).
 
 ## What did not work
 
