@@ -59,8 +59,9 @@ def pass_to_children(array: NDArray[Any], is_passed: bool) -> None:
     if mapping := behind(array):
         offset = array.ctypes.data - np.frombuffer(mapping, np.uint8).ctypes.data
         start = offset - offset % mmap.PAGESIZE
+        advice = MADV_KEEPONFORK if is_passed else MADV_WIPEONFORK
         with suppress(OSError):  # Kernels before 4.14 always pass them.
-            mapping.madvise(MADV_KEEPONFORK if is_passed else MADV_WIPEONFORK, start, offset - start + array.nbytes)
+            mapping.madvise(advice, start, offset - start + array.nbytes)
 
 
 def behind(view: object) -> Pages | None:
