@@ -8,3 +8,8 @@ from tests.simulated import crowds
 @pytest.mark.parametrize("number", [*range(6), 41, 67, 300_316, 500_000, 500_001])
 def test_the_promises_hold(number):
     assert crowds.run(crowds.FIRST_SEED + number) == []
+
+
+@pytest.mark.xfail(strict=True, reason="bug 1051")
+def test_a_step_that_no_job_gets_has_each_jobs_own_reason():
+    assert crowds.run(2_007_044) == []
