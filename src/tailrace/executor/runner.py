@@ -54,7 +54,8 @@ BATCH_BYTES = 4 << 20
 UNPLANNED_BYTES = 4 << 20
 """Later steps wait while uncommitted ones have emitted this much that no plan has made room for.
 
-That is their results, and what their values for other workers take beyond the compiler's estimates.
+That is what their results, and their values for other workers, take beyond the compiler's estimates.
+The limit is `Load.spare_bytes` if that is more.
 """
 
 SPENT = -1
@@ -150,7 +151,8 @@ class Runner:
     def next_step(self) -> int | None:
         """The step that `work` would run tasks of."""
         step = min(self._runnable, default=None)
-        if step is not None and self._unplanned_bytes > UNPLANNED_BYTES and step > min(self._unplanned):
+        is_full = self._unplanned_bytes > max(UNPLANNED_BYTES, self._load.spare_bytes)
+        if step is not None and is_full and step > min(self._unplanned):
             return None
         return step
 
@@ -455,7 +457,7 @@ class Runner:
 
     def _publish(self, step: _Step, value: Any, as_numbers: bool) -> None:
         payload = outcomes.pickled(value)
-        self._charge(step, len(payload))
+        self._charge(step, len(payload) - self._load.result_bytes)
         numbers = steering.encode(value) if as_numbers else None
         self._emit(Outcome(self._load.epoch, step.number, "ok", numbers=numbers), payload)
 

@@ -45,3 +45,18 @@ def test_a_worker_stays_within_its_limit_beside_several_results_of_no_declared_s
             done.wait(3)
             done.set()
     assert max(samples) <= LIMIT_BYTES
+
+
+def test_no_accepted_step_fails_because_a_worker_holds_several_such_results():
+    """After the loss of a worker, the others hold its analyses' results beside their own."""
+    with (
+        tailrace.LocalCluster(2, memory_limit=LIMIT_BYTES) as cluster,
+        tailrace.Client(cluster.address) as client,
+        run(cluster, {"x": np.ones((3, 8))}, {"x": (2,)}) as ranks,
+    ):
+        picture = client.array("x").map(dask.delayed(lambda x: np.full(3_200_000, x.sum())))
+        jobs = [client.submit({"p": picture}, name=f"job{n}") for n in range(3)]
+        readers = [job.results("p", timeout=60) for job in jobs]
+        for _ in range(3):
+            ranks.put()
+            assert [next(reader).status for reader in readers] == ["ok"] * 3

@@ -112,8 +112,8 @@ def test_a_higher_job_starts_though_an_earlier_one_leaves_it_few_buffers(buffer_
     story = Story(workers=3, buffer_bytes=buffer_bytes, holds_gil=True, period_s=1.0)
     higher = story.submit(200, "corner", priority=1)
     story.world.run(30)
-    later = higher.reading.results[2:]  # The first two were offered while the ranks changed their contract.
-    assert len(later) > 20 and {got.status for got in later} == {"ok"}
+    results = higher.reading.results
+    assert len(results) > 22 and {got.status for got in results} == {"ok"}
 
 
 @pytest.mark.parametrize("hangs", [False, True])

@@ -36,9 +36,9 @@ X = SIM["x"]
 
 
 class Driver:
-    def __init__(self, analysis, worker=0, primaries=(0, 0, 0)):
+    def __init__(self, analysis, worker=0, primaries=(0, 0, 0), **room):
         self.spec, self.runner = SIM.compile(analysis), Runner()
-        self.runner.receive(Load(7, worker, list(primaries), STATIC_STEP), self.spec.program.pack())
+        self.runner.receive(Load(7, worker, list(primaries), STATIC_STEP, **room), self.spec.program.pack())
         assert self.runner.take() == [(Loaded(7), b"")]
 
     def pieces(self, step, ranks=(0, 1)):
@@ -80,6 +80,15 @@ def test_later_steps_wait_for_the_commit_of_a_large_result_but_earlier_ones_do_n
     assert driver.tell() == done(0)
     assert driver.tell(Retain(1, [])) == []
     assert driver.tell(Retain(2, [])) == done(2)
+
+
+@pytest.mark.parametrize(("room", "steps"), [({"result_bytes": 8 << 20}, 4), ({"spare_bytes": 20 << 20}, 3)])
+def test_large_results_hold_no_step_back_while_there_is_room_for_them(room, steps):
+    driver = Driver(X.map(dask.delayed(lambda x: np.zeros(1 << 20))), **room)
+    for step in range(4):
+        driver.pieces(step)
+    emitted = driver.tell(*(Begin(step, []) for step in range(4)))
+    assert emitted == [message for step in range(steps) for message in done(step)]
 
 
 def test_later_steps_wait_too_after_a_value_for_another_worker_that_is_far_above_its_estimate():

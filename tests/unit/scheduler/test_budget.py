@@ -88,6 +88,33 @@ def test_large_results_are_charged_to_the_workers_that_may_come_to_hold_them():
     assert not plan(analyses, limits=[500 * MB] * 16).shortfall
 
 
+@pytest.mark.parametrize("joiners", [1, 3])
+@pytest.mark.parametrize("changes", [{"result_bytes": 32 * MB}, {"index_lists": {"cells": bytes(32 * MB)}}])
+def test_small_workers_do_not_stop_a_job_with_a_large_result_or_document(changes, joiners):
+    analyses = [reading(1000, **changes), reading(1000)]
+    for limit in range(110 * MB, 300 * MB, 5 * MB):
+        budget = plan(analyses, limits=[2000 * MB] * 2 + [limit] * joiners)
+        assert budget.fits, limit
+
+
+def test_a_small_worker_does_not_stop_results_that_only_just_fit_on_the_others():
+    analyses = [reading(1000, result_bytes=50 * MB)] * 3
+    assert plan(analyses, limits=[500 * MB] * 2).fits
+    assert plan(analyses, limits=[500 * MB, 500 * MB, 200 * MB]).fits
+
+
+def test_no_more_steps_are_under_way_than_their_declared_results_have_room_for():
+    (at_once,) = memory_plan.steps_at_once(*placed([reading(result_bytes=10 * MB)])).values()
+    assert 1 < at_once <= memory.divide(1000 * MB).task_bytes / (3 * 10 * MB)
+
+
+def test_a_small_worker_does_not_stop_a_job_with_a_large_static_array():
+    placement, demand = placed(limits=[2000 * MB, 2000 * MB, 200 * MB])
+    run = replace(demand.run, layouts={"x": replace(demand.run.layouts["x"], static=True)})
+    demand = Demand(run, [Claim(0, 0, reading(10 * MB))])
+    assert memory_plan.plan(assignment.arrange(placement, placement.members, demand, {}), demand).fits
+
+
 def test_a_recipe_has_room_for_a_restored_state_beside_the_whole_of_its_next():
     def room(**changes):
         state = {"state_bytes": dict.fromkeys(range(RANKS), 5 * MB), "snapshots": 1}

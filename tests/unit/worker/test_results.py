@@ -182,16 +182,3 @@ def test_any_poll_gets_an_answer(polls, is_second):
     for poll in polls:
         answer, payload = worker.ask(*poll)
         assert len(payload) <= min(sum(answer.sizes), SLICE_BYTES)
-
-
-def test_large_results_of_no_declared_size_get_room_by_priority():
-    worker = Worker([1, 2, 3, 4], room_bytes=10 * MIB)  # The executors' share is then 60 MiB.
-    worker.analyses = {
-        pipeline: SimpleNamespace(priority=priority, spec=SimpleNamespace(result_bytes=declared_bytes))
-        for pipeline, priority, declared_bytes in [(1, 0, 0), (2, 0, 0), (3, 1, 0), (4, 0, 30 * MIB)]
-    }
-    assert not worker.subject.why_no_room(1, 30 * MIB)
-    worker.publish(1, bytes(30 * MIB))
-    refused = [pipeline for pipeline in worker.analyses if worker.subject.why_no_room(pipeline, 30 * MIB)]
-    assert refused == [2]
-    assert not worker.subject.why_no_room(2, MIB)

@@ -22,6 +22,10 @@ class Load(Message):
     """The worker of each partition, with COORDINATOR's last, so that `primaries[partition]` always works."""
     static_step: int
     """The step number under which the pieces of static arrays arrive."""
+    result_bytes: int = 0
+    """How much of each step's result the plan of memory has made room for."""
+    spare_bytes: int = 0
+    """This executor's part of the workers' memory for results. Steps may emit that much beyond the plan."""
 
 
 class Begin(Message):

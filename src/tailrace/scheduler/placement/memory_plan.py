@@ -12,7 +12,6 @@ from collections import defaultdict
 from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass, field, replace
 from math import ceil
-from statistics import median_high
 
 import numpy as np
 
@@ -35,6 +34,8 @@ AMPLE_CREDITS = 8
 """A worker with room for this many steps of an equal share gets an equal share, whatever the others have."""
 ALIKE = 0.95
 """Machines of one kind differ a little in their memory. A worker with this share of the usual is ordinary."""
+SURE_DATA_PART = (1 - memory.RESULT_SHARE - memory.TASK_SHARE) / memory.DATA_SHARE
+"""The part of its share that is left for data while the executors use all of theirs."""
 RUN_AHEAD_SHARE = 1 / 32
 """The fraction of a worker's data memory that may hold the states of steps in progress.
 
@@ -126,6 +127,19 @@ def _shares_after_loss(weights: Bytes, machines: Sequence[str]) -> tuple[Bytes, 
     return weights / survivors, weights * np.maximum(2 / survivors, 1 / beside_heaviest)
 
 
+def _undivided_bytes(demand: Demand, most_share: float, result_shares: Bytes) -> Bytes:
+    """By worker: the data that it holds however few ranks it has. None coordinates over `most_share` of all.
+
+    Every worker has the jobs' documents, both packed and opened. Both coordinators of a pipeline keep its
+    latest result, and the next one arrives beside that. Results count only beyond their own share.
+    """
+    specs = [claim.spec for claim in demand.claims]
+    document_bytes = sum(round(documents.inline_bytes(spec), -6) for spec in specs)
+    sizes = sorted((spec.result_bytes for spec in specs), reverse=True)
+    result_bytes = sum(sizes[: ceil(len(sizes) * most_share) + 1])
+    return 2 * document_bytes + np.maximum(0, 2 * result_bytes - result_shares)
+
+
 class _Loads:
     """Turns bytes by partition into bytes by worker."""
 
@@ -191,10 +205,12 @@ class _Loads:
     def steps_at_once(self, spec: AnalysisSpec) -> int:
         """Returns how many steps of an analysis may be in progress at once.
 
-        An intermediate value counts three times: in the store, in transit, and in the executor.
+        An intermediate value or a result counts three times: in the store, in transit, and in the executor.
         """
         pipelines = max(1, len(self._demand.claims))
-        by_scratch = self.tasks / pipelines / (3 * self.of_partitions(spec.scratch_bytes, copies=1) + 1)
+        result = self.of_partitions({COORDINATOR: spec.result_bytes}, copies=1)
+        scratch = np.maximum(result, self.of_partitions(spec.scratch_bytes, copies=1))
+        by_scratch = self.tasks / pipelines / (3 * scratch + 1)
         by_state = (
             RUN_AHEAD_SHARE * self.data / pipelines / (self.of_partitions(spec.state_bytes, copies=2) + 1)
         )
@@ -214,23 +230,13 @@ class _Loads:
             # An executor keeps what it renews, and has two more versions of the state that it is updating.
             tasks += memory.EXECUTOR_BASE_BYTES + 2 * max(spec.state_bytes.values(), default=0)
             tasks += self.renewed(spec, copies=1)
-            # Every worker has the job's document, both packed and opened.
-            state += 2 * round(documents.inline_bytes(spec), -6)
             if spec.manifest:
                 # The coordinators hold the whole program, and each executor unpacks its own share.
                 state += self.of_partitions({COORDINATOR: round(spec.manifest.nbytes, -6)}, copies=2)
                 tasks += 3 * spec.manifest.nbytes / max(1, self._count - 1)
             scratch = np.maximum(scratch, self.of_partitions(spec.scratch_bytes, copies=1))
-        return state + self._large_results(), tasks + scratch
-
-    def _large_results(self) -> Bytes:
-        """What the results on each worker may take beyond their own share of its memory.
-
-        Both coordinators of a pipeline keep its latest result, and the next one arrives beside that.
-        """
-        sizes = sorted((claim.spec.result_bytes for claim in self._demand.claims), reverse=True)
-        pipelines = ceil(len(sizes) * self._after_loss[1].max()) + 1
-        return np.maximum(0, 2 * sum(sizes[:pipelines]) - self.results)
+        state += _undivided_bytes(self._demand, self._after_loss[1].max(), self.results)
+        return state, tasks + scratch
 
     def second_copy(self, sizes: Bytes) -> Bytes:
         return self.of_ranks(sizes, copies=2) - self.of_ranks(sizes, copies=1)
@@ -421,11 +427,16 @@ def why_too_tight(plan: Budget, alone: Budget) -> str:
 
 def memory_weights(members: Sequence[Member], demand: Demand) -> list[float]:
     """By worker: how much of an ordinary worker's share it has the memory for, from 0 to 1."""
-    limits = [member.memory_limit_bytes or 0 for member in members]
-    ordinary, others = memory.divide(median_high(limits)), max(1, len(members) - 1)
+    shares, others = _divisible_shares(members, demand), max(1, len(members) - 1)
+    if not (roomy := [each for each in shares if each.data_bytes >= 0]):
+        # The jobs may just fit on the largest workers, but on none that is much smaller.
+        least_bytes = SURE_DATA_PART * max(each.common_bytes for each in shares)
+        return [float(each.common_bytes >= least_bytes) for each in shares]
+    ordinary = sorted(roomy)[len(roomy) // 2]
     states = [demand.by_rank(claim.spec.state_bytes) for claim in demand.claims]
     scratch = max((demand.by_rank(claim.spec.scratch_bytes).sum() for claim in demand.claims), default=0)
     held = 2 * (AMPLE_CREDITS * demand.whole + demand.lagged() + 2 * sum(states))
+    held += 2 * sum(demand.static.values())
     base_bytes = len(demand.claims) * memory.EXECUTOR_BASE_BYTES
     data_bytes = min(ordinary.data_bytes, held.sum() / others + 2 * held.max())
     task_bytes = min(ordinary.task_bytes, base_bytes + 3 * (sum(map(np.sum, states)) + scratch) / others)
@@ -438,7 +449,18 @@ def memory_weights(members: Sequence[Member], demand: Demand) -> list[float]:
         by_tasks = (own.task_bytes - base_bytes) / max(1, task_bytes - base_bytes)
         return float(max(0, min(own.data_bytes / max(1, data_bytes), by_tasks, 1) - one_rank / 2))
 
-    return [weight(memory.divide(limit)) for limit in limits]
+    return [weight(each) for each in shares]
+
+
+def _divisible_shares(members: Sequence[Member], demand: Demand) -> list[memory.Shares]:
+    """By worker: its shares, less the data that it would hold however few ranks it had."""
+    shares = [memory.divide(member.memory_limit_bytes) for member in members]
+    _, after_loss = _shares_after_loss(np.ones(len(members)), [member.machine for member in members])
+    taken = _undivided_bytes(demand, after_loss.max(), np.array([each.result_bytes for each in shares]))
+    return [
+        each._replace(data_bytes=each.data_bytes - int(size_bytes / SURE_DATA_PART))
+        for each, size_bytes in zip(shares, taken, strict=True)
+    ]
 
 
 def _mb(size_bytes: float) -> str:

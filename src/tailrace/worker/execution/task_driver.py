@@ -10,7 +10,7 @@ from functools import cache, partial
 from itertools import zip_longest
 from typing import NamedTuple
 
-from tailrace.protocol.control import clocks
+from tailrace.protocol.control import clocks, memory
 from tailrace.protocol.control.jobs import COORDINATOR, ResultStatus, Timestamp
 from tailrace.protocol.control.placement import Watermark
 from tailrace.protocol.control.run_state import RunState
@@ -302,9 +302,13 @@ class TaskDriver:
                 return
             partitions = [*range(view.run_of(self._pipeline).size), COORDINATOR]
             primaries = [view.primary(partition, self._pipeline) for partition in partitions]
-            self._machine.send(
-                self.link, tasks.Load(view.epoch, view.me, primaries, analysis.static_step), program
+            # Every worker's executors may send what they make to one and the same coordinator.
+            shares = memory.divide(view.workers[primaries[COORDINATOR]].memory_limit_bytes)
+            spare_bytes = shares.result_bytes // (len(view.placement.members) * max(1, len(view.analyses)))
+            load = tasks.Load(
+                view.epoch, view.me, primaries, analysis.static_step, analysis.spec.result_bytes, spare_bytes
             )
+            self._machine.send(self.link, load, program)
         for step, values in self._values.items():
             for payload in values:
                 self._machine.send(self.link, tasks.Value(view.epoch, step, view.me), payload)

@@ -67,8 +67,6 @@ class Coordinator:
                 message.partition
             )
         elif message.status != "lost":
-            if reason := self._results.why_no_room(self._pipeline.id, len(payload)):
-                message, payload = m.Ended(self._pipeline.id, message.step, "failed", reason), b""
             self._outcomes.setdefault(message.step, (message, payload))
         elif message.restart or message.step not in self._losses:
             self._losses[message.step] = message

@@ -40,10 +40,6 @@ class ResultLog:
     def watermark(self) -> Watermark | None:
         return _record(self._items[-1]).watermark if self._items else None
 
-    @property
-    def latest_bytes(self) -> int:
-        return len(self._items[-1].payload) if self._items else 0
-
     def add(self, item: Item) -> None:
         record = _record(item)
         self.oldest = max(self.oldest, record.oldest)

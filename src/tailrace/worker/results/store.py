@@ -15,7 +15,7 @@ from tailrace.protocol.control.jobs import COORDINATOR, FOREVER
 from tailrace.protocol.control.placement import Pipeline, Watermark
 from tailrace.protocol.state_machine import Link, Machine, Payload
 from tailrace.protocol.wire import messages as m
-from tailrace.worker.results.log import PAGE_BYTES, ResultLog
+from tailrace.worker.results.log import ResultLog
 from tailrace.worker.results.readers import Readers
 from tailrace.worker.storage.replicas import Item, Replicas
 from tailrace.worker.view import View
@@ -56,29 +56,6 @@ class ResultStore:
     def oldest_to_keep(self, pipeline: Pipeline) -> int:
         """The oldest retained step. Records carry it, so that the standby coordinator drops the same ones."""
         return self._logs[pipeline.id].oldest
-
-    def why_no_room(self, pipeline: int, size_bytes: int) -> str:
-        """Why the pipeline may not publish a result of this size. Empty if it may.
-
-        The plan of memory covers the sizes that were known at `submit`. What results take beyond those has
-        to fit, twice, in the shares of the results and the executors. Higher priorities come first.
-        """
-        view = self._view
-        if size_bytes <= PAGE_BYTES or (own := view.analyses.get(pipeline)) is None:
-            return ""
-        sizes = {each: log.latest_bytes for each, log in self._logs.items() if each in view.analyses}
-        excesses = {
-            each: max(0, size - view.analyses[each].spec.result_bytes - PAGE_BYTES)
-            for each, size in (sizes | {pipeline: size_bytes}).items()
-            if view.analyses[each].priority >= own.priority
-        }
-        shares = memory.divide(view.workers[view.me].memory_limit_bytes)
-        if not excesses[pipeline] or 2 * sum(excesses.values()) <= shares.result_bytes + shares.task_bytes:
-            return ""
-        return (
-            f"the result takes {size_bytes / 2**20:,.1f} MiB, and its worker has no room for that: publish "
-            "less, raise --memory-limit, or use apply with a shape, so that room is reserved"
-        )
 
     def visible(self, pipeline: Pipeline, step: int) -> tuple[m.Record, Payload] | None:
         """The record that covers the step, if readers may see it."""
