@@ -5,6 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 
 import pytest
+from msgspec.structs import replace
 
 import tailrace
 from tailrace.net import contact
@@ -26,7 +27,7 @@ class Cluster(ExitStack):
     def start_with_a_recipe(self):
         """Returns the scheduler and a client."""
         scheduler = self.start_scheduler()
-        self.enter_context(Command("worker", self.path, "--count", 2))
+        self.workers = self.enter_context(Command("worker", self.path, "--count", 2))
         client = self.enter_context(tailrace.Client(self.path))
         eventually(lambda: len(client.status().workers) == 2)
         client.submit(lambda arrays: {"total": arrays["phi"].sum(axis=(1, 2))}, name="recipe")
@@ -95,3 +96,41 @@ def test_of_two_schedulers_that_race_for_a_file_the_last_to_write_it_stays(clust
     assert loser.wait() == 1
     with tailrace.Client(cluster.path) as client:
         eventually(lambda: client.status().workers)
+
+
+def await_workers_jobs(client, path):
+    """Returns the jobs' names, once both workers serve the scheduler that the file names now."""
+    epoch = contact.read(path).epoch
+    eventually(lambda: (status := client.status()).epoch >= epoch and len(status.workers) == 2)
+    return [job.name for job in client.status().jobs]
+
+
+def test_an_old_copy_of_a_contact_file_ends_nothing_and_is_replaced(cluster):
+    stop(cluster.start_scheduler())
+    stale = contact.read(cluster.path)
+    os.remove(cluster.path)
+    scheduler, client = cluster.start_with_a_recipe()
+    own = contact.read(cluster.path)
+    with paused([scheduler.process.pid]):
+        contact.write(cluster.path, stale)
+        cluster.workers.line("left over from a scheduler that has ended")
+    eventually(lambda: contact.read(cluster.path) == own)
+    assert await_workers_jobs(client, cluster.path) == ["recipe"]
+
+
+def test_the_jobs_outlive_a_contact_file_that_names_no_cluster(cluster):
+    first, client = cluster.start_with_a_recipe()
+    stop(first)
+    contact.write(cluster.path, replace(contact.read(cluster.path), cluster="", epoch=0))
+    cluster.start_scheduler()
+    assert await_workers_jobs(client, cluster.path) == ["recipe"]
+
+
+def test_workers_bring_no_jobs_to_an_empty_cluster_at_the_same_address(cluster):
+    first, client = cluster.start_with_a_recipe()
+    before = contact.read(cluster.path)
+    stop(first)
+    os.remove(cluster.path)
+    cluster.start_scheduler("--port", before.port, TAILRACE_TOKEN=before.token)
+    cluster.workers.line("starts again, empty")
+    assert await_workers_jobs(client, cluster.path) == []

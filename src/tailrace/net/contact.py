@@ -9,6 +9,7 @@ from urllib.parse import urlsplit
 import msgspec
 
 from tailrace.errors import ClusterError
+from tailrace.net.system import hosts
 from tailrace.protocol.state_machine import SCHEDULER
 
 TOKEN_VARIABLE = "TAILRACE_TOKEN"
@@ -32,6 +33,13 @@ class Contact(msgspec.Struct, frozen=True):
     """The id that each scheduler hands on to the next. One that finds no file makes a new one."""
     epoch: Annotated[int, msgspec.Meta(ge=0, le=1 << 62)] = 0
     """The scheduler's first epoch, which no other scheduler has."""
+    loopback: str = ""
+    """Whose loopback interface the scheduler listens on, if it listens on no other."""
+
+    @property
+    def is_out_of_reach(self) -> bool:
+        """Whether the address holds only on another machine, so that nothing but a tunnel leads there."""
+        return bool(self.loopback) and self.loopback != hosts.own_loopback()
 
     @property
     def address(self) -> str:

@@ -84,6 +84,8 @@ class Locator:
 
     def _finish(self, found: Contact | None, unreadable: str) -> None:
         assert self._reading
+        if found and found.is_out_of_reach and self.known and not self.known.is_out_of_reach:
+            found = None  # A cluster on another machine uses the same file, and replaces nothing here.
         self.known, self._unreadable = found or self.known, unreadable
         self._pause_s = min(self._longest_pause_s, self._pause_s * PAUSE_GROWTH)
         self._read_at = time.monotonic()

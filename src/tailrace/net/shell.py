@@ -97,10 +97,6 @@ class Shell(Generic[M]):
         self.connections[link] = made
         return made
 
-    def may_join(self, found: Contact) -> bool:
-        """Whether to dial the scheduler that the contact file names."""
-        return True
-
     def follow_contact(self) -> None:
         """Leaves a scheduler once the contact file names another, even if it may still be alive."""
         self._locator.watch()
@@ -252,10 +248,9 @@ class Shell(Generic[M]):
         except ClusterError as error:
             made.fail(str(error))
         else:
-            if self.may_join(found):
-                self._contact = found
-                self.token = made.token = found.token
-                await made.open(found.address, found.name)
+            self._contact = found
+            self.token = made.token = found.token
+            await made.open(found.address, found.name)
 
     def _reread_contact(self, link: Link) -> None:
         """Rereads the contact file after a dial that never reached the scheduler, which may have moved."""

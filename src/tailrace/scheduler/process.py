@@ -1,6 +1,7 @@
 """The scheduler's process."""
 
 import asyncio
+import ipaddress
 import logging
 import socket
 import time
@@ -8,6 +9,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
+from tailrace import storage
 from tailrace.errors import ClusterError
 from tailrace.net import contact, loops
 from tailrace.net.connection import Connection, Traffic
@@ -36,6 +38,7 @@ def serve(
 ) -> None:
     """Runs a scheduler until SIGTERM or SIGINT. Raises ClusterError once another takes the contact file."""
     earlier = succession.read_earlier(contact_file)
+    begins_empty = contact_file is not None and not storage.exists(contact_file)
     token = succession.choose_token(contact_file, earlier)
     file_limit = loops.raise_file_limit()
 
@@ -46,12 +49,14 @@ def serve(
         listener = loops.listen(host, port)
         reachable = hosts.advertised(host, socket.gethostname())
         own = succession.succeed(earlier, reachable, listener.getsockname()[1], token)
+        if ipaddress.ip_address(listener.getsockname()[0]).is_loopback:
+            own = replace(own, loopback=hosts.own_loopback())
         machine = Scheduler(
             own.epoch,
             None if lost_timeout_s is None else round(lost_timeout_s / TICK_S),
             round(rank_timeout_s / TICK_S),
         )
-        machine.predecessor = predecessor
+        machine.predecessor, machine.cluster, machine.begins_empty = predecessor, own.cluster, begins_empty
         shell = _SchedulerShell(machine, token, file_limit)
         # Those who have no contact file cannot know its name.
         shell.names = [own.name, own.address, SCHEDULER]

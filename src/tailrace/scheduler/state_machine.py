@@ -63,6 +63,10 @@ class Scheduler(Machine):
         """Set by the shell, to label runs with."""
         self.predecessor = Predecessor.NONE
         """Set by the shell, from the contact file that this scheduler replaces."""
+        self.cluster = ""
+        """Set by the shell: the id in this scheduler's contact file."""
+        self.begins_empty = False
+        """Set by the shell if that file did not exist, which is how an operator asks for an empty cluster."""
         self._epoch = incarnation
         self._rank_timeout_ticks = rank_timeout_ticks
         self._run_state = RunState()
@@ -223,6 +227,8 @@ class Scheduler(Machine):
 
     def _from_anyone(self, link: Link, message: Message, payload: Payload) -> None:
         match message:
+            case m.Register() if refusal := self._refusal_of(message):
+                self.send(link, refusal)
             case m.Register() if message.epoch == 0:
                 probe = self.dial(message.member.address)
                 self._applicants[probe] = (link, message)
@@ -257,6 +263,15 @@ class Scheduler(Machine):
                 self._request_handler.enter(link, message, payload)
             case m.GiveUp():
                 self.send(link, m.Answer(self._give_up(message.worker)))
+
+    def _refusal_of(self, register: m.Register) -> m.Wait | m.Dismissed | None:
+        """Keeps out a worker of another cluster, unless its jobs are welcome because there are no others."""
+        if register.cluster in ("", self.cluster, self.placement.cluster):
+            return None
+        if register.cluster_in_file not in ("", self.cluster):
+            return m.Wait("the scheduler at this address is not the one that wrote the contact file")
+        has_had_jobs = self.registry.table.revision > 0
+        return m.Dismissed() if has_had_jobs or (self.begins_empty and register.cluster_in_file) else None
 
     def _register(self, link: Link, register: m.Register) -> None:
         if stale := self.membership.find(register.member.id):
@@ -400,7 +415,9 @@ class Scheduler(Machine):
     def _gather(self, phase: Sealing) -> None:
         """Takes in the reports on a seal, and installs the next placement once that is safe."""
         takeover, reports = self._takeover, self.membership.reports()
-        if reports and (inherited := takeover.catch_up(reports, self.placement, self._run_state)):
+        if reports and (
+            inherited := takeover.catch_up(reports, self.placement, self._run_state, self.cluster)
+        ):
             self.placement, self._run_state = inherited
             phase.inherit(self.placement)
             if self._run_state.complete:  # The placement still names the holders from before it was.
@@ -487,6 +504,7 @@ class Scheduler(Machine):
             absent=self.absences.absent,
             departed=departed_workers(before, placement),
             former_holders=sorted(self.absences.pairs),
+            cluster=self.placement.cluster or self.cluster,
         )
         self._run_state = registry.install(self.placement)
         of_run = (report for report in reports.values() if report.placement.run == self.placement.run)

@@ -42,6 +42,15 @@ def read_earlier(contact_file: Path | None) -> Contact | None:
 
 async def find_predecessor(contact_file: Path) -> Predecessor:
     """Asks the scheduler that the file names. Raises ClusterError if it answers, as it needs no successor."""
+    if fate := await _fate_of(contact_file):
+        return fate
+    raise ClusterError(
+        f"the scheduler of {contact_file} is still running: stop it, or choose another contact file"
+    )
+
+
+async def _fate_of(contact_file: Path) -> Predecessor | None:
+    """Returns what became of the scheduler that the file names, or None if it answers."""
     try:
         with closing(Caller(str(contact_file.absolute()))) as caller:
             await caller.ask(SCHEDULER, Count(), Counted)
@@ -50,9 +59,7 @@ async def find_predecessor(contact_file: Path) -> Predecessor:
     except ClusterError as error:
         if OTHER_VERSION not in str(error):
             return Predecessor.SILENT
-    raise ClusterError(
-        f"the scheduler of {contact_file} is still running: stop it, or choose another contact file"
-    )
+    return None
 
 
 def choose_token(contact_file: Path | None, earlier: Contact | None) -> str:
@@ -82,10 +89,25 @@ def succeed(earlier: Contact | None, host: str, port: int, token: str) -> Contac
 
 
 async def await_successor(contact_file: Path, own: Contact) -> Contact:
-    """Returns once another scheduler has written the file."""
+    """Returns once another scheduler has taken the file. One that has ended gets it taken back.
+
+    A later scheduler of this cluster need not be in reach. Any other must answer, since the file may be an
+    old copy.
+    """
     locator = Locator(str(contact_file.absolute()), longest_pause_s=0)
+    locator.known = own
     while True:
         await asyncio.sleep(WATCH_S)
-        with suppress(ClusterError):  # A file that is missing names no successor.
-            if (found := await locator.find_again()).epoch not in (0, own.epoch):
-                return found
+        if (found := await locator.find_again()).epoch == own.epoch:
+            continue
+        if found.cluster == own.cluster and found.epoch > own.epoch:
+            return found
+        fate = Predecessor.ENDED if found.address == own.address else await _fate_of(contact_file)
+        if await locator.find_again() != found:
+            continue
+        if fate is None and found.epoch:  # A file without an epoch is that of an older version.
+            return found
+        if fate is Predecessor.ENDED:
+            logger.warning("%s named a scheduler that has ended, so it is written again", contact_file)
+            with suppress(ClusterError):  # The next round tries again.
+                await asyncio.to_thread(contact.write, contact_file, own)

@@ -34,7 +34,9 @@ from tailrace.protocol.wire.messages import (
     Beat,
     Copy,
     Died,
+    Dismissed,
     Padding,
+    Register,
     ShardCopy,
     StateCopy,
     Stuck,
@@ -140,8 +142,7 @@ class _StoreShell(Shell[Store]):
         super().__init__(machine, scheduler=scheduler, token=token)
         member = machine.member
         self.cluster_ended = asyncio.Future[bool]()
-        """Done once the contact file names another cluster, which must get nothing of this one's."""
-        self._cluster: str | None = None
+        """Done once the scheduler of another cluster has dismissed this worker."""
         self._arena = Arena(limits.arena_span_bytes(member.memory_limit_bytes or member.most_bytes))
         own = psutil.Process().memory_info()
         self._started_bytes: int = own.rss - own.shared
@@ -197,14 +198,6 @@ class _StoreShell(Shell[Store]):
         while not (self._is_free or stop.is_set()):
             await asyncio.sleep(TICK_S / 2)
 
-    def may_join(self, found: contact.Contact) -> bool:
-        if self._cluster is None:
-            self._cluster = found.cluster
-        if found.cluster != self._cluster and not self.cluster_ended.done():
-            logger.warning("the contact file names a new cluster, so this worker starts again, empty")
-            self.cluster_ended.set_result(True)
-        return not self.cluster_ended.done()
-
     def allocate(self, link: Link, message: Message, size_bytes: int) -> memoryview:
         if isinstance(message, TileCopy):
             self.connections[link].fillers = self._fillers
@@ -225,6 +218,9 @@ class _StoreShell(Shell[Store]):
         elif isinstance(message, Wait) and message.reason != self._obstacle:
             self._obstacle = message.reason
             logger.warning("waiting, because %s", message.reason)
+        elif isinstance(message, Dismissed) and not self.cluster_ended.done():
+            logger.warning("the scheduler leads a new cluster, so this worker starts again, empty")
+            self.cluster_ended.set_result(True)
         if isinstance(message, Attach) and not message.bulk:
             self.connections[link].make_control_link()
             self.watch_peers_machine(link)
@@ -275,6 +271,8 @@ class _StoreShell(Shell[Store]):
                 return
         elif isinstance(message, Blob) and isinstance(payload, memoryview) and link in self._executors:
             to.send(message, payload, self._arena.offset(payload))
+        elif isinstance(message, Register) and (known := self._locator.known):
+            to.send(replace(message, cluster_in_file=known.cluster))
         elif isinstance(message, Schedule):
             to.send_latest(message)
         elif isinstance(message, Beat):

@@ -108,7 +108,10 @@ class Store(Machine):
 
     def leave(self) -> None:
         self.departure.is_wanted = True
-        self._scheduler_link.tell_once(m.Register(self.member, self._sealed, self.leaving))
+        self._scheduler_link.tell_once(self._registration())
+
+    def _registration(self) -> m.Register:
+        return m.Register(self.member, self._sealed, self.leaving, self.view.placement.cluster)
 
     def receive(self, link: Link, message: Message, payload: Payload) -> None:
         self._dirty = self._dirty or not isinstance(message, _ROUTINE)
@@ -179,7 +182,7 @@ class Store(Machine):
 
     def advance(self, now: float) -> None:
         if not self.refusal:
-            self._scheduler_link.dial_if_due(m.Register(self.member, self._sealed, self.leaving))
+            self._scheduler_link.dial_if_due(self._registration())
         if not (self._dirty or (self._relay and self._ranks.has_news)):
             return
         self._replicas.announce_more()

@@ -9,6 +9,8 @@ from hypothesis import strategies as st
 
 from tailrace.errors import ClusterError
 from tailrace.net import contact
+from tailrace.net.locator import Locator
+from tailrace.net.system import hosts
 from tailrace.protocol.control.placement import Placement
 from tailrace.protocol.control.run_state import RunState
 from tailrace.protocol.wire import messages as m
@@ -18,7 +20,7 @@ from tailrace.scheduler.recovery.reports import age
 from tailrace.scheduler.recovery.takeover import Predecessor
 from tailrace.scheduler.state_machine import Scheduler
 from tests.cluster.cli.test_startup import peer_of_version
-from tests.unit.machines import RANK_TIMEOUT_TICKS, Driver, member
+from tests.unit.machines import RANK_TIMEOUT_TICKS, DrivenScheduler, Driver, member
 
 marks = st.integers(0, (1 << epochs.MARK_BITS) - 1)
 
@@ -74,3 +76,43 @@ def test_only_a_file_that_no_scheduler_wrote_begins_a_new_cluster(tmp_path):
     assert succession.read_earlier(path) is None
     with pytest.raises(ClusterError, match="cannot be read"):
         succession.read_earlier(tmp_path)
+
+
+def test_a_worker_of_another_cluster_is_dismissed_once_this_one_has_had_a_job():
+    cluster = DrivenScheduler()
+    cluster.start_run()
+    cluster.start_job(1)
+    cluster.hear("old", m.Register(member("old"), epochs.new_term(0, 1), False, cluster="ended"))
+    assert cluster.take("old", m.Dismissed)
+    assert not cluster.take("worker a", m.Seal)
+
+
+def test_the_jobs_of_a_schedulers_own_cluster_outrank_anothers_whatever_the_epochs():
+    own, other = (
+        Placement(epoch=1, revision=1, cluster="own"),
+        Placement(epoch=2, revision=1, cluster="other"),
+    )
+    assert age(own, RunState(), "own") > age(other, RunState(), "own")
+
+
+@pytest.mark.parametrize(
+    ("begins_empty", "cluster_in_file", "answer"),
+    [(True, "new", m.Dismissed), (True, "old", m.Wait), (True, "", m.Seal), (False, "new", m.Seal)],
+)
+def test_only_a_removed_file_empties_a_worker_and_only_one_that_has_read_the_new_file(
+    begins_empty, cluster_in_file, answer
+):
+    scheduler = Driver(Scheduler(100, None, RANK_TIMEOUT_TICKS))
+    scheduler.machine.cluster, scheduler.machine.begins_empty = "new", begins_empty
+    scheduler.hear("a", m.Register(member("a"), 5, False, "old", cluster_in_file))
+    assert scheduler.take("a", answer)
+
+
+@pytest.mark.parametrize("is_here", [False, True])
+def test_nobody_leaves_a_scheduler_for_one_on_another_machines_loopback(tmp_path, is_here):
+    first = contact.Contact("127.0.0.1", 1, "token", loopback=hosts.own_loopback())
+    second = contact.Contact("127.0.0.1", 2, "token", loopback=first.loopback if is_here else "elsewhere")
+    contact.write(path := tmp_path / "contact.json", second)
+    locator = Locator(str(path))
+    locator.known = first
+    assert asyncio.run(locator.find_again()) == (second if is_here else first)

@@ -2,6 +2,7 @@
 
 import asyncio
 import ipaddress
+import os
 import socket
 import threading
 from concurrent.futures import Future
@@ -33,6 +34,11 @@ def advertised(host: str, candidate: str) -> str:
             if each.family == family and _is_outward(each.address):
                 return each.address
     return "127.0.0.1"
+
+
+def own_loopback() -> str:
+    """Names this process' loopback interface, of which each machine and network namespace has its own."""
+    return f"{socket.gethostname()} {os.path.basename(os.path.realpath('/proc/self/ns/net'))}"
 
 
 def route_to(host: str, port: int) -> str:

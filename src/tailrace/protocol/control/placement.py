@@ -316,6 +316,8 @@ class Placement(Struct, frozen=True):
     campaigns: list[Campaign] = []
     departed: list[str] = []
     """As in `Status`, the earliest first."""
+    cluster: str = ""
+    """The id of the cluster in which this line of placements began. Epochs order only those of one line."""
 
     @property
     def version(self) -> tuple[int, int]:

@@ -416,6 +416,14 @@ class Register(Message):
     member: Member
     epoch: int
     leaving: bool
+    cluster: str = ""
+    """The cluster of its placement, if it has had one."""
+    cluster_in_file: str = ""
+    """The cluster that its contact file named when it was last read. The shell fills it in."""
+
+
+class Dismissed(Message):
+    """Answers `Register`: the worker's cluster has ended, so it may only join this one empty."""
 
 
 class Seal(Message):
@@ -768,7 +776,7 @@ Wire: TypeAlias = (
     | Attach | Detach | Ping | Route | Assignment | Complaint | RankStatus | Schedule | Replicate | Replicated
     | Hello | LinkReport | Alive | Padding | Routed | Saved | Ended | NextState | Committed
     | RunState | ProgressReport
-    | Register | Seal | Report | Install | Redirect | Pull | Amend | Fetch | Fetched
+    | Register | Dismissed | Seal | Report | Install | Redirect | Pull | Amend | Fetch | Fetched
     | Accuse | Unreachable | Unfit | Drained | Healed | Stalled | CheckEpoch | EpochChecked | CheckedRanks
     | Describe | Overview | Count | Counted | Submit | Cancel | Hold | Steer | GiveUp | Answer
     | Poll | Records | Take | Slice | Upload | Uploaded | Probe | WorkerStats

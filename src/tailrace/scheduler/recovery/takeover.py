@@ -50,14 +50,14 @@ class Takeover:
         return bool(self._asked)
 
     def catch_up(
-        self, reports: Mapping[str, Report], placement: Placement, run_state: RunState
+        self, reports: Mapping[str, Report], placement: Placement, run_state: RunState, cluster: str
     ) -> tuple[Placement, RunState] | None:
         """Returns the workers' placement and run state if those are newer, once it has their documents."""
-        source, newest, its_run_state = newest_of(reports)
+        source, newest, its_run_state = newest_of(reports, cluster)
         if newest.epoch == placement.epoch:  # What an earlier report has taught may be the newer half.
             newest = max(placement, newest, key=lambda each: each.revision)
             its_run_state = max(run_state, its_run_state, key=lambda each: each.schedule.version)
-        if age(newest, its_run_state) <= age(placement, run_state):
+        if age(newest, its_run_state, cluster) <= age(placement, run_state, cluster):
             self._asked.clear()
             return None
         missing = newest.documents() - self._registry.documents.keys()
