@@ -265,6 +265,31 @@ def test_a_machine_that_is_cut_off_from_the_ranks_too_neither_publishes_nor_conf
     ]
 
 
+@pytest.mark.xfail(strict=True, reason="bug 1083")
+def test_half_of_four_machines_confirm_nothing_while_they_are_cut_off_from_the_ranks():
+    story = Story(workers=4)
+    world, cluster = story.world, story.cluster
+    cut_off(world, [cluster.scheduler, *cluster.workers[:2]])
+    world.run(LONG_S)
+    canceller = cluster.cancel(100)
+    assert not world.run(10, lambda: canceller.done)
+
+
+@pytest.mark.xfail(strict=True, reason="bug 1088")
+def test_accepted_steps_are_published_after_one_of_two_machines_is_lost_with_a_rank():
+    story = Story(waits=True)
+    world, simulation = story.world, story.simulation
+    world.task_s = 0.5
+    world.run(2)
+    accepted = {put.step for put in simulation.logs()[0].puts if put.final == "accepted"}
+    for node in (story.cluster.workers[1], simulation.nodes[-1]):
+        world.lose_power(node)
+    world.run(2)
+    for node in simulation.nodes[:-1]:
+        world.kill(node)
+    assert world.run(LONG_S, lambda: accepted <= {got.step for got in story.results})
+
+
 @pytest.mark.xfail(strict=True, reason="bug 127")
 def test_the_death_of_ranks_is_noticed_although_they_held_the_gil_while_their_workers_left():
     story = Story(holds_gil=True, period_s=1.0)
