@@ -92,7 +92,8 @@ def test_of_two_schedulers_that_race_for_a_file_the_last_to_write_it_stays(clust
     cluster.enter_context(Command("worker", cluster.path)).line("serving")
     winner = cluster.enter_context(Command("scheduler", "--contact-file", tmp_path / "draft.json"))
     winner.line("listening")
-    contact.write(cluster.path, contact.read(tmp_path / "draft.json"))
+    own_path = contact.read(cluster.path).path  # A racer writes the very same file, and no copy of another.
+    contact.write(cluster.path, replace(contact.read(tmp_path / "draft.json"), path=own_path))
     assert loser.wait() == 1
     with tailrace.Client(cluster.path) as client:
         eventually(lambda: client.status().workers)
@@ -127,10 +128,22 @@ def test_the_jobs_outlive_a_contact_file_that_names_no_cluster(cluster):
 
 
 def test_workers_bring_no_jobs_to_an_empty_cluster_at_the_same_address(cluster):
-    first, client = cluster.start_with_a_recipe()
+    first, _ = cluster.start_with_a_recipe()
     before = contact.read(cluster.path)
     stop(first)
     os.remove(cluster.path)
     cluster.start_scheduler("--port", before.port, TAILRACE_TOKEN=before.token)
     cluster.workers.line("starts again, empty")
-    assert await_workers_jobs(client, cluster.path) == []
+    with tailrace.Client(cluster.path) as client:
+        assert await_workers_jobs(client, cluster.path) == []
+
+
+def test_a_copy_of_a_living_clusters_contact_file_takes_no_workers(cluster, tmp_path):
+    scheduler, _ = cluster.start_with_a_recipe()
+    own = contact.read(cluster.path)
+    cluster.enter_context(Command("scheduler", "--contact-file", tmp_path / "other.json")).line("listening")
+    contact.write(cluster.path, contact.read(tmp_path / "other.json"))
+    eventually(lambda: contact.read(cluster.path) == own or scheduler.process.poll())
+    assert contact.read(cluster.path) == own
+    with tailrace.Client(cluster.path) as client:
+        assert await_workers_jobs(client, cluster.path) == ["recipe"]

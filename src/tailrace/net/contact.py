@@ -35,6 +35,12 @@ class Contact(msgspec.Struct, frozen=True):
     """The scheduler's first epoch, which no other scheduler has."""
     loopback: str = ""
     """Whose loopback interface the scheduler listens on, if it listens on no other."""
+    path: str = ""
+    """The file that the scheduler wrote this to, which tells it from a copy of another cluster's file."""
+
+    def is_unrelated_to(self, other: "Contact") -> bool:
+        """Whether this comes from another cluster's own file, so that it cannot be the other's successor."""
+        return self.cluster != other.cluster and self.path != other.path
 
     @property
     def is_out_of_reach(self) -> bool:

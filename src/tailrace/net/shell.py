@@ -100,7 +100,8 @@ class Shell(Generic[M]):
     def follow_contact(self) -> None:
         """Leaves a scheduler once the contact file names another, even if it may still be alive."""
         self._locator.watch()
-        link, is_replaced = self._scheduler_link, self._contact not in (None, self._locator.known)
+        link, dialled, known = self._scheduler_link, self._contact, self._locator.known
+        is_replaced = dialled and known and known != dialled and not known.is_unrelated_to(dialled)
         if is_replaced and link is not None and link in self.connections:
             self._unproven.discard(link)
             self.connections[link].fail("another scheduler has taken its place")

@@ -66,6 +66,7 @@ def serve(
         )
         successor = asyncio.Future[Contact]()
         if contact_file:
+            own = replace(own, path=str(contact_file.parent.resolve() / contact_file.name))
             contact.write(contact_file, own)
             successor = asyncio.create_task(succession.await_successor(contact_file, own))
             successor.add_done_callback(lambda _: stop.set())

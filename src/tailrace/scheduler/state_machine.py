@@ -101,7 +101,7 @@ class Scheduler(Machine):
         if isinstance(self.phase, Sealing):
             return "the workers to take up their work"
         if self.registry.admission.run_state.is_in_doubt:
-            return "the ranks, to show that the one machine which serves is not itself cut off"
+            return "the ranks, to show that the part of the cluster which serves is not itself cut off"
         if self._has_heard_of_a_run:
             return "the workers of the simulation's run to find this scheduler"
         if self.registry.run is None or self.registry.ended:

@@ -89,7 +89,7 @@ def succeed(earlier: Contact | None, host: str, port: int, token: str) -> Contac
 
 
 async def await_successor(contact_file: Path, own: Contact) -> Contact:
-    """Returns once another scheduler has taken the file. One that has ended gets it taken back.
+    """Returns once another scheduler has taken the file. If a copy has replaced it, it is written again.
 
     A later scheduler of this cluster need not be in reach. Any other must answer, since the file may be an
     old copy.
@@ -102,12 +102,13 @@ async def await_successor(contact_file: Path, own: Contact) -> Contact:
             continue
         if found.cluster == own.cluster and found.epoch > own.epoch:
             return found
-        fate = Predecessor.ENDED if found.address == own.address else await _fate_of(contact_file)
+        is_void = found.address == own.address or (found.path and found.is_unrelated_to(own))
+        fate = Predecessor.ENDED if is_void else await _fate_of(contact_file)
         if await locator.find_again() != found:
             continue
         if fate is None and found.epoch:  # A file without an epoch is that of an older version.
             return found
         if fate is Predecessor.ENDED:
-            logger.warning("%s named a scheduler that has ended, so it is written again", contact_file)
+            logger.warning("%s named no successor to this scheduler, so it is written again", contact_file)
             with suppress(ClusterError):  # The next round tries again.
                 await asyncio.to_thread(contact.write, contact_file, own)

@@ -265,7 +265,6 @@ def test_a_machine_that_is_cut_off_from_the_ranks_too_neither_publishes_nor_conf
     ]
 
 
-@pytest.mark.xfail(strict=True, reason="bug 1083")
 def test_half_of_four_machines_confirm_nothing_while_they_are_cut_off_from_the_ranks():
     story = Story(workers=4)
     world, cluster = story.world, story.cluster

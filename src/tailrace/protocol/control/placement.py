@@ -330,8 +330,9 @@ class Placement(Struct, frozen=True):
 
     @property
     def may_be_cut_off(self) -> bool:
-        """Whether a single machine serves while workers are silent, so that it may be the one at fault."""
-        return bool(self.absent) and len({member.machine for member in self.members}) == 1
+        """Whether as many machines are silent as serve, so that those which serve may be at fault."""
+        serving = {member.machine for member in self.members}
+        return 0 < len(serving) <= len({member.machine for member in self.absent})
 
     def running(self) -> list[JobEntry]:
         return [job for job in self.jobs if job.state == "running"]

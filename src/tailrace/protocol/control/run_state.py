@@ -170,9 +170,9 @@ class RunState(Message):
     """
     ranks_given_up: GivenUp = GivenUp.NONE
     is_in_doubt: bool = False
-    """One machine serves alone, and the ranks may yet go on with the silent ones under another scheduler.
+    """At most half of the machines serve, and the ranks may yet go on with the rest and another scheduler.
 
-    Whatever it published or confirmed would then be undone, so it does neither.
+    Whatever they published or confirmed would then be undone, so they do neither.
     """
     is_covered: bool = True
     """The running jobs would still fit in the workers' memory after the loss of one more worker."""

@@ -541,5 +541,6 @@ def _late_pipelines(jobs: Sequence[JobEntry]) -> dict[int, int]:
 
 
 def _misses_a_machine(placement: Placement, absent: Sequence[Member]) -> bool:
-    """Whether a single machine serves, while a worker of another is silent."""
-    return placement.may_be_cut_off and any(each.machine != placement.members[0].machine for each in absent)
+    """Whether the machines that serve are no majority, while a worker of another is silent."""
+    serving = {member.machine for member in placement.members}
+    return placement.may_be_cut_off and any(each.machine not in serving for each in absent)
