@@ -360,6 +360,15 @@ def test_a_static_array_is_offered_again_in_each_epoch_and_sent_again_to_a_job_t
     assert [bytes(sent.payload) for sent in driven.flush()] == [VALUES.tobytes()]
 
 
+def test_a_static_array_is_not_sent_until_the_workers_have_room_for_a_step_of_its_job():
+    driven = Driven([MESH, CORNER], offers=[])
+    driven.rank.statics.keep({"mesh": VALUES})
+    driven.hear("old", admitted(0, withheld={0: [1]}))
+    assert driven.sent(m.Copy) == []
+    driven.hear("old", admitted(0, withheld={0: [1]}, offers=[1]))
+    assert [each.key for each in driven.sent(m.Copy)] == [STATIC]
+
+
 def test_a_rank_holds_one_jobs_static_piece_at_a_time_and_cuts_it_again_when_asked(monkeypatch):
     monkeypatch.setattr(run_session, "STATIC_BYTES", 1, raising=False)
     terms = [Term(n, -n, Steps(), [Read("mesh", ((4, 5 + n, 1),))]) for n in (1, 2, 3)]

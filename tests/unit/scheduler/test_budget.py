@@ -159,6 +159,13 @@ def test_they_stay_there_though_an_earlier_runs_steps_then_leave_no_room_for_a_s
     assert (placement.standbys[:2], memory_plan.plan(placement, crowded).fits) == ([2, 2], False)
 
 
+@pytest.mark.xfail(strict=True, reason="bug 1109")
+def test_a_lone_worker_on_a_second_machine_leaves_a_long_lag_its_room():
+    lagging = [reading(16 * MB // RANKS, depth=13)]
+    before, after = (plan(lagging, [400 * MB] * len(each), machines=each) for each in ("aaaa", "aaaab"))
+    assert after.room >= before.room
+
+
 def test_a_machine_without_room_for_the_captures_does_not_stop_the_job():
     placement, demand = placed(limits=[6000 * MB, 6000 * MB, 400 * MB], machines="aab")
     capturing = demand.with_reserved(np.full(RANKS, 10 * MB))

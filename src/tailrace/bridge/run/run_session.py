@@ -60,6 +60,8 @@ class RunSession:
 
         The rank offers them in each epoch, so that a job survives the loss of both workers that hold them.
         """
+        self._static_due: set[int] = set()
+        """The static steps of the jobs that have been offered a step. The others may have no room yet."""
         self._offered_on: tuple[int, Link | None] = (0, None)
         """The epoch and the bulk link for which the primary knows what the outbox holds."""
         self._told: m.RankStatus | None = None
@@ -261,13 +263,15 @@ class RunSession:
             self.links.tell(status)
 
     def _add_static(self) -> bool:
-        """Returns whether each job's static arrays have entered the outbox, as far as they can."""
+        """Returns whether the static arrays that are due have entered the outbox, as far as they can."""
+        self._note_static_due()
         cut_out, self._statics.pieces = self._statics.pieces, {}
         if self._statics.arrays is None or self.sent_end_marker:
             return True
         if not self.buffers.is_current:
             return False
-        cuts, outbox = self.buffers.contract.static, self._outbox
+        cuts = {step: cut for step, cut in self.buffers.contract.static.items() if step in self._static_due}
+        outbox = self._outbox
         for step, (copy, payload) in cut_out.items():
             if step in cuts and step not in self._static_copies:
                 self._static_copies[step] = copy
@@ -291,6 +295,16 @@ class RunSession:
         entries = (self._outbox.entries[step] for step in steps if step in self._outbox.entries)
         views = (memoryview(payload) for entry in entries for _, payload in (entry.copies or {}).values())
         return sum({id(view.obj): len(view) for view in views}.values())
+
+    def _note_static_due(self) -> None:
+        schedule = self.schedule
+        self._static_due.update(
+            term.static_step
+            for term in self.buffers.terms
+            if term.static_step not in self._static_due
+            for step in (*schedule.offers, *schedule.admitted)
+            if step in term.steps and term.pipeline not in schedule.withheld.get(step, ())
+        )
 
     def _is_static_wanted(self, step: int) -> bool:
         entry = self._outbox.entries.get(step)
