@@ -1,4 +1,4 @@
-"""Extremes that Tailrace 0.5.0 gave in float32 are float64 now, and the states that follow them go on."""
+"""Extremes have the types that Tailrace 0.5.0 gave them, so the states that follow them go on."""
 
 import numpy as np
 import pytest
@@ -9,7 +9,6 @@ from tests.unit.harness import Simulation
 
 X = Simulation({"x": np.ones((3, 4, 4, 4), "f4")}, (2,))["x"]
 PEAK = (X / 3).max(3)
-OPEN = pytest.mark.xfail(strict=True, reason="bug 1003")
 
 
 @pytest.mark.parametrize(
@@ -25,13 +24,16 @@ OPEN = pytest.mark.xfail(strict=True, reason="bug 1003")
         (PEAK - PEAK.mean(1, keepdims=True), "f8"),
         (PEAK.astype("f8"), "f8"),
         (np.stack([PEAK, PEAK], 1, dtype="f8"), "f8"),
-        pytest.param(PEAK.map_blocks(np.sin), "f4", marks=OPEN),
-        pytest.param(np.concatenate([PEAK, X[..., 0]], 1), "f4", marks=OPEN),
+        (PEAK.map_blocks(np.sin), "f4"),
+        (np.concatenate([PEAK, X[..., 0]], 1), "f4"),
+        (np.max(X / 3, 3, initial=0), "f4"),
+        (np.interp(PEAK, [-5, 5], [0, 1]), "f8"),
+        (X.astype("i4").max(3) / 2, "f8"),
     ],
     ids=lambda each: each if isinstance(each, str) else "",
 )
 def test_a_pod_gets_the_type_that_its_saved_basis_was_made_from(y, former):
-    assert (y.dtype, y.in_former_precision().dtype) == ("f8", former)
+    assert y.dtype == former
 
 
 def test_a_state_goes_on_into_wider_floats_and_never_into_narrower_ones():

@@ -10,6 +10,7 @@ from tailrace import derivative, scan, without_copies
 from tailrace.graph import compile_job
 from tests.unit.graph.test_graph_history import (
     DATA,
+    SIM,
     SOME_STEPS,
     SPACE,
     STEPS,
@@ -87,6 +88,13 @@ def test_all_slices_of_elementwise_noise_have_the_same_noise():
     rows = by_step(y.map(lambda now, before: (now[0], before), y[:, 0].lag(1)))
     for step in range(2, STEPS):
         np.testing.assert_array_equal(rows[step][1], rows[step - 1][0])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1125")
+def test_one_probe_of_elementwise_noise_reads_one_element():
+    y = X.map(lambda x: x + np.random.default_rng().normal(size=x.shape), elementwise=True)
+    probe = (slice(None), *[0] * len(SPACE))
+    assert SIM.compile(y[probe]).reads == SIM.compile(X[probe]).reads
 
 
 def test_a_scan_counts_no_step_on_which_the_lag_of_a_function_is_missing():

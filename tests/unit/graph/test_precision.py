@@ -1,9 +1,9 @@
-"""The arithmetic that feeds a sum, an extreme or an alert has the range of float64, however it is spelt."""
+"""The arithmetic that feeds a sum or an alert has the range of float64, however it is spelt."""
 
 import numpy as np
 import pytest
 
-from tailrace import alert, derivative, time_average
+from tailrace import alert, derivative, incremental_pca, time_average
 from tests.unit.harness import Simulation
 
 RANDOM = np.random.default_rng(0)
@@ -43,13 +43,17 @@ BETWEEN = {
 
 @pytest.mark.parametrize("between", BETWEEN)
 @pytest.mark.parametrize("product", PRODUCTS)
-def test_a_mean_a_maximum_and_an_alert_see_the_true_values(product, between):
+def test_a_mean_an_alert_and_a_float64_maximum_see_the_true_values(product, between):
     y = BETWEEN[between](PRODUCTS[product](N, PHI))
     true = BETWEEN[between](PRODUCTS[product](DENSITY.astype(float), POTENTIAL.astype(float)))
     np.testing.assert_allclose(SIM.values(y.mean(SPACE)), true.mean(SPACE), rtol=1e-6)
     if product == "underflow on the way" and between == "gradient":
         return  # Behind a gradient, only a result that is out of range shows the need for float64.
-    np.testing.assert_allclose(SIM.values(y.max(SPACE)), true.max(SPACE), rtol=1e-6)
+    with np.errstate(all="ignore"):
+        single = BETWEEN[between](PRODUCTS[product](DENSITY, POTENTIAL))
+    seen = true if y.max(SPACE).dtype == "f8" else single
+    np.testing.assert_allclose(SIM.values(y.max(SPACE)), seen.max(SPACE), rtol=1e-6)
+    assert seen is true or between != "nothing" or product == "quotient"
     found = SIM.values(alert(y, above=2 * true.max()))
     np.testing.assert_allclose([each.peak for each in found], true.max(SPACE), rtol=1e-6)
     assert not any(each.fired for each in found)
@@ -69,8 +73,31 @@ def test_a_time_average_sees_them_too(product):
     np.testing.assert_allclose(found, np.trapezoid(true, axis=0) / (len(true) - 1), rtol=1e-6)
 
 
-def test_a_window_under_a_maximum_is_carried_once():
-    carried = SIM.compile((X / 3).window(4).max((1, 2, 3))).state_bytes
+@pytest.mark.parametrize(
+    "capped",
+    [
+        lambda x: np.clip(x / 3, -0.1, 0.1),
+        lambda x: np.roll(np.minimum(x * x, 0.1), 1, 1),
+        lambda x: np.where(x > 0, 0.1, x / 3),
+    ],
+)
+def test_a_maximum_does_not_exceed_its_cap(capped):
+    top = capped(X).max(SPACE)
+    assert all(SIM.values(top == 0.1)) and not any(SIM.values(top > 0.1))
+    assert not any(each.fired for each in SIM.values(alert(top, above=0.1)))
+
+
+def test_a_pca_sees_all_the_digits_of_an_integer_maximum():
+    counters = 10**9 + RANDOM.integers(0, 9, (3, 600, 1))
+    sim = Simulation({"n": counters}, (2,))
+    found = sim.values(incremental_pca(sim["n"].max(2) / 2, 1)["explained_variance"])[-1]
+    samples = counters[..., 0] / 2
+    true = np.linalg.svd(samples - samples.mean(0), compute_uv=False)[0] ** 2 / 2
+    np.testing.assert_allclose(found, [true], rtol=1e-4)
+
+
+def test_a_window_under_an_alert_is_carried_once():
+    carried = SIM.compile(alert((X / 3).window(4), above=1)).state_bytes
     assert sum(carried.values()) == pytest.approx(PLAIN.size * 8, rel=0.01)
 
 
@@ -111,7 +138,9 @@ def test_the_bits_of_a_sum_do_not_depend_on_what_other_jobs_read(monkeypatch, to
     assert sim.values(analysis) == alone
 
 
-@pytest.mark.xfail(strict=True, reason="bug 1007")
-def test_a_window_of_a_quotient_needs_no_more_memory_than_its_float32_steps():
-    carried = SIM.compile((X / 3).window(4).max((1, 2, 3))).state_bytes
+@pytest.mark.parametrize(
+    "reduction", [np.max, pytest.param(np.mean, marks=pytest.mark.xfail(strict=True, reason="bug 1007"))]
+)
+def test_a_window_of_a_quotient_needs_no_more_memory_than_its_float32_steps(reduction):
+    carried = SIM.compile(reduction((X / 3).window(4), (1, 2, 3))).state_bytes
     assert sum(carried.values()) <= 1.01 * PLAIN.nbytes

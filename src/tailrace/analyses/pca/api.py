@@ -84,8 +84,6 @@ def incremental_pca(
         )
     count = whole_number("n_components", n_components, 1)
     request = Request(x.shape[1:], axes, count, points, float(forget), picked)
-    if request.features > CHEAP_COVARIANCE_FEATURES:
-        x = x.in_former_precision()  # The layout of a saved basis depends on the type of its snapshots.
     inputs = weighting.attach(x, weights, request)
     spare = whole_number("spare", spare, 0)
     features, samples = request.features, request.samples_a_step

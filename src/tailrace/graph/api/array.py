@@ -192,7 +192,7 @@ class VirtualArray(ArrayMethods, Labelled):
             calls.refuse_argument(np.astype, "casting")
         if not np.can_cast(self.expression.dtype, dtype, casting):
             raise TypeError(f"cannot cast {self.dtype} to {np.dtype(dtype)} by the rule {casting!r}")
-        return self.altered(step=precision.cast(self.expression, dtype, is_asked_for=True))
+        return self.altered(step=precision.cast(self.expression, dtype))
 
     @public_call
     def __array_ufunc__(self, ufunc: np.ufunc, method: str, *inputs: Any, **options: Any) -> Any:

@@ -123,12 +123,6 @@ class ArrayBase:
         """The same elements, with the products behind them computed in float64, as a sum takes them."""
         return self.altered(step=precision.widen_products(self.expression))
 
-    def in_former_precision(self) -> Self:
-        """The same elements in the type that Tailrace 0.5.0 gave them, which is float32 for some extremes."""
-        x = self.expression
-        single = "complex64" if x.dtype.kind == "c" else "float32"
-        return self.altered(step=precision.cast(x, single)) if precision.was_single(x) else self
-
     def place_on_cells_of(self, other: Self) -> None:
         """Says that each element of this new output of a scan belongs to the same cell as that of `other`."""
         output = self.expression.views[0].field

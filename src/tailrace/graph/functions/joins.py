@@ -47,9 +47,8 @@ def _join(
     if axis is not None and all(x.ndim == arrays[0].ndim for x in arrays):
         joined = None if function is np.stack else normalize_axis_index(axis, arrays[0].ndim) - arrays[0].ndim
         arrays = alignment.broadcast(arrays, joined)
-    is_asked_for = dtype is not None
     dtype = np.concatenate([np.empty(0, x.dtype) for x in arrays], dtype=dtype, casting=casting).dtype
-    arrays = [x.altered(step=cast(x.expression, dtype, is_asked_for)) for x in arrays]
+    arrays = [x.altered(step=cast(x.expression, dtype)) for x in arrays]
     if function is np.stack:
         arrays = [np.expand_dims(x, axis) for x in arrays]
     elif axis is None:

@@ -136,8 +136,6 @@ class Field(ABC):
     """For a float64 twin: the field that hides products, and that it was made from."""
     rounds_as_original = False
     """Whether it is the twin whose elements are the original's, except where those are out of range."""
-    was_single = False
-    """As `precision.was_single`."""
     origin: Origin | None = None
     places: Places | None = None
     """The indices of its elements in the simulation's array, or None if no axis has any."""

@@ -38,7 +38,6 @@ from tailrace.graph.ir.precision import (
     double,
     is_cast,
     multiplies,
-    was_single,
     widen_products,
     widen_range,
 )
@@ -211,13 +210,9 @@ class Passing(Derived):
     """By their `rounds_as_original`."""
     _passed: Sequence[Expression] = ()
 
-    def __init__(self, arguments: Sequence[Expression]) -> None:
-        super().__init__(arguments)
-        self.was_single = was_single(arguments[0])
-
     def passes_on(self, arguments: Sequence[Expression]) -> None:
         """Names the first of its arguments as those whose elements it passes on."""
-        self._passed, self.was_single = arguments, all(map(was_single, arguments))
+        self._passed = arguments
         is_narrow = self.dtype.kind in "fc" and self.dtype != double(self.dtype)
         self.hides_products = is_narrow and any(map(multiplies, arguments))
 

@@ -53,10 +53,9 @@ def require_portable(dtype: np.dtype[Any]) -> None:
         )
 
 
-def cast(x: Expression, dtype: Any, is_asked_for: bool = False) -> Expression:
-    """A cast that the analyst asked for stays in the expression wherever `was_single` must see it."""
+def cast(x: Expression, dtype: Any) -> Expression:
     dtype = number_type(dtype)
-    if x.dtype == dtype and not (x.weak or (is_asked_for and was_single(x))):
+    if x.dtype == dtype and not x.weak:
         return x
     return Elementwise(methodcaller("astype", dtype), [x], dtype)
 
@@ -107,27 +106,20 @@ def _is_condition(operand: Any, of: Elementwise) -> bool:
     return isinstance(of.function, Choice) and isinstance(operand, Expression) and operand.dtype == bool
 
 
-def was_single(x: Expression) -> bool:
-    """Whether it is float64 only because of extremes that Tailrace 0.5.0 gave in float32."""
-    doubles = [v for v in x.views if not v.weak and np.result_type(v.dtype, np.float32) == double(v.dtype)]
-    if not (doubles and x.dtype == double(x.dtype) and all(view.field.was_single for view in doubles)):
-        return False
-    wide = (each for each in in_order(x) if each.dtype == double(each.dtype) and not is_item(each))
-    scalars = np.float64 | np.complex128 | np.int64
-    return not any(is_cast(each) or any(isinstance(y, scalars) for y in each.operands) for each in wide)
+def has_double_extremes(x: Expression) -> bool:
+    """Whether its maximum is float64: if it is so itself, or has a product under plain arithmetic.
 
-
-def extreme_was_single(x: Expression) -> bool:
-    """Whether 0.5.0 gave its maximum in float32. That widened only a product under plain arithmetic."""
+    Any other keeps NumPy's type, on which comparisons with Python numbers and saved states depend.
+    """
     stack, seen = [x], set()
     while stack:
         each = stack.pop()
         if isinstance(each, Elementwise) and each.function in _PLAIN and each not in seen:
             if each.function in _POWERS and each.dtype.kind in "fc":
-                return False
+                return True
             seen.add(each)
             stack += each.operands
-    return x.dtype != double(x.dtype) or was_single(x)
+    return x.dtype == double(x.dtype)
 
 
 def multiplies(x: Any, seen: set[int] | None = None) -> bool:

@@ -13,7 +13,7 @@ from tailrace.graph.ir.precision import (
     as_item,
     cast,
     double,
-    extreme_was_single,
+    has_double_extremes,
     is_item,
     widen_products,
     widen_range,
@@ -89,8 +89,7 @@ def reduce(x: Expression, name: str, axes: tuple[int, ...], dtype: Any = None, d
         x = cast(x, dtype)
     if name in ("sum", "mean", "prod", "var"):
         x = widen_products(x)
-    was_single = name in _EXTREMES and extreme_was_single(x)
-    wide = widen_range(x) if name in _EXTREMES else x
+    wide = widen_range(x) if name in _EXTREMES and has_double_extremes(x) else x
     if wide.views != x.views:  # Only a kernel over the same chunks can wait until it is needed.
         x = wide
     if name == "var":
@@ -104,5 +103,4 @@ def reduce(x: Expression, name: str, axes: tuple[int, ...], dtype: Any = None, d
             total = FOLDS[name].reduce(np.ones(1, x.dtype)).dtype
         count = prod(x.shape[axis] for axis in axes) if name == "mean" else None
         result = Reduction(x, Fold(axes, FOLDS[name], total, count), total)
-    result.was_single = was_single
     return result.view() if dtype is None else cast(result.view(), dtype)
