@@ -27,8 +27,8 @@ maximum" in `test_earlier_lags.py` carries one window in three precisions.
 
 For the length of one window after the upgrade, a twin holds the float32 values that 0.5.0 saved.
 
-The float64 maximum of a quotient has twice the bytes, so a lag of one near 1 MiB may now be held in another way than 0.5.0 saved
-it. The first `reason` would then say that steps are left out. That is from reading the code, and was not tried.
+The float64 maximum of a quotient had twice the bytes, which caused [1127](1127-upgrade-drops-steps-behind-a-lagged-maximum.md).
+It is float32 again.
 
 ## What did not work
 

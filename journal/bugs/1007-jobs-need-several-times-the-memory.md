@@ -23,13 +23,16 @@ are leased again, and warm up after a restart while the state goes on.
 
 ## Test
 
-`test_a_window_under_a_maximum_is_carried_once` in `test_precision.py`, and
+`test_a_window_under_an_alert_is_carried_once` in `test_precision.py`, and
 `test_a_large_past_that_feeds_no_scan_is_leased_beside_one_that_does` in `test_earlier_lags.py`. The stencil's memory test no
 longer shields its stencil from the widening. It counts pieces in the type of the result, and runs in both types.
 
-For what remains, `test_a_window_of_a_quotient_needs_no_more_memory_than_its_float32_steps` in `tests/unit/graph/test_precision.py` is expected to fail.
+For what remains, `test_a_window_of_a_quotient_needs_no_more_memory_than_its_float32_steps` in `tests/unit/graph/test_precision.py` is expected to fail for a mean.
 
 ## Cost
+
+Since [1124](1124-clipped-maximum-exceeds-its-cap.md), a window under a maximum is float32 again. The figures below are from before that.
+A window under a sum or an alert is still float64.
 
 The lag of 20 needs 325 MB again, and a window of 20 needs 315 MB, as in 0.5.0. The window of a quotient needs 1,524 MB, since it
 is float64, so the tester's first job is still refused at 1 GB. Written as `x.window(6) / 3` it fits in 300 MB. With `+(x / 3)`,

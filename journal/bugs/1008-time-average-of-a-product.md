@@ -29,5 +29,6 @@ from 90 MB to 124 MB. A saved average that is NaN stays NaN.
 
 ## What did not work
 
-The first design held. It needs the fix of [1003](1003-upgrade-loses-a-widened-state.md), or an edit at the upgrade would erase
+Widening an extreme through these functions caused [1124](1124-clipped-maximum-exceeds-its-cap.md), and was undone.
+The rest needs the fix of [1003](1003-upgrade-loses-a-widened-state.md), or an edit at the upgrade would erase
 every such average.

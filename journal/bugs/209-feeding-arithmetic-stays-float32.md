@@ -1,6 +1,6 @@
 # 209: The arithmetic that feeds a mean stays float32
 
-State: fixed. Harm: wrong. Found by the answers tester.
+State: partly fixed. Harm: wrong. Found by the answers tester.
 
 ## How it showed
 
@@ -16,14 +16,17 @@ Quotients count as products. A field that passes elements on (a join, roll, list
 products lie behind it, and has a float64 twin that sums read (`Passing` in `graph/ir/fields.py`). The derivative of a product is
 widened too.
 
-The maximum of such values is now float64, and so is a state that follows from it. A float32 state that an earlier version saved
-for the very same analysis is cast when it resumes.
+The maximum of such values was made float64 too. That caused worse bugs and was undone: see [1124](1124-clipped-maximum-exceeds-its-cap.md).
+So an extreme of a quotient, or of a product behind such a field, still overflows or underflows as NumPy's does.
 
 ## Test
 
 `tests/unit/graph/test_precision.py`. The sample `lags-states-2`, which 0.5.0 wrote, has two such states.
+For what remains, `test_the_maximum_of_a_tiny_quotient_is_not_zero` is expected to fail.
 
 ## Cost
+
+What is said here of a maximum was measured before that part was undone.
 
 Sums of quotients take float64 arithmetic. A maximum or an alert behind such a field computes it in both precisions: for the
 Laplacian of a Laplacian, the memory that is reserved for waiting values rose from under 1.4 pieces to 3.75. It is less since

@@ -36,6 +36,13 @@ def test_a_pod_gets_the_type_that_its_saved_basis_was_made_from(y, former):
     assert y.dtype == former
 
 
+def test_the_lag_of_a_maximum_is_carried_in_its_former_size():
+    sim = Simulation({"x": np.ones((3, 64, 64, 16), "f4")}, (2,))
+    x = sim["x"]
+    plain, quotient = (sum(sim.compile(y.max(3).lag(2)).state_bytes.values()) for y in (x, x / 3))
+    assert quotient == plain > 0
+
+
 def test_a_state_goes_on_into_wider_floats_and_never_into_narrower_ones():
     single, double = "float64[2], complex64[4]", "float64[2], complex128[4]"
     assert only_widens(single, double) and only_widens(single, single)

@@ -144,3 +144,8 @@ def test_the_bits_of_a_sum_do_not_depend_on_what_other_jobs_read(monkeypatch, to
 def test_a_window_of_a_quotient_needs_no_more_memory_than_its_float32_steps(reduction):
     carried = SIM.compile(reduction((X / 3).window(4), (1, 2, 3))).state_bytes
     assert sum(carried.values()) <= 1.01 * PLAIN.nbytes
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 209")
+def test_the_maximum_of_a_tiny_quotient_is_not_zero():
+    assert all(SIM.values((PHI / N).max(SPACE)))
