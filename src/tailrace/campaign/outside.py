@@ -26,7 +26,7 @@ MOST_PATHS = 10_000
 MOST_FILES = 100
 """A package with more is taken for a library, whose text changes only with its version."""
 _READING = re.compile(
-    "open|load|loadtxt|loadmat|fromfile|genfromtxt|memmap|imread|File|Dataset"
+    "open|read|load|loadtxt|loadmat|fromfile|genfromtxt|memmap|imread|File|Dataset"
     "|read_(text|bytes|csv|table|parquet|hdf|json|excel|pickle)"
     "|(open|load)_(dataset|dataarray|mfdataset|zarr)"
 )

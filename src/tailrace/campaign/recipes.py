@@ -206,7 +206,7 @@ def _compile_signed(analyses: Mapping[str, Analysis], definitions: Definitions, 
 
 def _can_be_sent(kind: type) -> bool:
     """A class that the recipe uses only while it is traced need not be."""
-    with suppress(TypeError, pickle.PicklingError):
+    with suppress(Exception):  # Pickling runs the analyst's code, which may raise anything.
         return bool(bytecode.dumps(kind))
     return False
 

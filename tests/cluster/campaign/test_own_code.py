@@ -70,6 +70,26 @@ def test_a_neighbour_in_a_subfolder_is_sent_and_an_edit_of_it_is_no_rerun(keep, 
     assert code == 1 and "pass --replace" in errors
 
 
+@pytest.mark.parametrize(
+    "head",
+    [
+        "",
+        pytest.param(
+            "import threading\nL = threading.Lock()", marks=pytest.mark.xfail(strict=True, reason="bug 1128")
+        ),
+    ],
+)
+def test_a_neighbour_in_a_subfolder_keeps_what_the_recipe_has_set_in_it(keep, tmp_path, head):
+    (tmp_path / "lib").mkdir()
+    (tmp_path / "lib/gains.py").write_text(
+        f"{head}\nG = [5]\ndef configure(gain): G[0] = gain\ndef scaled(x): return G[0] * x"
+    )
+    lines = "from lib import gains\ngains.configure(2)\ndef scaled(x): return gains.scaled(x)\n"
+    (tmp_path / "edge.py").write_text(lines + WITH_HELPER)
+    batch_job(keep, range(3))
+    assert list(tailrace.open_results(tmp_path / "kept")["sum"].value) == [0, 2, 6]
+
+
 def test_a_new_executor_runs_the_helper_as_it_was_when_the_recipe_was_compiled(tmp_path, monkeypatch):
     (helper := tmp_path / "edited_gains.py").write_text("def scaled(x): return 2 * x")
     monkeypatch.syspath_prepend(tmp_path)

@@ -107,7 +107,7 @@ def test_a_recipe_may_use_its_neighbours_and_one_that_fails_on_the_run_says_wher
     assert "choices.py, line 2" in err
 
 
-def test_keep_carries_a_campaign_from_a_killed_cluster_to_another(cluster, recipe):
+def test_keep_carries_a_campaign_from_a_killed_cluster_to_another(cluster, client, recipe):
     recipe.write_text("from tests.cluster.campaigns import recipe\nanalyses = recipe()\n")
     kept = recipe.parent / "kept"
 
@@ -126,6 +126,7 @@ def test_keep_carries_a_campaign_from_a_killed_cluster_to_another(cluster, recip
         with Simulation(cluster.address, (3, 1), first_step=10) as simulation:
             simulation.put_until(16)
         assert command.wait() == 0
+    client.job("edge").cancel()
     results = tailrace.open_results(kept)
     assert set(rows().values()) == {16}
     check("mean", range(16), results["mean"].value.values)

@@ -6,6 +6,7 @@ import linecache
 import os
 import runpy
 import sys
+from types import FunctionType
 from unittest import mock
 
 import cloudpickle
@@ -332,6 +333,7 @@ READING = {
     "from a list": "NAMES = ['TEST_GAIN']\ndef f(x): return sum(float(os.environ[n]) for n in NAMES)",
     "a file": "PATH = FOLDER + '/gain.txt'\ndef f(x): return float(open(PATH).read())",
     "a file in a folder": "def f(x): return np.loadtxt(os.path.join(FOLDER, 'gain.txt'))",
+    "a parsed file": "import configparser as c\ndef f(x): return c.ConfigParser().read(FOLDER + '/gain.txt')",
 }
 
 
@@ -347,6 +349,34 @@ def test_what_a_function_reads_from_outside_counts(tmp_path, monkeypatch, way):
     old = version("old", "1")
     assert restart(old, version("same", "1")).origin
     assert "that it reads has changed" in restart(old, version("new", "2")).note
+
+
+def test_a_class_that_is_used_only_while_the_recipe_is_traced_need_not_pickle():
+    def analyses(arrays):
+        import functools
+
+        class Weights:
+            gain = staticmethod(functools.cache(lambda: 2.0))
+
+        def add(total, now):
+            return (total + now * Weights.gain(),) * 2
+
+        return {"x": tailrace.scan(add, 0.0, arrays["phi"][:, 0])}
+
+    script = {"__name__": "__main__", "tailrace": tailrace}
+    packed = recipes.pack(FunctionType(analyses.__code__, script))
+    assert restart(analysis_of(packed), analysis_of(packed, cluster=2)).origin
+
+
+@pytest.mark.xfail(strict=True, reason="bug 1131", raises=NameError)
+def test_the_body_of_a_local_class_finds_the_recipes_imports():
+    def analyses(arrays):
+        class Weights:
+            gain = np.float32(2)
+
+        return {"x": arrays["phi"][:, 0] * Weights.gain}
+
+    assert analysis_of(recipes.pack(FunctionType(analyses.__code__, {"__name__": "__main__", "np": np})))
 
 
 def test_a_log_that_a_function_appends_to_does_not_count(tmp_path):

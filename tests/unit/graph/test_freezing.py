@@ -165,12 +165,25 @@ def test_two_functions_that_saw_one_version_of_a_class_share_it(has_changed):
     assert isinstance(make(), script["Counter"]) != has_changed
 
 
+@pytest.mark.xfail(strict=True, reason="bug 1123")
+def test_a_class_stays_one_when_a_variable_of_its_method_changes_between_two_calls():
+    script = {"__name__": "__main__", "level": 10}
+    exec(f"{SCRIPT}\ndef make(): return Counter()\ndef test(x): return isinstance(x, Counter)", script)
+    make = frozen(script["make"])
+    script["level"] = 50
+    make, test = (pickle.loads(bytecode.dumps(each)) for each in (make, frozen(script["test"])))
+    assert test(make())
+
+
 @pytest.mark.parametrize(
     "text",
     [
         "TABLE = {0: None}\nTABLE[1] = lambda: 1\ndef f(): return len(TABLE)",
         "TABLE = {0: None}\ndef fill(table): table[1] = f\ndef f(): return len(TABLE)\nfill(TABLE)",
         "MEMO = {0: 1}\ndef f(): return MEMO.setdefault(1, 2)",
+        "MEMO = {0: {}}\ndef f(): return MEMO[0].setdefault(1, 2)",
+        "MEMO = {0: {}}\ndef f():\n    MEMO[0][1] = 2\n    return MEMO[0][1]",
+        "MEMO = {0: {}}\ndef f(): return MEMO.get(0).setdefault(1, 2)",
     ],
 )
 def test_a_table_that_a_module_fills_itself_is_no_setting(text, tmp_path, monkeypatch):

@@ -140,8 +140,18 @@ def _settings_of(module: ModuleType) -> dict[str, str]:
 def _changed_by(node: ast.AST) -> str | None:
     """The variable whose contents the node changes, if any."""
     match node:
-        case ast.Subscript(value=ast.Name(name), ctx=ast.Store() | ast.Del()):
+        case ast.Subscript(value=whole, ctx=ast.Store() | ast.Del()):
+            return _holder_of(whole)
+        case ast.Attribute(value=whole, attr=method) if method in _CHANGING:
+            return _holder_of(whole)
+    return None
+
+
+def _holder_of(part: ast.expr) -> str | None:
+    """The variable that an expression such as `TABLE[1].get(2)` reaches into."""
+    match part:
+        case ast.Name(name):
             return name
-        case ast.Attribute(value=ast.Name(name), attr=method) if method in _CHANGING:
-            return name
+        case ast.Subscript(value=whole) | ast.Attribute(value=whole) | ast.Call(func=whole):
+            return _holder_of(whole)
     return None
