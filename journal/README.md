@@ -26,6 +26,7 @@ are those that a decision rested on, often from a busy machine. Today's are in [
 | [capacity.md](capacity.md) | How do ranks leave a slow worker, and why is a failover not local? |
 | [baseline.md](baseline.md) | Which commit are later versions measured against? |
 | [headline-figures.md](headline-figures.md) | How does 0.5.0 compare with 0.4.0 and SST, run by run? |
+| [cost-of-fixes.md](cost-of-fixes.md) | What did the fixes of 0.6.0 cost the simulation, run by run? |
 | [own-scheduler.md](own-scheduler.md) | Why not Dask's scheduler, and how does ours stay quiet? |
 | [one-graph-for-all-steps.md](one-graph-for-all-steps.md) | How does one traced step serve a whole run? |
 | [numpy-calls.md](numpy-calls.md) | How does a NumPy call keep NumPy's meaning? |
