@@ -111,6 +111,16 @@ def test_a_job_with_a_strange_field_is_taken_or_refused_and_the_others_go_on(as_
     assert cluster.machine.registry.jobs[1].state == "running"
 
 
+@pytest.mark.parametrize("size_bytes", [-(1 << 63), (1 << 60) - 1, (1 << 63) - 1])
+def test_a_job_whose_results_have_an_impossible_size_is_refused(size_bytes):
+    cluster = running_cluster()
+    document = opened(of_every_kind, cluster)
+    document["analyses"][0]["result_bytes"] = size_bytes
+    send(cluster, document, as_recipe=True)
+    (attempt,) = cluster.placement.campaigns[0].attempts
+    assert "does not fit the run's arrays" in attempt.error
+
+
 def test_a_recipe_whose_job_cannot_be_read_is_refused_for_the_run():
     cluster = running_cluster()
     send(cluster, opened(of_every_kind, cluster) | {"read_bytes": 1e3}, as_recipe=True)

@@ -11,7 +11,7 @@ from tailrace.protocol.arrays import boxes, index_lists
 from tailrace.protocol.arrays.declaration import Layout
 from tailrace.protocol.arrays.summaries import LEVELS, NARROWER, SUMMARISED
 from tailrace.protocol.control import memory
-from tailrace.protocol.control.jobs import COORDINATOR, FOREVER, AnalysisSpec, JobSpec, Read
+from tailrace.protocol.control.jobs import COORDINATOR, FOREVER, MAX_RESULT_BYTES, AnalysisSpec, JobSpec, Read
 from tailrace.protocol.control.placement import Member
 from tailrace.protocol.state.captures import MAX_STEPS
 from tailrace.protocol.state_machine import Payload
@@ -100,6 +100,7 @@ def _fits(analysis: AnalysisSpec, run: Run) -> bool:
     return (
         all(0 <= figure < MAX_FIGURE for figure in figures)
         and 0 <= steps.stop <= FOREVER
+        and 0 <= analysis.result_bytes <= MAX_RESULT_BYTES
         and all(COORDINATOR <= partition < run.size for partition in partitions)
         and program.tasks.keys() == program.uses.keys()
         and program.shared.keys() >= {number for numbers in program.uses.values() for number in numbers}
