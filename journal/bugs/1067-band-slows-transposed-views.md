@@ -30,11 +30,12 @@ Of 24 shapes, copied and surveyed, none was slower than in 0.5.0 by more than th
 
 ## Test
 
-`test_a_transposed_array_of_bytes_is_not_copied_byte_by_byte` in `tests/unit/bridge/test_copy.py` compares CPU times. `test_an_array_whose_rows_would_crowd_each_other_out_of_the_cache_is_packed_in_any_order` checks the values.
+`test_a_transposed_array_of_bytes_is_not_copied_byte_by_byte` in `tests/unit/bridge/test_copy.py` compares CPU times, on x86-64 only. The ratio is 1.3 to 1.9, and 5.9 to 7.8 without the fix. Its first limit of 8 let the bug pass, so the limit is 4.
+`test_an_array_whose_rows_would_crowd_each_other_out_of_the_cache_is_packed_in_any_order` checks the values.
 
 ## Cost
 
-About 60 lines of C. The squares use SSE2, and other processors get a plain loop, which was not measured.
+About 60 lines of C. The squares use SSE2, and other processors get a plain loop. Built on x86-64, that loop had a ratio of 5.5 to 6.9.
 
 ## What did not work
 

@@ -20,7 +20,7 @@ Declare each array of the stack by itself, or raise `put_timeout`.
 ## Test
 
 `test_a_stack_of_large_fortran_arrays_takes_about_as_long_as_one_of_small_ones` in `tests/unit/bridge/test_copy.py`. Its case with a summary is an expected failure.
-Cache misses cannot be counted there, so it compares CPU times: the ratio is 1.2 to 2 for a copy, and about 20 for a summary.
+Cache misses cannot be counted there, so it compares CPU times: the ratio is 1.2 to 2 for a copy, and 7 to 20 for a summary. That depends on the caches and the load, so the mark is not strict.
 
 ## What did not work
 

@@ -22,7 +22,7 @@ So an extreme of a quotient, or of a product behind such a field, still overflow
 ## Test
 
 `tests/unit/graph/test_precision.py`. The sample `lags-states-2`, which 0.5.0 wrote, has two such states.
-For what remains, `test_the_maximum_of_a_tiny_quotient_is_not_zero` is expected to fail.
+For what remains, `test_the_maximum_of_a_tiny_quotient_is_not_zero` and `test_the_maximum_of_a_rolled_or_clipped_product_does_not_overflow` are expected to fail.
 
 ## Cost
 

@@ -29,25 +29,27 @@ def _without_history(self, original, old, new, partitions, with_history, is_unch
     original(self, old, new, partitions)
 
 
+def _without_coverage(old, new, original=restore_sources._change):
+    return original(replace(old, coverage=""), new)
+
+
 @pytest.mark.parametrize(
     ("owner", "name", "bug"),
     [
         (Coordinator, "_noting_checkpoints", lambda self, watermark, step: watermark),
         (snapshots, "surviving", lambda segments: {segment.run: 1 << 60 for segment in segments}),
         (restore_sources, "_change", lambda old, new: ""),
-        (
-            restore_sources,
-            "_change",
-            lambda old, new, real=restore_sources._change: real(replace(old, coverage=""), new),
-        ),
+        (restore_sources, "_change", _without_coverage),
         (Rechunk, "__init__", partialmethod(_without_history, Rechunk.__init__)),
         (retention, "to_keep", lambda history, lines, room_bytes: [*retention._latest(history.snapshots)]),
     ],
 )
 def test_a_planted_bug_is_found(monkeypatch, owner, name, bug):
     monkeypatch.setattr(owner, name, bug)
-    # A partial state that is taken up wrongly may lack a whole chunk, which shows as a lost step.
-    complaint = r"goes on from|starts afresh" + "|'sliced'.*no copy is left" * (name == "_change")
+    complaint = r"goes on from|starts afresh"
+    if bug is _without_coverage:
+        # A partial state that is taken up wrongly may lack a whole chunk, which shows as a lost step.
+        complaint += "|'sliced'.*no copy is left"
     with pytest.raises(AssertionError, match=complaint):
         for seed in SEEDS:
             Campaign(seed).play()

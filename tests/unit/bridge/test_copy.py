@@ -1,5 +1,6 @@
 """The native copy in put, against NumPy."""
 
+import platform
 import time
 from itertools import permutations
 
@@ -79,43 +80,47 @@ def test_a_transposed_array_is_narrowed_and_surveyed_in_the_same_pass(length):
     assert piece[64:] == source.astype("float32").tobytes()
 
 
-def cpu_s(parts, size_bytes):
-    """The least of several tries, in this thread's own time, so that other processes do not count."""
-    piece, costs = np.ones(size_bytes, "uint8").data, []
-    for _ in range(5):
-        began = time.thread_time()
-        _native.gather(piece, parts, True)
-        costs.append(time.thread_time() - began)
-    return min(costs)
+def cpu_ratio(first, second, size_bytes, tries=20):
+    """How many times as long the first list of parts takes as the second, at best, in this thread's own time.
+
+    They take turns, so that a burst of load on the caches falls on both.
+    """
+    piece, costs = np.ones(size_bytes, "uint8").data, ([], [])
+    for _ in range(tries):
+        for parts, each in zip((first, second), costs, strict=True):
+            began = time.thread_time()
+            _native.gather(piece, parts, True)
+            each.append(time.thread_time() - began)
+    return min(costs[0]) / min(costs[1])
 
 
 def test_the_work_is_linear_in_the_number_of_parts():
     values = np.arange(16_000.0)
     places = np.random.default_rng(0).permutation(len(values))
     parts = [(values[at : at + 1], 8 * n, 8 * n, None) for n, at in enumerate(places)]
-    assert cpu_s(parts, values.nbytes) < 10 * 32 * cpu_s(parts[:500], values.nbytes)
+    assert cpu_ratio(parts, parts[:500], values.nbytes) < 10 * 32
     piece = np.empty_like(values)
     _native.gather(piece.data.cast("B"), parts, True)
     np.testing.assert_array_equal(piece, places)
 
 
+@pytest.mark.skipif(platform.machine() != "x86_64", reason="Only SSE2 transposes in registers.")
 def test_a_transposed_array_of_bytes_is_not_copied_byte_by_byte():
     memory = np.ones(8 * 1000 * 1000, "uint8")
     small, large = (memory.view(dtype).reshape(8, 1000, -1).transpose(0, 2, 1) for dtype in ("u1", "f8"))
-    assert cpu_s([(small, 0, 0, None)], memory.nbytes) < 8 * cpu_s([(large, 0, 0, None)], memory.nbytes)
+    assert cpu_ratio([(small, 0, 0, None)], [(large, 0, 0, None)], memory.nbytes, tries=50) < 4
 
 
+# The mark is not strict, since a processor with other caches may hide the bug.
 @pytest.mark.parametrize(
-    "levels", [None, pytest.param((-2, 2), marks=pytest.mark.xfail(strict=True, reason="bug 1068"))]
+    "levels", [None, pytest.param((-2, 2), marks=pytest.mark.xfail(strict=False, reason="bug 1068"))]
 )
 def test_a_stack_of_large_fortran_arrays_takes_about_as_long_as_one_of_small_ones(levels):
     large = np.ones((2, 64, 128, 72, 16), "float32")
     small = large.reshape(32, 64, 8, 72, 16)
     reduction = levels and native_reduction("float32", "", SummarySpec(LEVELS.pack(*levels)))
-    large_s, small_s = (
-        cpu_s([(each.transpose(0, 4, 3, 2, 1), 0, 0, reduction)], large.nbytes) for each in (large, small)
-    )
-    assert large_s < 5 * small_s
+    parts = ([(each.transpose(0, 4, 3, 2, 1), 0, 0, reduction)] for each in (large, small))
+    assert cpu_ratio(*parts, large.nbytes, tries=8) < 5
 
 
 def assert_packed(source, offset):

@@ -43,20 +43,38 @@ BETWEEN = {
 
 @pytest.mark.parametrize("between", BETWEEN)
 @pytest.mark.parametrize("product", PRODUCTS)
-def test_a_mean_an_alert_and_a_float64_maximum_see_the_true_values(product, between):
+def test_a_mean_and_an_alert_see_the_true_values(product, between):
     y = BETWEEN[between](PRODUCTS[product](N, PHI))
     true = BETWEEN[between](PRODUCTS[product](DENSITY.astype(float), POTENTIAL.astype(float)))
     np.testing.assert_allclose(SIM.values(y.mean(SPACE)), true.mean(SPACE), rtol=1e-6)
     if product == "underflow on the way" and between == "gradient":
         return  # Behind a gradient, only a result that is out of range shows the need for float64.
-    with np.errstate(all="ignore"):
-        single = BETWEEN[between](PRODUCTS[product](DENSITY, POTENTIAL))
-    seen = true if y.max(SPACE).dtype == "f8" else single
-    np.testing.assert_allclose(SIM.values(y.max(SPACE)), seen.max(SPACE), rtol=1e-6)
-    assert seen is true or between != "nothing" or product == "quotient"
     found = SIM.values(alert(y, above=2 * true.max()))
     np.testing.assert_allclose([each.peak for each in found], true.max(SPACE), rtol=1e-6)
     assert not any(each.fired for each in found)
+
+
+def has_a_double_maximum(product, between):
+    """These are the types of 0.5.0, on which saved states depend."""
+    return between == "nothing" and product != "quotient"
+
+
+@pytest.mark.parametrize("between", BETWEEN)
+@pytest.mark.parametrize("product", PRODUCTS)
+def test_a_maximum_keeps_its_type_and_is_numpys_in_that_type(product, between):
+    dtype = "f8" if has_a_double_maximum(product, between) else "f4"
+    top = BETWEEN[between](PRODUCTS[product](N, PHI)).max(SPACE)
+    with np.errstate(all="ignore"):
+        same = BETWEEN[between](PRODUCTS[product](DENSITY.astype(dtype), POTENTIAL.astype(dtype)))
+    assert top.dtype == dtype
+    np.testing.assert_allclose(SIM.values(top), same.max(SPACE), rtol=1e-6)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 209")
+@pytest.mark.parametrize("between", ["roll", "clip"])
+def test_the_maximum_of_a_rolled_or_clipped_product_does_not_overflow(between):
+    true = BETWEEN[between](DENSITY.astype(float) ** 2)
+    np.testing.assert_allclose(SIM.values(BETWEEN[between](N * N).max(SPACE)), true.max(SPACE), rtol=1e-6)
 
 
 def test_a_window_a_derivative_and_argmax_see_them_too():
