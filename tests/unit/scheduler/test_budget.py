@@ -103,6 +103,15 @@ def test_a_small_worker_does_not_stop_results_that_only_just_fit_on_the_others()
     assert plan(analyses, limits=[500 * MB, 500 * MB, 200 * MB]).fits
 
 
+@pytest.mark.xfail(strict=True, reason="bug 1161")
+@pytest.mark.parametrize("machines", ["aaaa", "abcd"])
+def test_a_job_whose_results_fit_on_only_one_worker_is_refused_or_keeps_second_copies(machines):
+    analyses = [reading(1000), *[reading(1000, result_bytes=56 * MB)] * 6]
+    placement, demand = placed(analyses, limits=[3000 * MB] + [400 * MB] * 3, machines=machines)
+    has_second_copies = all(worker != standby for worker, standby in enumerate(placement.standbys))
+    assert memory_plan.plan(placement, demand).shortfall or has_second_copies
+
+
 def test_no_more_steps_are_under_way_than_their_declared_results_have_room_for():
     (at_once,) = memory_plan.steps_at_once(*placed([reading(result_bytes=10 * MB)])).values()
     assert 1 < at_once <= memory.divide(1000 * MB).task_bytes / (3 * 10 * MB)
