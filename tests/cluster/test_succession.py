@@ -2,7 +2,7 @@
 
 import os
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 
 import pytest
 from msgspec.structs import replace
@@ -147,3 +147,61 @@ def test_a_copy_of_a_living_clusters_contact_file_takes_no_workers(cluster, tmp_
     assert contact.read(cluster.path) == own
     with tailrace.Client(cluster.path) as client:
         assert await_workers_jobs(client, cluster.path) == ["recipe"]
+
+
+def await_reaction(scheduler, path, before):
+    """Returns once the scheduler has exited or written the file, or has had ample time for either."""
+    with suppress(AssertionError):
+        eventually(lambda: scheduler.process.poll() is not None or contact.read(path) != before)
+
+
+@pytest.mark.xfail(strict=True, reason="bug 1141")
+def test_a_scheduler_leaves_alone_the_file_of_the_cluster_that_its_link_now_leads_to(tmp_path):
+    for name in ("first", "second"):
+        (tmp_path / name).mkdir()
+    (link := tmp_path / "current").symlink_to("first")
+    with Cluster(link / "contact.json") as first, Cluster(tmp_path / "second" / "contact.json") as second:
+        scheduler = first.start_scheduler()
+        stop(second.start_scheduler())
+        before = contact.read(second.path)
+        link.unlink()
+        link.symlink_to("second")
+        await_reaction(scheduler, second.path, before)
+        assert contact.read(second.path) == before
+
+
+@pytest.mark.xfail(strict=True, reason="bug 1142")
+def test_a_replaced_scheduler_that_wakes_during_a_restart_does_not_take_the_file_back(cluster):
+    old = cluster.start_scheduler()
+    with paused([old.process.pid]):
+        os.remove(cluster.path)
+        stop(cluster.start_scheduler())
+        before = contact.read(cluster.path)
+    await_reaction(old, cluster.path, before)
+    assert contact.read(cluster.path) == before
+
+
+@pytest.mark.xfail(strict=True, reason="bug 1143")
+def test_paused_workers_bring_no_jobs_to_an_empty_cluster_whose_scheduler_has_restarted(cluster):
+    first, client = cluster.start_with_a_recipe()
+    with paused([each.pid for each in cluster.workers.family()]):
+        stop(first)
+        os.remove(cluster.path)
+        stop(cluster.start_scheduler())
+        cluster.start_scheduler()
+    assert await_workers_jobs(client, cluster.path) == []
+
+
+@pytest.mark.xfail(strict=True, reason="bug 1144")
+def test_workers_that_were_given_an_address_bring_no_jobs_to_an_empty_cluster(cluster):
+    first = cluster.start_scheduler()
+    before = contact.read(cluster.path)
+    token = {"TAILRACE_TOKEN": before.token}
+    cluster.enter_context(Command("worker", before.address, "--count", 2, env=token))
+    with tailrace.Client(cluster.path) as client:
+        eventually(lambda: len(client.status().workers) == 2)
+        client.submit(lambda arrays: {"all": arrays["phi"]}, name="recipe")
+        stop(first)
+        os.remove(cluster.path)
+        cluster.start_scheduler("--port", before.port, **token)
+        assert await_workers_jobs(client, cluster.path) == []
