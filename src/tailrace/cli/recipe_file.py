@@ -8,7 +8,6 @@ from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager
 from functools import partial
 from pathlib import Path
-from types import ModuleType
 from typing import TYPE_CHECKING, NamedTuple, TypeAlias
 
 import cloudpickle
@@ -39,27 +38,16 @@ def load_recipe(path: Path) -> RecipeFile:
         raise ValueError(f"{path} must define a function `analyses(arrays)` that returns a dict of analyses")
     source, loaded = path.read_bytes(), sys.modules.keys() - before
     own = sources.own_texts([*sources.imported_by(source, ""), *loaded])
-    # The workers cannot import the neighbours. Those that have run travel as they are, with any values that
-    # the recipe has set in them. The texts serve the rest, and imports inside functions.
+    # The workers cannot import the neighbours. Modules and packages that have run travel as they are, with
+    # any values that the recipe has set in them. The texts serve plain folders, and imports inside functions.
     neighbours = {name: text for name, text in own.items() if _is_found_in(folder, name, text.file)}
-    for name in sorted(neighbours.keys() & loaded):
-        if "." in name:
-            _send_whole_if_possible(sys.modules[name])
-        elif Path(neighbours[name].file).exists():
+    for name in neighbours.keys() & loaded:
+        if "." not in name and Path(neighbours[name].file).exists():
             cloudpickle.register_pickle_by_value(sys.modules[name])
     digest = hashlib.sha256(repr([source, *(own[name].source for name in sorted(own))]).encode())
     if neighbours:
         function = partial(with_modules, OwnModules(neighbours), function)
     return RecipeFile(path, function, digest.hexdigest())
-
-
-def _send_whole_if_possible(module: ModuleType) -> None:
-    """A module in a plain folder that holds a lock, for example, can still be imported from its text."""
-    cloudpickle.register_pickle_by_value(module)
-    try:
-        cloudpickle.dumps(module)
-    except Exception:
-        cloudpickle.unregister_pickle_by_value(module)
 
 
 def _is_found_in(folder: Path, name: str, file: str) -> bool:
