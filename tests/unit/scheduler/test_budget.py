@@ -103,7 +103,6 @@ def test_a_small_worker_does_not_stop_results_that_only_just_fit_on_the_others()
     assert plan(analyses, limits=[500 * MB, 500 * MB, 200 * MB]).fits
 
 
-@pytest.mark.xfail(strict=True, reason="bug 1161")
 @pytest.mark.parametrize("machines", ["aaaa", "abcd"])
 def test_a_job_whose_results_fit_on_only_one_worker_is_refused_or_keeps_second_copies(machines):
     analyses = [reading(1000), *[reading(1000, result_bytes=56 * MB)] * 6]

@@ -13,8 +13,6 @@ from tailrace.scheduler.placement.demand import Demand
 MACHINE_SHARE = 0.8
 LEAST_SHARE = 0.5
 """Whatever the others claim, a worker without a limit gets this much of an equal share."""
-STANDBY_WEIGHT = 0.25
-"""A worker with a lower weight would limit its primary, so it stands by only for want of another machine."""
 PEER_SHARE = 0.5
 """Of the workers that must stand by for another machine, those with this share of the most memory do so."""
 TOLERANCE = 0.05
@@ -65,7 +63,7 @@ def arrange(
     weights = memory_plan.memory_weights(members, demand) if demand else [1.0] * len(members)
     roomiest = sorted(range(len(members)), key=lambda worker: -weights[worker])
     able = {w for w in roomiest if weights[w] >= 1} | {
-        w for w in roomiest[:2] if weights[w] >= STANDBY_WEIGHT
+        w for w in roomiest[:2] if weights[w] >= memory_plan.STANDBY_WEIGHT
     }
     elsewhere = _on_a_second_machine(members, able)
     apart = _spread(before, members, demand, barred, weights, able | elsewhere)

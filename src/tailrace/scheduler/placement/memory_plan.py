@@ -34,6 +34,8 @@ AMPLE_CREDITS = 8
 """A worker with room for this many steps of an equal share gets an equal share, whatever the others have."""
 ALIKE = 0.95
 """Machines of one kind differ a little in their memory. A worker with this share of the usual is ordinary."""
+STANDBY_WEIGHT = 0.25
+"""A worker with a lower weight would limit its primary, so it stands by only for want of another machine."""
 SURE_DATA_PART = (1 - memory.RESULT_SHARE - memory.TASK_SHARE) / memory.DATA_SHARE
 """The part of its share that is left for data while the executors use all of theirs."""
 RUN_AHEAD_SHARE = 1 / 32
@@ -258,12 +260,27 @@ def plan(placement: Placement, demand: Demand) -> Budget:
     then go on without cover for a lost worker, if they can.
     """
     covered = _plan(_Loads(placement, demand), demand)
+    if not covered.shortfall and _crowds_out_second_copies(placement, demand):
+        shortfall = (
+            "only one worker has room for the results and the jobs' documents, so nothing would have a "
+            "second copy. Raise another worker's --memory-limit, or publish less."
+        )
+        return replace(covered, shortfall=shortfall, is_covered=False)
     if not covered.shortfall and covered.credits == MAX_CREDITS:
         return covered
     loads = _Loads(placement, demand, with_cover=False)
     if covered.fits:
         return replace(covered, without_cover=_plan(loads, demand, is_tight=covered.is_lean))
     return replace(_plan(loads, demand), shortfall=covered.shortfall)
+
+
+def _crowds_out_second_copies(placement: Placement, demand: Demand) -> bool:
+    """Whether a worker is its own standby only because no other has room for the results and documents."""
+    members = placement.members
+    if len(members) < 2 or all(worker != standby for worker, standby in enumerate(placement.standbys)):
+        return False
+    without = _weights([memory.divide(member.memory_limit_bytes) for member in members], demand)
+    return sorted(memory_weights(members, demand))[-2] < STANDBY_WEIGHT <= sorted(without)[-2]
 
 
 def _plan(loads: _Loads, demand: Demand, *, is_tight: bool = False) -> Budget:
@@ -427,7 +444,11 @@ def why_too_tight(plan: Budget, alone: Budget) -> str:
 
 def memory_weights(members: Sequence[Member], demand: Demand) -> list[float]:
     """By worker: how much of an ordinary worker's share it has the memory for, from 0 to 1."""
-    shares, others = _divisible_shares(members, demand), max(1, len(members) - 1)
+    return _weights(_divisible_shares(members, demand), demand)
+
+
+def _weights(shares: Sequence[memory.Shares], demand: Demand) -> list[float]:
+    others = max(1, len(shares) - 1)
     if not (roomy := [each for each in shares if each.data_bytes >= 0]):
         # The jobs may just fit on the largest workers, but on none that is much smaller.
         least_bytes = SURE_DATA_PART * max(each.common_bytes for each in shares)
