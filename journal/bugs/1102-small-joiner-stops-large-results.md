@@ -21,7 +21,7 @@ One function gives what a worker holds however few ranks it has, and both the pl
 
 ## Cost
 
-A worker whose data memory would be over four fifths full of results and documents stays idle beside larger ones. If only one worker is large enough, there is no second copy, as with any workers that are too small.
+A worker whose data memory would be over four fifths full of results and documents stays idle beside larger ones. If only one worker is large enough, a new job is refused ([1161](1161-large-results-leave-one-copy.md)).
 
 ## What did not work
 

@@ -1,6 +1,6 @@
 # 1141: A scheduler overwrites another cluster's contact file through a link
 
-State: open. Harm: lost. Found by the tester of dismissal.
+State: fixed. Harm: lost. Found by the tester of dismissal.
 
 ## How it showed
 
@@ -17,8 +17,16 @@ A scheduler resolves its own path once, but reads and writes through the link. S
 
 ## Fix
 
-None yet. Give the scheduler a path without links, or stop it before you move the link.
+The scheduler watches and mends the real path that it first wrote. The case passes.
 
 ## Test
 
-`test_a_scheduler_leaves_alone_the_file_of_the_cluster_that_its_link_now_leads_to` in `tests/cluster/test_succession.py`, which is expected to fail.
+`test_a_scheduler_leaves_alone_the_file_of_the_cluster_that_its_link_now_leads_to` in `tests/cluster/test_succession.py`.
+
+## Cost
+
+None. Workers that were given the link still follow it once they have lost their scheduler.
+
+## What did not work
+
+The first form of the test waited a minute for nothing to happen. It now waits until the scheduler has mended its own file.

@@ -1,6 +1,6 @@
 # 1161: A job with large results leaves every job one copy
 
-State: open. Harm: lost. Found by the tester of static arrays. The fix of [1102](1102-small-joiner-stops-large-results.md) caused it, and 0.5.0 does not have it.
+State: fixed. Harm: lost. Found by the tester of static arrays. The fix of [1102](1102-small-joiner-stops-large-results.md) caused it, and 0.5.0 does not have it.
 
 ## How it showed
 
@@ -20,12 +20,18 @@ Why the state survived in the other runs was not looked into.
 
 ## Fix
 
-None. It was found too late. Admission could refuse a job if the placement has second copies without it, and none with it.
+The plan has a shortfall if a worker is its own standby only because no other has room for the results and documents. So such a job is refused, and told why. One that is already running goes on.
+
+Both forms of the case now refuse the lower job, and every step has its sum.
 
 ## Test
 
-`test_a_job_whose_results_fit_on_only_one_worker_is_refused_or_keeps_second_copies` in `tests/unit/scheduler/test_budget.py` is expected to fail. It passes on the code before that fix.
+`test_a_job_whose_results_fit_on_only_one_worker_is_refused_or_keeps_second_copies` in `tests/unit/scheduler/test_budget.py`.
 
 ## What did not work
 
-Nothing was tried.
+Two rules were dropped unbuilt. Refusing only while other jobs run would miss the case in which the large job comes first. Giving the small workers their weights back would stop a running job once a large worker is lost, as in 1102.
+
+## Cost
+
+A job with two results of 56 MB, which 0.5.0 ran on one worker of 3 GB and three of 400 MB, is now refused there.

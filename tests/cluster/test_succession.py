@@ -155,18 +155,19 @@ def await_reaction(scheduler, path, before):
         eventually(lambda: scheduler.process.poll() is not None or contact.read(path) != before)
 
 
-@pytest.mark.xfail(strict=True, reason="bug 1141")
 def test_a_scheduler_leaves_alone_the_file_of_the_cluster_that_its_link_now_leads_to(tmp_path):
     for name in ("first", "second"):
         (tmp_path / name).mkdir()
     (link := tmp_path / "current").symlink_to("first")
     with Cluster(link / "contact.json") as first, Cluster(tmp_path / "second" / "contact.json") as second:
-        scheduler = first.start_scheduler()
+        first.start_scheduler()
         stop(second.start_scheduler())
-        before = contact.read(second.path)
+        own, before = contact.read(first.path), contact.read(second.path)
         link.unlink()
         link.symlink_to("second")
-        await_reaction(scheduler, second.path, before)
+        # When the scheduler mends its own file, it has looked at least once since the link was moved.
+        contact.write(real := tmp_path / "first" / "contact.json", before)
+        assert eventually(lambda: contact.read(real) == own or contact.read(second.path) != before)
         assert contact.read(second.path) == before
 
 

@@ -68,7 +68,8 @@ def serve(
         if contact_file:
             own = replace(own, path=str(contact_file.parent.resolve() / contact_file.name))
             contact.write(contact_file, own)
-            successor = asyncio.create_task(succession.await_successor(contact_file, own))
+            # A link on the way may later lead to another cluster's folder, so the real path is watched.
+            successor = asyncio.create_task(succession.await_successor(Path(own.path), own))
             successor.add_done_callback(lambda _: stop.set())
         logger.info("listening at %s", own.address)
         await stop.wait()

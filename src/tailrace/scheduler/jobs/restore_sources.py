@@ -166,8 +166,12 @@ def _resumed(
 
 
 def _with_definitions(usable: list[Snapshot], own: list[Snapshot]) -> list[Snapshot]:
-    """A state of format 1 has the definition that first took it up. Only the latest line is taken up."""
+    """What an older format does not say of a state's definition comes from the one that first took it up.
+
+    Of the states of format 1, only the latest line is taken up.
+    """
     known = {each.line: each.signature for each in reversed(own) if each.signature.scans}
+    complete = {each.line: each.signature for each in reversed(own) if each.signature.inputs}
     signed = []
     for each in usable:
         if not each.signature.scans and each.line in known:
@@ -175,7 +179,15 @@ def _with_definitions(usable: list[Snapshot], own: list[Snapshot]) -> list[Snaps
             signed.append(replace(each, signature=adopted))
         elif each.signature.scans or each.line == usable[-1].line:
             signed.append(each)
-    return signed
+    return [_completed(each, complete.get(each.line)) for each in signed]
+
+
+def _completed(state: Snapshot, later: Signature | None) -> Snapshot:
+    """The state with those parts of a later signature that format 2 lacks."""
+    if state.signature.inputs or later is None:
+        return state
+    signature = replace(state.signature, inputs=later.inputs, packages=later.packages, blocks=later.blocks)
+    return replace(state, signature=signature)
 
 
 def _change(old: Signature, new: Signature) -> str:
