@@ -1,0 +1,103 @@
+"""A recipe whose helper is in a folder without an `__init__.py`, or else beside it."""
+
+import subprocess
+import sys
+
+import pytest
+
+import tailrace
+from tests.cluster.batch_jobs import simulate
+from tests.cluster.commands import Command
+
+RECIPE = """import tailrace
+{top}
+
+def add(total, now):
+    return total + now, total + now
+
+def analyses(arrays):
+    {inside}
+    u = arrays["u"][:, 0]
+    return {{"sum": tailrace.scan(add, 0.0, {scaled})}}
+"""
+DOUBLING = "def scaled(x): return 2 * x"
+WITH_MEMO = """TABLE = None
+def table():
+    global TABLE
+    TABLE = TABLE or [1, 2]
+    return TABLE
+def scaled(x): return table()[1] * x
+"""
+
+
+@pytest.fixture
+def sums(cluster, client, tmp_path):
+    """Runs a batch job, and gives all the sums that are recorded."""
+
+    def batch_job(helper, steps, top="from lib import gains", inside="", scaled="gains.scaled(u)"):
+        (tmp_path / "lib").mkdir(exist_ok=True)
+        for file in ("lib/gains.py", "gains.py"):
+            (tmp_path / file).write_text(helper)
+        (recipe := tmp_path / "edge.py").write_text(RECIPE.format(top=top, inside=inside, scaled=scaled))
+        with Command("submit", cluster.address, recipe, "--keep", tmp_path / "kept", "--replace") as command:
+            command.line("Recording job")
+            simulate(cluster.address, steps)
+            assert command.wait() == 0
+        return list(tailrace.open_results(tmp_path / "kept")["sum"].value.values)
+
+    yield batch_job
+    for job in client.jobs():
+        job.cancel()
+
+
+@pytest.mark.parametrize(
+    ("top", "inside"),
+    [
+        ("from lib import gains", "gains.GAIN = 2"),
+        ("import gains; gains.GAIN = 2", ""),
+        pytest.param(
+            "import gains",
+            "gains.GAIN = 2",
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1184"),
+        ),
+    ],
+)
+def test_a_variable_that_the_recipe_sets_reaches_the_helpers_function(sums, top, inside):
+    assert sums("GAIN = 5\ndef scaled(x): return GAIN * x", range(3), top, inside) == [0, 2, 6]
+
+
+def test_a_state_goes_on_when_the_recipe_has_filled_the_helpers_memo(sums):
+    """The first batch job digests the helper as it is imported, which Tailrace 0.5.0 always did."""
+    scaled = "u.apply(gains.scaled, shape=(), dtype=float)"
+    sums(WITH_MEMO, range(2), scaled=scaled)
+    assert sums(WITH_MEMO, range(2, 4), "from lib import gains; gains.table()", scaled=scaled) == [
+        0,
+        2,
+        6,
+        12,
+    ]
+
+
+def opened(folder, helper, top, scaled, then):
+    """What a new process prints that has only the recipe's pickle, as a worker has."""
+    (folder / "lib").mkdir()
+    (folder / "lib/gains.py").write_text(helper)
+    (folder / "edge.py").write_text(f"{top}\ndef analyses(x): return {scaled}(x)")
+    pack = (
+        "import sys, pathlib, cloudpickle; from tailrace.cli.recipe_file import load_recipe; "
+        "sys.stdout.buffer.write(cloudpickle.dumps(load_recipe(pathlib.Path(sys.argv[1])).recipe))"
+    )
+    packed = subprocess.check_output([sys.executable, "-c", pack, folder / "edge.py"])
+    unpack = f"import sys, pickle; packed = sys.stdin.buffer.read(); recipe = pickle.loads(packed); {then}"
+    done = subprocess.run([sys.executable, "-c", unpack], input=packed, capture_output=True, check=False)
+    assert done.returncode == 0, done.stderr.decode()
+    return int(done.stdout)
+
+
+def test_a_helper_is_found_through_its_folder(tmp_path):
+    assert opened(tmp_path, DOUBLING, "import lib.gains", "lib.gains.scaled", "print(recipe(3))") == 6
+
+
+def test_a_table_that_the_helper_builds_itself_is_not_sent(tmp_path):
+    helper = f"TABLE = bytes(4 << 20)\n{DOUBLING}"
+    assert opened(tmp_path, helper, "from lib import gains", "gains.scaled", "print(len(packed))") < 1 << 20
