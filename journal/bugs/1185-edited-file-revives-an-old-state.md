@@ -1,6 +1,6 @@
 # 1185: An edited file sends a campaign back to a state of 0.5.0
 
-State: open. Harm: wrong. Found by the second tester of upgrades.
+State: fixed. Harm: wrong. Found by the second tester of upgrades.
 
 ## How it showed
 
@@ -8,15 +8,15 @@ A scan added up a gain of 1 that a function read from a file. 0.5.0 ran steps 0 
 
 ## Cause
 
-A state of 0.5.0 has no digest of the files that it read, so it fits any. The scheduler takes the latest state that fits, and so passes over the newer one that shows the change. Only a state of format 1 takes on the signature of the states that have grown from it.
+A state of 0.5.0 has no digest of the files that it read, so it fitted any. The scheduler takes the latest state that fits, and so passed over the newer one that showed the change. Only a state of format 1 took on the signature of the states that have grown from it.
 
 ## Fix
 
-None. Set a new `version=` when you edit the file.
+A state of format 2 takes on the digests of the inputs, the packages and the blocks from the first later state that has grown from it.
 
 ## Test
 
-`test_an_edited_file_resets_a_state_that_has_grown_from_an_older_one` in `tests/unit/campaign/test_upgraded_inputs.py`, as an expected failure.
+`test_an_edited_file_resets_a_state_that_has_grown_from_an_older_one` in `tests/unit/campaign/test_upgraded_inputs.py`.
 
 ## Cost
 
@@ -24,4 +24,4 @@ None.
 
 ## What did not work
 
-No fix was tried.
+Nothing was tried in vain.

@@ -8,13 +8,7 @@ from tailrace.scheduler.jobs.restore_sources import restore_source_of
 from tests.unit.campaign.test_identity import submitted
 
 
-@pytest.mark.parametrize(
-    "is_upgraded",
-    [
-        False,
-        pytest.param(True, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1185")),
-    ],
-)
+@pytest.mark.parametrize("is_upgraded", [False, True])
 def test_an_edited_file_resets_a_state_that_has_grown_from_an_older_one(tmp_path, is_upgraded):
     def version(gain):
         (file := tmp_path / "gain.txt").write_text(gain)
