@@ -39,6 +39,11 @@ def test_a_rank_that_is_dismissed_from_a_replaced_run_finds_the_one_that_it_has_
     assert scenario.run(8526) == []
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1133")
+def test_no_committed_state_is_dropped_after_the_loss_of_its_coordinator():
+    assert scenario.run(71074) == []
+
+
 def test_a_seed_replays_exactly():
     def record():
         events = []
