@@ -1,6 +1,7 @@
 """Records on disk: each process appends to its own files, so it may be killed or run on another machine."""
 
 from collections.abc import Iterable, Iterator
+from itertools import takewhile
 from pathlib import Path
 
 import numpy as np
@@ -68,9 +69,9 @@ class Log:
 
 
 def entries(path: Path) -> Iterator[Entry]:
-    """Leaves out a last line that is still being written."""
+    """Stops at a line that is still being written, since the next read would give only the rest of it."""
     with path.open("rb") as file:
-        yield from (_decoder.decode(line) for line in file if line.endswith(b"\n"))
+        yield from map(_decoder.decode, takewhile(lambda line: line.endswith(b"\n"), file))
 
 
 def load_reading(path: Path) -> Reading:
