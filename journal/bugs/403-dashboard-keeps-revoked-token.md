@@ -24,4 +24,5 @@ After a new token, open pages ask for it, and Prometheus needs the new viewing t
 
 ## What did not work
 
-Nothing else was tried.
+The first test copied another cluster's contact file over that of a living scheduler. A later fix made a scheduler write its file again after such a copy, within 2 s, so the test passed only if the dashboard read the file first. It failed CI once ([705](705-tests-that-fail-now-and-then.md)).
+The test now does what the operator did: it removes the file and starts a scheduler, while the old one still answers. Its assertions are the same, and it fails if the dashboard reads its token only once.
