@@ -1,6 +1,6 @@
 # 420: An analysis' children escape the limit, and outlive their job
 
-State: partly fixed. Harm: promise. Found by the stress tester.
+State: fixed. Harm: promise. Found by the stress tester.
 
 ## How it showed
 
@@ -13,18 +13,17 @@ The store measured the executor alone, and killed its children only when it gave
 ## Fix
 
 Each executor leads a process group. The store kills that group and all descendants whenever the executor ends, and the kernel kills the group when the store's pipe closes.
-Twice a second a thread adds up the descendants' private memory, which counts as the executor's.
+Twice a second a thread adds up the descendants' private memory, which counts as the executor's. If the executor has ever had a child, the thread also goes through the machine's processes for the members of its group, which has those whose parent has exited.
 
 ## Test
 
 `test_the_memory_of_children_counts` and `test_children_end_with_their_job_and_with_their_worker` in `tests/cluster/worker/test_ordinary_process.py`. The case passes.
 
-For what remains, `test_the_memory_of_children_that_have_lost_their_parent_counts` in `tests/cluster/worker/test_ordinary_process.py` is expected to fail.
-Six orphans of 100 MB each outlast a limit of 500 MB in it.
+`test_the_memory_of_children_that_have_lost_their_parent_counts` there has six orphans of 100 MB each under a limit of 500 MB. It was an expected failure until the group was searched. The orphans now sleep until they are killed, and no longer for 6 s.
 
 ## Cost
 
-Children can be over the limit for a second or two before they are killed. The memory of one that has lost its parent is not counted, and one that has also left the group is not killed.
+Children can be over the limit for a second or two before they are killed. A daemon that leaves both its parent and the group is neither counted nor killed. That takes a call of `setsid`, whose purpose is to escape, and analyses are not sandboxed.
 
 ## What did not work
 

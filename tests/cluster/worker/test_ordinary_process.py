@@ -254,7 +254,6 @@ def test_a_local_cluster_ends_with_its_process_although_a_forked_child_lives_on(
         eventually(lambda: all(map(has_ended, processes)))
 
 
-@pytest.mark.xfail(strict=True, reason="bug 420")
 def test_the_memory_of_children_that_have_lost_their_parent_counts(cluster):
     def spreads(step):
         reader, writer = os.pipe()
@@ -265,7 +264,7 @@ def test_the_memory_of_children_that_have_lost_their_parent_counts(cluster):
                     while os.getppid() == parent:
                         time.sleep(0.01)
                     _scratch = np.ones(100 << 20, np.uint8)
-                    time.sleep(6)
+                    time.sleep(PATIENCE_S)
                     break
             os._exit(0)
         os.waitpid(parent, 0)

@@ -1,11 +1,15 @@
-"""The processes that an analysis has started, found without reading the machine's whole process table."""
+"""The processes that an analysis has started, found without reading the whole process table if possible."""
 
+import os
 import re
 from collections.abc import Iterator
 from contextlib import suppress
 from pathlib import Path
 
 import psutil
+
+CHILDRENS_FAULTS = 8
+"""The place of `cminflt` in /proc/PID/stat, counted from the field after the program's name."""
 
 
 def of(pid: int) -> Iterator[psutil.Process]:
@@ -24,9 +28,27 @@ def of(pid: int) -> Iterator[psutil.Process]:
 def private_bytes(pid: int) -> int:
     """The memory that the descendants share with no other process and no file. It can take long to count."""
     size_bytes = 0
-    for each in of(pid):
-        with suppress(psutil.Error, OSError):
-            maps = Path(f"/proc/{each.pid}/smaps_rollup").read_text()
+    pids = {each.pid for each in of(pid)}
+    if pids or _has_reaped_children(pid):  # Otherwise it has never had a child, and so there is no orphan.
+        pids.update(_group_of(pid))
+    for each in pids - {pid}:
+        with suppress(OSError):
+            maps = Path(f"/proc/{each}/smaps_rollup").read_text()
             sizes_kb = re.findall(r"^(?:Private_Dirty|Anonymous): +(\d+)", maps, re.MULTILINE)
             size_bytes += 1024 * min(map(int, sizes_kb), default=0)
     return size_bytes
+
+
+def _has_reaped_children(pid: int) -> bool:
+    """The kernel adds a child's page faults to its parent's count once that has waited for it."""
+    with suppress(OSError):
+        return int(Path(f"/proc/{pid}/stat").read_bytes().rpartition(b")")[2].split()[CHILDRENS_FAULTS]) > 0
+    return False
+
+
+def _group_of(leader: int) -> Iterator[int]:
+    """The members of a process group. A descendant stays in it when its parent exits."""
+    for pid in psutil.pids():
+        with suppress(OSError):
+            if os.getpgid(pid) == leader:
+                yield pid
