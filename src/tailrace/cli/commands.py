@@ -259,7 +259,7 @@ def watch(
     "aborted, until one has stopped (the same, but an abort is no error), or until the job is cancelled.",
 )
 @options.size(
-    "--keep-states", help="With --keep: the room for checkpoints' states. Default: 100 states or 50GB."
+    "--keep-states", help="With --keep: the room for saved states. Default: 100 checkpoints or 50GB."
 )
 @options.size(
     "--keep-captures", default="50GB", help="With --keep: the room for captures. Later ones are left out."

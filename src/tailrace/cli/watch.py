@@ -21,7 +21,7 @@ from tailrace.protocol.control.placement import Campaign, JobEntry
 from tailrace.protocol.control.status import JobStatus
 
 POLL_S = 0.25
-JSON_FIELDS = ("step", "time", "status", "value", "reason", "run")
+JSON_FIELDS = ("step", "time", "status", "value", "reason", "run", "since")
 
 _Streams: TypeAlias = dict[tuple[Job, str], Iterator[Result | ResultsMissed]]
 """By job and analysis."""
