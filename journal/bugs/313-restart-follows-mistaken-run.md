@@ -1,6 +1,6 @@
 # 313: A restart follows the mistaken run
 
-State: partly fixed. Harm: wrong. Found by the operator tester.
+State: partly fixed, and no fix is possible for the rest. Harm: wrong. Found by the operator tester.
 
 ## How it showed
 
@@ -27,4 +27,5 @@ None that was measured.
 
 ## What did not work
 
-Taking the earlier run passes the tester's case, but is wrong for whoever did start over, and the second run has probably overwritten the simulation's own checkpoint. The restart's first time comes only after the state is chosen, and without `time=` it is 10 either way.
+Taking the earlier run passes the tester's case, but is wrong for whoever did start over, and the second run has probably overwritten the simulation's own checkpoint. The restart's first time comes only after the state is chosen, and without `time=` it is 10 either way. So choosing again at the first step, which fixes [1028](1028-mistake-with-a-successor.md), does not help here.
+Starting afresh would give no wrong `ok`, but would cost the state of every campaign that was begun again on purpose.

@@ -220,7 +220,7 @@ class Simulation:
             self._await_close(rank, self.world.now)
             return
         node.machine.statics.keep({"mesh": np.full(length(rank), 3)})
-        if self.holds_gil and not node.machine.has_voted:
+        if self.holds_gil and node.machine.needs_news:
             self.world.give_turn(node)
         receipt, reservation = node.machine.begin()
         self.receipts[rank].append((receipt, receipt.status))

@@ -194,7 +194,7 @@ class Bridge:
         if machine.position == machine.join.first_step:
             machine.statics.keep(checked)
         starved = shell.was_starved(began)
-        if starved and not machine.has_voted:  # The step's offer may be lying unread.
+        if starved and machine.needs_news:
             shell.catch_up(self._catch_up_s(began) / 2)
         wait_until = None
         with self._lock:

@@ -96,6 +96,14 @@ class Rank(Machine):
         """Whether it has voted for the next step."""
         return self.session is not None and self.position in self.session.buffers.reserved
 
+    @property
+    def needs_news(self) -> bool:
+        """Whether the next step's offer, or its recall, may be lying unread.
+
+        Only a step that is withheld from some pipeline can be recalled.
+        """
+        return self.session is None or not self.has_voted or self.position in self.session.schedule.withheld
+
     def may_rest(self, heard_on: Link | None = None) -> bool:
         """Whether the shell may stop its clock, because only the primary's next heartbeat is awaited.
 

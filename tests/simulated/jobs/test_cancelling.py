@@ -107,7 +107,6 @@ def test_a_recalled_step_is_offered_again_though_a_later_one_has_begun(analysis,
     assert {got.status for got in reader.reading.results if got.step >= step} == {"ok"}
 
 
-@pytest.mark.xfail(strict=True, reason="bug 116")
 def test_no_step_is_accepted_for_its_sake_after_cancel_if_the_solver_holds_the_gil():
     story = behind_an_alert(period_s=0.1, holds_gil=True)
     story.simulation.halted = set(range(SIZE))
