@@ -1,6 +1,6 @@
 # 1131: A global variable that only the body of a local class uses is not sent
 
-State: open. Harm: stops. Found by the author of the test of bug 1130.
+State: fixed. Harm: stops. Found by the author of the test of bug 1130.
 
 ## How it showed
 
@@ -12,11 +12,11 @@ cloudpickle sends the global variables that a function loads as such. The body o
 
 ## Fix
 
-None. Define the class at the top of the file, or import inside the function.
+`executor/namespaces.py` adds the names that such a body reads before it has assigned them.
 
 ## Test
 
-`test_the_body_of_a_local_class_finds_the_recipes_imports` in `tests/unit/campaign/test_identity.py`, as an expected failure.
+`test_the_body_of_a_local_class_finds_the_recipes_imports` in `tests/unit/campaign/test_identity.py`.
 
 ## Cost
 
@@ -24,4 +24,4 @@ None.
 
 ## What did not work
 
-No fix was tried.
+Adding every name that the body reads was rejected on paper. A global variable that is called like one of the class' own attributes would have entered the digest, and reset a saved state.

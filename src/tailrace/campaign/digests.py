@@ -29,7 +29,8 @@ import numpy as np
 from dask.delayed import Delayed
 
 from tailrace.campaign.outside import Words
-from tailrace.campaign.sources import SourceFile, is_library, nested_code
+from tailrace.campaign.sources import SourceFile, is_library
+from tailrace.executor.namespaces import closure_of, nested_code
 from tailrace.graph.rules import freezing
 from tailrace.protocol.arrays.labels import Labels
 
@@ -157,7 +158,7 @@ class Digests:
         return self._parts_of_object(value)
 
     def _parts_of_function(self, function: FunctionType) -> Iterable[Any]:
-        code, variables = function.__code__, _closure(function)
+        code, variables = function.__code__, closure_of(function)
         if is_library(code.co_filename):
             # A library's decorator takes the name of what it wraps, which may be an analyst's function.
             return "wrapper", _public_name(function), variables, getattr(function, "__wrapped__", None)
@@ -331,14 +332,6 @@ def _public_name(item: Any, name: str = "") -> str:
 
 def _within(value: Any, names: frozenset[str]) -> Any:
     return _Used(value, names) if isinstance(value, ModuleType) else value
-
-
-def _closure(function: FunctionType) -> dict[str, Any]:
-    values = {}
-    for name, cell in zip(function.__code__.co_freevars, function.__closure__ or (), strict=True):
-        with suppress(ValueError):  # The variable has no value yet.
-            values[name] = cell.cell_contents
-    return values
 
 
 def _strings_in(constants: Iterable[Any]) -> Iterator[str]:

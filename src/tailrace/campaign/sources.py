@@ -18,6 +18,7 @@ from types import CodeType
 from typing import Any
 
 import tailrace
+from tailrace.executor.namespaces import nested_code
 from tailrace.executor.own_modules import OwnModules, Text
 
 _BUILT_IN = Path(sysconfig.get_path("stdlib")).resolve(), Path(tailrace.__file__).resolve().parent
@@ -133,14 +134,6 @@ class SourceFile:
         around = (each for each in self._tree.body if code.co_firstlineno <= (each.end_lineno or 0))
         for tree in (self._tree, *(ast.Module([each], []) for each in around)):
             yield nested_code(compile(tree, self._name, "exec", flags, dont_inherit=True))
-
-
-def nested_code(code: CodeType) -> Iterator[CodeType]:
-    """The code itself, and that of all the functions that are written inside it."""
-    yield code
-    for constant in code.co_consts:
-        if isinstance(constant, CodeType):
-            yield from nested_code(constant)
 
 
 def _may_be(node: ast.AST, code: CodeType) -> bool:

@@ -10,6 +10,7 @@ from typing import Any
 
 import cloudpickle
 
+from tailrace.executor import namespaces
 from tailrace.protocol import pythons
 
 
@@ -19,7 +20,7 @@ def _reduce_code(code: CodeType) -> tuple[Callable[..., CodeType], tuple[Any, ..
     return pythons.load_code, (pythons.VERSION, marshal.dumps(code.replace(co_consts=()), 2), code.co_consts)
 
 
-class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
+class Pickler(namespaces.Pickler):
     dispatch_table = ChainMap({CodeType: _reduce_code}, cloudpickle.Pickler.dispatch_table)
 
     def reducer_override(self, item: Any) -> Any:

@@ -55,11 +55,7 @@ def sums(cluster, client, tmp_path):
     [
         ("from lib import gains", "gains.GAIN = 2"),
         ("import gains; gains.GAIN = 2", ""),
-        pytest.param(
-            "import gains",
-            "gains.GAIN = 2",
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1184"),
-        ),
+        ("import gains", "gains.GAIN = 2"),
     ],
 )
 def test_a_variable_that_the_recipe_sets_reaches_the_helpers_function(sums, top, inside):
@@ -84,8 +80,9 @@ def opened(folder, helper, top, scaled, then):
     (folder / "lib/gains.py").write_text(helper)
     (folder / "edge.py").write_text(f"{top}\ndef analyses(x): return {scaled}(x)")
     pack = (
-        "import sys, pathlib, cloudpickle; from tailrace.cli.recipe_file import load_recipe; "
-        "sys.stdout.buffer.write(cloudpickle.dumps(load_recipe(pathlib.Path(sys.argv[1])).recipe))"
+        "import sys, pathlib; from tailrace.cli.recipe_file import load_recipe; "
+        "from tailrace.executor import bytecode; "
+        "sys.stdout.buffer.write(bytecode.dumps(load_recipe(pathlib.Path(sys.argv[1])).recipe))"
     )
     packed = subprocess.check_output([sys.executable, "-c", pack, folder / "edge.py"])
     unpack = f"import sys, pickle; packed = sys.stdin.buffer.read(); recipe = pickle.loads(packed); {then}"
@@ -101,3 +98,8 @@ def test_a_helper_is_found_through_its_folder(tmp_path):
 def test_a_table_that_the_helper_builds_itself_is_not_sent(tmp_path):
     helper = f"TABLE = bytes(4 << 20)\n{DOUBLING}"
     assert opened(tmp_path, helper, "from lib import gains", "gains.scaled", "print(len(packed))") < 1 << 20
+
+
+def test_a_helper_that_only_a_lambda_uses_is_found_through_its_folder(tmp_path):
+    scaled = "(lambda x: lib.gains.scaled(x))"
+    assert opened(tmp_path, DOUBLING, "import lib.gains", scaled, "print(recipe(3))") == 6

@@ -368,7 +368,6 @@ def test_a_class_that_is_used_only_while_the_recipe_is_traced_need_not_pickle():
     assert restart(analysis_of(packed), analysis_of(packed, cluster=2)).origin
 
 
-@pytest.mark.xfail(strict=True, reason="bug 1131", raises=NameError)
 def test_the_body_of_a_local_class_finds_the_recipes_imports():
     def analyses(arrays):
         class Weights:

@@ -17,9 +17,9 @@ from types import CellType, CodeType, FunctionType
 from typing import Any
 from weakref import WeakKeyDictionary, WeakSet
 
-import cloudpickle
 import numpy as np
 
+from tailrace.executor import namespaces
 from tailrace.executor.kernels.elementwise import same
 from tailrace.graph.rules.axis_arrays import AxisArray
 from tailrace.graph.rules.foreign import sent
@@ -95,7 +95,7 @@ def _fill_once(kind: type, state: tuple[Callable[[type, Any], object], Any]) -> 
         set_members(kind, members)
 
 
-class _Pickled(cloudpickle.Pickler):  # type: ignore[misc]
+class _Pickled(namespaces.Pickler):
     def __init__(self, value: Any, reduce_class: Callable[[type, Any], Any]) -> None:
         """`reduce_class` is given each of the script's classes, and how cloudpickle would reduce it."""
         super().__init__(file := io.BytesIO())
@@ -122,7 +122,7 @@ class _Pickled(cloudpickle.Pickler):  # type: ignore[misc]
         if isinstance(item, type):
             self.classes.append(item)
             return self._reduce_class(item, reduced)
-        if is_unfinished(item):
+        if isinstance(item, FunctionType) and is_unfinished(item):
             return _blank_copy, (_Original(item),), _variables(item), None, None, _set_variables
         return reduced
 
@@ -174,8 +174,9 @@ def _variables(function: FunctionType) -> tuple[dict[str, Any], dict[int, Any], 
     """Its defined global variables, its filled cells by their places, and its attributes."""
     names = ("__defaults__", "__kwdefaults__", "__qualname__", "__module__", "__dict__")
     scope, cells = function.__globals__, enumerate(function.__closure__ or ())
+    read = [*_globals_of(function.__code__), *namespaces.read_in_classes(function.__code__)]
     return (
-        {name: scope[name] for name in _globals_of(function.__code__) if name in scope},
+        {name: scope[name] for name in read if name in scope},
         {place: cell.cell_contents for place, cell in cells if cell != CellType()},
         {name: getattr(function, name) for name in names},
     )
