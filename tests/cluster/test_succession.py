@@ -1,8 +1,9 @@
 """The contact file decides which scheduler leads, and whether it is the same cluster as before."""
 
 import os
+import shutil
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack
 
 import pytest
 from msgspec.structs import replace
@@ -149,12 +150,6 @@ def test_a_copy_of_a_living_clusters_contact_file_takes_no_workers(cluster, tmp_
         assert await_workers_jobs(client, cluster.path) == ["recipe"]
 
 
-def await_reaction(scheduler, path, before):
-    """Returns once the scheduler has exited or written the file, or has had ample time for either."""
-    with suppress(AssertionError):
-        eventually(lambda: scheduler.process.poll() is not None or contact.read(path) != before)
-
-
 def test_a_scheduler_leaves_alone_the_file_of_the_cluster_that_its_link_now_leads_to(tmp_path):
     for name in ("first", "second"):
         (tmp_path / name).mkdir()
@@ -171,18 +166,44 @@ def test_a_scheduler_leaves_alone_the_file_of_the_cluster_that_its_link_now_lead
         assert contact.read(second.path) == before
 
 
-@pytest.mark.xfail(strict=True, reason="bug 1142")
 def test_a_replaced_scheduler_that_wakes_during_a_restart_does_not_take_the_file_back(cluster):
     old = cluster.start_scheduler()
     with paused([old.process.pid]):
         os.remove(cluster.path)
         stop(cluster.start_scheduler())
         before = contact.read(cluster.path)
-    await_reaction(old, cluster.path, before)
+    assert old.wait() == 1
     assert contact.read(cluster.path) == before
 
 
-@pytest.mark.xfail(strict=True, reason="bug 1143")
+def test_nor_does_it_if_the_whole_folder_was_removed_and_it_gives_way_to_the_next(tmp_path):
+    (folder := tmp_path / "run").mkdir()
+    with Cluster(folder / "contact.json") as cluster:
+        old = cluster.start_scheduler()
+        with paused([old.process.pid]):
+            shutil.rmtree(folder)
+            folder.mkdir()
+            stop(cluster.start_scheduler())
+            before = contact.read(cluster.path)
+        old.line("names another scheduler")
+        assert contact.read(cluster.path) == before
+        cluster.start_scheduler()
+        assert old.wait() == 1
+
+
+@pytest.mark.parametrize("copied", ["contact.json", "*"])
+def test_the_jobs_outlive_a_restart_on_an_old_copy_of_the_file_or_of_its_folder(cluster, tmp_path, copied):
+    stop(cluster.start_scheduler())
+    backup = {path: path.read_bytes() for path in tmp_path.glob(copied)}
+    os.remove(cluster.path)
+    scheduler, client = cluster.start_with_a_recipe()
+    stop(scheduler)
+    for path, content in backup.items():
+        path.write_bytes(content)
+    cluster.start_scheduler()
+    assert await_workers_jobs(client, cluster.path) == ["recipe"]
+
+
 def test_paused_workers_bring_no_jobs_to_an_empty_cluster_whose_scheduler_has_restarted(cluster):
     first, client = cluster.start_with_a_recipe()
     with paused([each.pid for each in cluster.workers.family()]):
@@ -193,7 +214,6 @@ def test_paused_workers_bring_no_jobs_to_an_empty_cluster_whose_scheduler_has_re
     assert await_workers_jobs(client, cluster.path) == []
 
 
-@pytest.mark.xfail(strict=True, reason="bug 1144")
 def test_workers_that_were_given_an_address_bring_no_jobs_to_an_empty_cluster(cluster):
     first = cluster.start_scheduler()
     before = contact.read(cluster.path)
@@ -202,7 +222,8 @@ def test_workers_that_were_given_an_address_bring_no_jobs_to_an_empty_cluster(cl
     with tailrace.Client(cluster.path) as client:
         eventually(lambda: len(client.status().workers) == 2)
         client.submit(lambda arrays: {"all": arrays["phi"]}, name="recipe")
-        stop(first)
-        os.remove(cluster.path)
-        cluster.start_scheduler("--port", before.port, **token)
+    stop(first)
+    os.remove(cluster.path)
+    cluster.start_scheduler("--port", before.port, **token)
+    with tailrace.Client(cluster.path) as client:
         assert await_workers_jobs(client, cluster.path) == []

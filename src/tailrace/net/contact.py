@@ -95,11 +95,11 @@ def read(address: Address) -> Contact:
         ) from None
 
 
-def write(path: Path, contact: Contact) -> None:
-    """Writes the contact file, so that only its owner can read it and nobody sees it half-written."""
+def write(path: Path, content: object) -> None:
+    """Writes the contact file, or one beside it. Only its owner can read it, and never half-written."""
     try:
         with tempfile.NamedTemporaryFile(dir=path.parent, prefix=path.name, delete=False) as draft:
-            draft.write(msgspec.json.encode(contact))
+            draft.write(msgspec.json.encode(content))
             draft.flush()
             os.fsync(draft.fileno())  # A file that a loss of power has left empty would end the cluster.
         os.replace(draft.name, path)

@@ -18,7 +18,7 @@ from tailrace.net.shell import Shell
 from tailrace.net.system import hosts
 from tailrace.protocol.state_machine import SCHEDULER, TICK_S, Ending, Link, Message, Payload
 from tailrace.protocol.wire.messages import Counted, Join, Wait
-from tailrace.scheduler import succession
+from tailrace.scheduler import history, succession
 from tailrace.scheduler.audit import AuditLog
 from tailrace.scheduler.recovery.takeover import Predecessor
 from tailrace.scheduler.state_machine import Scheduler
@@ -57,6 +57,9 @@ def serve(
             round(rank_timeout_s / TICK_S),
         )
         machine.predecessor, machine.cluster, machine.begins_empty = predecessor, own.cluster, begins_empty
+        if contact_file:
+            own = replace(own, path=str(contact_file.parent.resolve() / contact_file.name))
+            machine.ended_clusters = history.add(own, found_no_file=begins_empty)
         shell = _SchedulerShell(machine, token, file_limit)
         # Those who have no contact file cannot know its name.
         shell.names = [own.name, own.address, SCHEDULER]
@@ -66,7 +69,6 @@ def serve(
         )
         successor = asyncio.Future[Contact]()
         if contact_file:
-            own = replace(own, path=str(contact_file.parent.resolve() / contact_file.name))
             contact.write(contact_file, own)
             # A link on the way may later lead to another cluster's folder, so the real path is watched.
             successor = asyncio.create_task(succession.await_successor(Path(own.path), own))

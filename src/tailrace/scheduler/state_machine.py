@@ -67,6 +67,8 @@ class Scheduler(Machine):
         """Set by the shell: the id in this scheduler's contact file."""
         self.begins_empty = False
         """Set by the shell if that file did not exist, which is how an operator asks for an empty cluster."""
+        self.ended_clusters = frozenset[str]()
+        """Set by the shell: the clusters that are known to have had that file before it was removed."""
         self._epoch = incarnation
         self._rank_timeout_ticks = rank_timeout_ticks
         self._run_state = RunState()
@@ -270,8 +272,10 @@ class Scheduler(Machine):
             return None
         if register.cluster_in_file not in ("", self.cluster):
             return m.Wait("the scheduler at this address is not the one that wrote the contact file")
-        has_had_jobs = self.registry.table.revision > 0
-        return m.Dismissed() if has_had_jobs or (self.begins_empty and register.cluster_in_file) else None
+        has_ended = register.cluster in self.ended_clusters or (
+            self.begins_empty and register.cluster_in_file
+        )
+        return m.Dismissed() if has_ended or self.registry.table.revision > 0 else None
 
     def _register(self, link: Link, register: m.Register) -> None:
         if stale := self.membership.find(register.member.id):

@@ -21,6 +21,7 @@ from tailrace.net.handshake import OTHER_VERSION
 from tailrace.net.locator import WATCH_S, Locator
 from tailrace.protocol.state_machine import SCHEDULER
 from tailrace.protocol.wire.messages import Count, Counted
+from tailrace.scheduler import history
 from tailrace.scheduler.recovery import epochs
 from tailrace.scheduler.recovery.takeover import Predecessor
 
@@ -91,16 +92,17 @@ def succeed(earlier: Contact | None, host: str, port: int, token: str) -> Contac
 async def await_successor(contact_file: Path, own: Contact) -> Contact:
     """Returns once another scheduler has taken the file. If a copy has replaced it, it is written again.
 
-    A later scheduler of this cluster need not be in reach. Any other must answer, since the file may be an
-    old copy.
+    A scheduler that is known to be a later one need not be in reach. Any other must answer, since the file
+    may be an old copy. It may also be a newer cluster's, so it is left alone unless something rules that out.
     """
     locator = Locator(str(contact_file.absolute()), longest_pause_s=0)
-    locator.known = own
+    locator.known = left_alone = own
     while True:
         await asyncio.sleep(WATCH_S)
         if (found := await locator.find_again()).epoch == own.epoch:
             continue
-        if found.cluster == own.cluster and found.epoch > own.epoch:
+        successors = await asyncio.to_thread(history.count_successors, own)
+        if successors or (found.cluster == own.cluster and found.epoch > own.epoch):
             return found
         is_void = found.address == own.address or (found.path and found.is_unrelated_to(own))
         fate = Predecessor.ENDED if is_void else await _fate_of(contact_file)
@@ -108,7 +110,10 @@ async def await_successor(contact_file: Path, own: Contact) -> Contact:
             continue
         if fate is None and found.epoch:  # A file without an epoch is that of an older version.
             return found
-        if fate is Predecessor.ENDED:
+        if fate is Predecessor.ENDED and (is_void or successors == 0 or found.cluster in ("", own.cluster)):
             logger.warning("%s named no successor to this scheduler, so it is written again", contact_file)
             with suppress(ClusterError):  # The next round tries again.
                 await asyncio.to_thread(contact.write, contact_file, own)
+        elif found != left_alone:
+            left_alone = found
+            logger.warning("%s names another scheduler; if it is an old copy, restart this one", contact_file)

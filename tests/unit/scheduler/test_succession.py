@@ -14,7 +14,7 @@ from tailrace.net.system import hosts
 from tailrace.protocol.control.placement import Placement
 from tailrace.protocol.control.run_state import RunState
 from tailrace.protocol.wire import messages as m
-from tailrace.scheduler import succession
+from tailrace.scheduler import history, succession
 from tailrace.scheduler.recovery import epochs
 from tailrace.scheduler.recovery.reports import age
 from tailrace.scheduler.recovery.takeover import Predecessor
@@ -106,6 +106,20 @@ def test_only_a_removed_file_empties_a_worker_and_only_one_that_has_read_the_new
     scheduler.machine.cluster, scheduler.machine.begins_empty = "new", begins_empty
     scheduler.hear("a", m.Register(member("a"), 5, False, "old", cluster_in_file))
     assert scheduler.take("a", answer)
+
+
+@pytest.mark.parametrize(
+    ("starts", "ended"),
+    [("A B", "a"), ("A B b b", "a"), ("A B C", "ab"), ("A b", ""), ("A B a", ""), ("A B a b", "")],
+)
+def test_a_cluster_has_ended_only_if_the_present_one_has_had_the_file_since_its_removal(
+    tmp_path, starts, ended
+):
+    """Each letter is a scheduler of that cluster, and a capital is one that found no file."""
+    for epoch, name in enumerate(starts.split()):
+        own = contact.Contact("head", 1, "token", cluster=name.lower(), epoch=epoch, path=f"{tmp_path}/file")
+        found = history.add(own, found_no_file=name.isupper())
+    assert found == set(ended)
 
 
 @pytest.mark.parametrize("is_here", [False, True])
