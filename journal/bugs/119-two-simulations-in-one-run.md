@@ -16,14 +16,23 @@ Only ranks with the same name form a run (`bridge/launch.py`). Whole simulations
 
 | Launcher | The name | Tried with |
 |---|---|---|
-| Open MPI | `PMIX_NAMESPACE` | Two launches at once, with staggered ranks |
+| Open MPI | `PMIX_NAMESPACE` | 4.1.6 and 5.0.11: two launches at once, with staggered ranks under two daemons each |
+| Intel MPI | `I_MPI_HYDRA_UUID` | 2021.17, in the same way |
+| PMIx's `prterun` | `PMIX_NAMESPACE` | The same, under one daemon |
 | MPICH | The control address of `mpiexec`, from the command line of the rank's proxy | The same, and on several nodes, also under Slurm |
 | `srun` | The job and the step | Two nodes |
 | Any | `TAILRACE_SIMULATION`, which overrides the others | The tests |
 
-A launch with fewer processes than the simulation has ranks gives no name, so a simulation of several launches is not split.
+A launch with fewer processes than the simulation has ranks gives no name, so a simulation of several launches is not split. `prterun` does not give that number, so its name always counts.
+With an mpi4py `comm`, the name also has the place of its rank 0 in the launch. That tells apart the members of an ensemble that has split `COMM_WORLD`.
 
-**What cannot be detected:** ranks that are started by hand or by another launcher, and two simulations within one launch. No run forms while two of them claim one rank. But rank 0 of one and rank 1 of the other, arriving first, send exactly what one simulation would. The tester's case starts its ranks by hand, so it needs the variable.
+The first fix knew neither Intel MPI nor `prterun`. Under each of them the two simulations gave `[1, 2]` and `[2, 1]`, and they now give `[1, 1]` and `[2, 2]`.
+
+**What cannot be detected:** ranks that are started by hand, and two simulations within one launch that give only `rank` and `size`. No run forms while two of them claim one rank.
+But take two processes that one shell has started, as rank 0 and rank 1 of 2. They may be one simulation, which the manual says must run. They may be halves of two, whose other halves start an hour later.
+Their arguments, environments, parents and messages are the same in both cases, so no program can tell. The tester's case starts its ranks by hand, so it needs the variable.
+
+Other launchers, such as Flux and Cray's PALS, could be added. None was at hand to try, and a wrong guess at a variable would split a simulation.
 
 ## Test
 
@@ -38,5 +47,5 @@ A simulation made of several launches, each with at least as many processes as t
 ## What did not work
 
 - MPICH puts no id in the environment. We looked at two versions.
-- A broadcast over `comm` was not built. It would make `Bridge()` collective, and the bridge promises to make no MPI call.
+- A broadcast over `comm` was not built. It would make `Bridge()` collective, and the bridge promises to send no MPI message.
 - The parent's process id differs between nodes, and would split a simulation.

@@ -17,6 +17,14 @@ import os, sys
 from tailrace.bridge.launch import simulation_name
 os.write(1, f"{simulation_name(int(sys.argv[1]))}\\n".encode())
 """
+SAY_MEMBER_AND_NAME = """
+import os
+from mpi4py.MPI import COMM_WORLD as world
+import tailrace
+comm, block = world.Split(world.rank % 2), tailrace.Block((2,), (world.rank // 2,), (1,), "i8")
+with tailrace.Bridge("absent.json", comm=comm, arrays={"u": block}) as bridge:
+    os.write(1, f"{world.rank % 2} {bridge._machine.join.simulation}\\n".encode())
+"""
 
 
 def names_under_mpiexec(processes, size):
@@ -31,6 +39,12 @@ def test_mpich_gives_each_launch_one_name():
     assert first[0] == first[1] != second[0] == second[1]
 
 
+def test_each_communicator_of_one_launch_has_its_own_name():
+    command = [BIN / "mpiexec", "-n", "4", sys.executable, "-c", SAY_MEMBER_AND_NAME]
+    names = [line[2:] for line in sorted(subprocess.check_output(command, text=True).splitlines())]
+    assert names[0] == names[1] != names[2] == names[3]
+
+
 def test_a_launch_that_is_only_part_of_a_simulation_gives_no_name():
     assert names_under_mpiexec(2, size=4) == ["", ""]
 
@@ -41,6 +55,8 @@ def test_a_launch_that_is_only_part_of_a_simulation_gives_no_name():
         ({"SLURM_JOB_ID": "7", "SLURM_STEP_NUM_TASKS": "2"}, "SLURM_STEP_ID"),
         ({"SLURM_STEP_ID": "0", "SLURM_STEP_NUM_TASKS": "2"}, "SLURM_JOB_ID"),
         ({"OMPI_COMM_WORLD_SIZE": "2", "SLURM_STEP_ID": "0", "SLURM_STEP_NUM_TASKS": "2"}, "PMIX_NAMESPACE"),
+        ({"PMI_SIZE": "2", "SLURM_STEP_ID": "0", "SLURM_STEP_NUM_TASKS": "2"}, "I_MPI_HYDRA_UUID"),
+        ({"PRTE_LAUNCHED": "1"}, "PMIX_NAMESPACE"),
         ({"OMPI_COMM_WORLD_SIZE": "2", "PMIX_NAMESPACE": "0"}, "TAILRACE_SIMULATION"),
     ],
 )
