@@ -96,7 +96,7 @@ rm -f "$contact" "$warned" # A job that was requeued may have left them.
 stop_steps() {
     scancel --signal=TERM "$SLURM_JOB_ID" 2>/dev/null || true
     until wait; do :; done
-    rm -f "$contact" "$warned"
+    rm -f "$contact" "$PWD/.${contact##*/}".* "$warned"
 }
 trap stop_steps EXIT
 trap 'trap "" TERM; if [[ $(about_job %r) == TimeLimit ]]; then queue_next_link; fi; exit 143' TERM

@@ -12,7 +12,7 @@ The fixes of [131](131-removed-contact-file-keeps-jobs.md) and 121 believed the 
 
 ## Fix
 
-Reading a file empties no worker. See [1081](1081-old-worker-erases-living-cluster.md). A scheduler gives way unasked only to a later one of its own cluster. Any other must answer. If that one's port refuses, the scheduler writes its file again.
+Reading a file empties no worker. See [1081](1081-old-worker-erases-living-cluster.md). A scheduler gives way unasked only to a later one of its own cluster. Any other must answer. If that one's port refuses, the scheduler writes its file again. That caused [1142](1142-replaced-scheduler-wakes-during-a-restart.md), whose fix narrows the rule.
 
 A copy of a *living* cluster's file would pass that test. So the file also says which path it was written to. Workers do not leave their scheduler for another cluster's file of another path, and the scheduler writes its own again.
 

@@ -1,6 +1,6 @@
 # 1143: A paused worker brings the old jobs to an empty cluster
 
-State: open. Harm: promise. Found by the tester of dismissal.
+State: fixed. Harm: promise. Found by the tester of dismissal.
 
 ## How it showed
 
@@ -9,13 +9,19 @@ When the worker woke, the old recipe came back, and the cluster spent about 10 s
 
 ## Cause
 
-Only the scheduler that found no file knows that the cluster is to begin empty (`begins_empty` in `scheduler/process.py`). The file does not hand that on.
-The next scheduler takes on a worker of any cluster until it has had a job. See [1081](1081-old-worker-erases-living-cluster.md).
+Only the scheduler that found no file knew that the cluster was to begin empty. Nothing handed that on.
+The next scheduler took on a worker of any cluster until it had had a job. See [1081](1081-old-worker-erases-living-cluster.md).
 
 ## Fix
 
-None yet. Cancel the old jobs, or stop the old workers too.
+The list beside the contact file hands it on. See [1142](1142-replaced-scheduler-wakes-during-a-restart.md).
+
+An operator who removes that list too leaves nothing to go by. The second scheduler then sees just what it would after a restart on an old copy of the folder, where dismissing the worker loses data. So it keeps the jobs.
 
 ## Test
 
-`test_paused_workers_bring_no_jobs_to_an_empty_cluster_whose_scheduler_has_restarted` in `tests/cluster/test_succession.py`, which is expected to fail.
+`test_paused_workers_bring_no_jobs_to_an_empty_cluster_whose_scheduler_has_restarted` in `tests/cluster/test_succession.py`, which was expected to fail before. The case passes.
+
+## Cost
+
+As in 1142.

@@ -12,7 +12,7 @@ Nothing named a cluster, so a worker could not tell a new one from a restarted s
 
 ## Fix
 
-The file has the cluster's id. A scheduler that finds no file dismisses the workers of another cluster, which then join it empty. At first a worker did that on reading another id, which caused [1085](1085-old-contact-file-wipes-workers.md), 1086 and 1087. One that was given `tcp://` reads no file, and still brings its jobs. See [110](110-slow-clock-scheduler.md).
+The file has the cluster's id. A scheduler that finds no file dismisses the workers of another cluster, which then join it empty. At first a worker did that on reading another id, which caused [1085](1085-old-contact-file-wipes-workers.md), 1086 and 1087. One that was given `tcp://` reads no file, and brought its jobs until [1144](1144-workers-with-an-address-keep-their-jobs.md) was fixed. See [110](110-slow-clock-scheduler.md).
 
 ## Test
 
