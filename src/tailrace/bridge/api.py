@@ -109,7 +109,7 @@ class Bridge:
             )
         budget = None if buffer_bytes is None else int(buffer_bytes)
         declaration = (self.rank, self.size, blocks, budget, self.put_timeout, socket.gethostname())
-        simulation = simulation_name(self.size)
+        simulation = simulation_name(self.size, comm)
         self._machine = Rank(
             Join(secrets.token_hex(8), "", *declaration, index(first_step), simulation=simulation)
         )
