@@ -14,7 +14,7 @@ The timeout covered only the wait for later steps. The questions before it had n
 
 `client/deadlines.py` keeps a call's timeout in a context variable, which reaches the background loop. Every loop that retries a silent scheduler or worker raises `TimeoutError` once that is past. Only a try that has failed raises, so `read(timeout=0)` of a complete capture works. The clock starts again for each shard, since a large capture may take long.
 
-`job.captures()` has no timeout, and still waits for paused workers, as `results` does without one.
+`job.captures()` takes a `timeout` too. Without one it waits for paused workers, as `results` does.
 
 ## Test
 

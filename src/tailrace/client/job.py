@@ -100,8 +100,11 @@ class Job(ABC):
         """
 
     @abstractmethod
-    def captures(self) -> dict[str, list[Capture]]:
-        """For each analysis that captures: those that the cluster holds now, oldest first."""
+    def captures(self, timeout: float | None = None) -> dict[str, list[Capture]]:
+        """For each analysis that captures: those that the cluster holds now, oldest first.
+
+        `timeout` bounds the wait for workers that are away.
+        """
 
     @abstractmethod
     def save(self, path: str | os.PathLike[str], keep_bytes: int | None = None) -> None:

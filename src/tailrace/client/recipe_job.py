@@ -90,10 +90,11 @@ class RecipeJob(Job):
     def labels(self, analysis: str) -> dict[str, Labels]:
         return next((job.labels(analysis) for job in reversed(self.runs()) if analysis in job.analyses), {})
 
-    def captures(self) -> dict[str, list[Capture]]:
+    def captures(self, timeout: float | None = None) -> dict[str, list[Capture]]:
         found: dict[str, list[Capture]] = {}
-        for name, captures in (item for job in self.runs() for item in job.captures().items()):
-            found.setdefault(name, []).extend(captures)
+        with deadlines.within(timeout):
+            for name, captures in (item for job in self.runs() for item in job.captures().items()):
+                found.setdefault(name, []).extend(captures)
         return found
 
     def runs(self) -> list[Job]:

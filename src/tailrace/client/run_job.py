@@ -79,13 +79,12 @@ class RunJob(Job):
         answer = loops.call(Poller(self._directory, pipeline, timeout_s).look(0))
         return len(pipeline.steps.between(answer.step, answer.latest or 0))
 
-    def captures(self) -> dict[str, list[Capture]]:
+    def captures(self, timeout: float | None = None) -> dict[str, list[Capture]]:
         sources = {
             pipeline.name: self.shards_of(pipeline) for pipeline in self._entry.pipelines if pipeline.room
         }
-        return {
-            name: [Capture(event, source) for event in source.events()] for name, source in sources.items()
-        }
+        with deadlines.within(timeout):
+            return {name: [Capture(event, each) for event in each.events()] for name, each in sources.items()}
 
     def shards_of(self, pipeline: Pipeline) -> RemoteShards:
         def find_plan() -> ShardPlan:

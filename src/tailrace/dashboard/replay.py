@@ -13,7 +13,7 @@ from tailrace.analyses.values import PCA, Alert
 from tailrace.client import Result
 from tailrace.dashboard.views.axes import Legend
 from tailrace.protocol.arrays.labels import Labels
-from tailrace.recording.manifest import BLANK_ROWS, ITEMS, ORDER, ROW, SUPERSEDED
+from tailrace.recording.manifest import BLANK_ROWS, ITEMS, ORDER, ROW, SUPERSEDED, older_rows
 from tailrace.recording.schemas import SchemaChange
 
 if TYPE_CHECKING:
@@ -28,6 +28,7 @@ _REQUIRED_FIELDS = {
     for kind in (Alert, PCA)
 }
 """The variables that every value of the type has. A PCA may lack its arrays."""
+UNKNOWN_SHAPE = "all NaN, in a shape that was not recorded"
 _NO_FLAGS = np.empty(0, bool)
 _OTHER_FORM = re.compile(r"(.+)#\d+", re.DOTALL)
 """The name of a variable for a field's second or later shape."""
@@ -61,6 +62,7 @@ class RecordedResults:
             self._over_time = [name for name in names if self._fields[name] not in _PCA_ARRAYS]
         self._items = {name: variable.attrs.get(ITEMS, ()) for name, variable in self._variables.items()}
         self._blank_rows = {name: each.attrs.get(BLANK_ROWS, []) for name, each in self._variables.items()}
+        self._older_rows = older_rows(data.attrs, data.sizes[ROW])
         self._members = {field: self._member(field) for field in self._fields.values()}
         row_bytes = sum(8 * math.prod(self._variables[name].shape[1:]) for name in self._over_time)
         self.batch_rows = min(BATCH_ROWS, 1 + BATCH_BYTES // max(1, row_bytes))
@@ -87,6 +89,19 @@ class RecordedResults:
             time, since = None if math.isnan(time) else time, None if math.isnan(since) else int(since)
             yield Result(step, time, status, value, reason, run, since), legend
 
+    def _of_unknown_shape(self, row: dict[str, Any]) -> list[str]:
+        """The fields that are NaN in variables of several shapes, and have a value in none."""
+        forms: dict[str, list[NDArray[Any]]] = {}
+        for name, cell in row.items():
+            if cell is not None:
+                forms.setdefault(self._fields[name], []).append(np.asarray(cell))
+        return [
+            field
+            for field, cells in forms.items()
+            if len({each.shape for each in cells}) > 1
+            and all(each.dtype.kind in "fc" and each.size and np.isnan(each).all() for each in cells)
+        ]
+
     def _value(self, row: dict[str, Any], stored_row: int, legend: Legend) -> Any:
         cells: dict[str, Any] = {}
         items = {}
@@ -106,6 +121,8 @@ class RecordedResults:
             fields: dict[str, Any] = {field.name: cells.get(field.name) for field in dataclasses.fields(PCA)}
             fields["feature_shape"] = tuple(cells["feature_shape"].tolist())
             return PCA(**fields)
+        for field in self._of_unknown_shape(row) if stored_row < self._older_rows else ():
+            cells[field], items[field] = UNKNOWN_SHAPE, ()
         return {
             self._members[field]: dict(zip(items[field], cell, strict=True)) if items[field] else cell
             for field, cell in cells.items()

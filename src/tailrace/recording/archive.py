@@ -33,6 +33,7 @@ from tailrace.recording.manifest import (
     ITEMS,
     LARGE,
     MISSED,
+    OLDER_ROWS,
     ORDER,
     ROW,
     SUPERSEDED,
@@ -112,6 +113,8 @@ class Archive:
         keys = commit.keys_by_name()
         self._arrays = {name: zarr.open_array(self._store, path=key, mode="r+") for name, key in keys.items()}
         self.rows: int = self._members[keys["step"]]["shape"][0] if keys else 0
+        if older_rows := manifest.older_rows(self._attributes, self.rows):
+            self._attributes[OLDER_ROWS] = older_rows
         for array in self._along_rows().values():
             if array.shape[0] != self.rows:
                 array.resize((self.rows, *array.shape[1:]))

@@ -1,8 +1,8 @@
 """A recording's directory: `recording.json`, and a Zarr store for each analysis."""
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from pathlib import Path
-from typing import cast
+from typing import Any, cast
 
 from msgspec import Struct
 
@@ -31,6 +31,8 @@ BLANK_ROWS = "tailrace_blank_rows"
 """The attribute of a field's later variable that has the ranges of rows whose value is in that variable,
 although it is all NaN or False, as a missing one is.
 """
+OLDER_ROWS = "tailrace_older_rows"
+"""The attribute of a store that began in an earlier format. It counts those rows, which BLANK_ROWS omits."""
 ITEMS = "tailrace_items"
 """The attribute of a variable that came from a tuple of numbers. It has their names."""
 
@@ -53,6 +55,11 @@ class Contents(formats.Versioned, frozen=True):
     job_id: int = 0
     replaced_id: int = 0
     """A job before that one whose results may not all be recorded yet."""
+
+
+def older_rows(attributes: Mapping[Any, Any], rows: int) -> int:
+    """How many of a store's rows were recorded before format 3, given the store's attributes."""
+    return int(attributes.get(OLDER_ROWS, 0) if attributes.get("tailrace_format", 1) >= 3 else rows)
 
 
 def surviving(runs: Sequence[RecordedRun]) -> dict[str, int]:

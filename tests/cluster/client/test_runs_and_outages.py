@@ -133,6 +133,8 @@ def test_a_captures_timeout_holds_and_the_status_keeps_its_counts_while_the_work
             with pytest.raises(TimeoutError):
                 lacking.read(timeout=0.1)
             with pytest.raises(TimeoutError):
+                job.captures(timeout=0.1)
+            with pytest.raises(TimeoutError):
                 complete.save(tmp_path / "capture.zarr", timeout=0.1)
             with tailrace.Client(cluster.address) as newcomer:
                 statuses = [client.status(), newcomer.status()]

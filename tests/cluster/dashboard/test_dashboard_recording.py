@@ -2,6 +2,7 @@
 
 import json
 import re
+import shutil
 from dataclasses import replace
 from io import BytesIO
 from pathlib import Path
@@ -9,7 +10,6 @@ from pathlib import Path
 import matplotlib.image
 import msgspec
 import numpy as np
-import pytest
 from playwright.sync_api import expect
 
 import tailrace
@@ -18,11 +18,12 @@ from tailrace.analyses.values import Alert
 from tailrace.dashboard.model.history import Span
 from tailrace.dashboard.monitor import Monitor
 from tailrace.dashboard.recorded import Recording
+from tailrace.dashboard.replay import UNKNOWN_SHAPE
 from tailrace.dashboard.server import link, serving
+from tailrace.dashboard.views.plots import Words
 from tailrace.dashboard.views.sheets import Viewpoint
 from tailrace.dashboard.views.values import summary
 from tailrace.protocol.arrays.labels import Labels
-from tailrace.recording import archive
 from tests.cluster.browser import PHONE, card, hover, open_page, point, saved_table
 from tests.cluster.commands import Command, run
 from tests.system import eventually
@@ -295,9 +296,25 @@ def test_a_recording_keeps_each_steps_own_unit_slice_and_shape(tmp_path):
         assert (f"before {first}" in sheet.left_out) == (first > 0)
 
 
-@pytest.mark.xfail(strict=True, reason="bug 613")
-def test_a_blank_picture_keeps_its_shape_in_a_recording_that_does_not_note_blank_rows(tmp_path, monkeypatch):
-    """Version 0.5.0 noted none."""
-    monkeypatch.setattr(archive, "_note_blank_rows", lambda *_: None)
-    record_job(tmp_path, Job("run", {"picture": ok([np.ones((2, 3)), np.full((3, 4), np.nan)])}))
-    assert Recording(tmp_path).sheet("recorded picture", Viewpoint(1)).plots[0].values.shape == (3, 4)
+def drawn_shapes(directory, steps):
+    recording = Recording(directory)
+    sheets = [recording.sheet("recorded picture", Viewpoint(step)) for step in range(steps)]
+    return [
+        plot.text if isinstance(plot, Words) else plot.values.shape for each in sheets for plot in each.plots
+    ]
+
+
+def test_a_blank_picture_of_format_2_gets_no_shape_even_once_the_recording_has_gone_on(tmp_path):
+    """Version 0.5.0 wrote this sample. Its third picture is all NaN, and had the second shape."""
+    old = shutil.copytree(SAMPLES / "recording-2-shapes", tmp_path / "old")
+    expected = [(2, 3), (3, 4), UNKNOWN_SHAPE]
+    assert drawn_shapes(old, 3) == expected
+    record_job(old, Job("next", {"picture": ok([np.full((3, 4), np.nan), np.full((2, 3), np.nan)], 3)}), 3)
+    assert drawn_shapes(old, 5) == [*expected, (3, 4), (2, 3)]
+
+
+def test_the_sample_of_format_3_has_its_blank_rows_older_rows_and_large_integers():
+    """It is the recording that the test above leaves, and one more analysis."""
+    assert drawn_shapes(SAMPLES / "recording-3", 5) == [(2, 3), (3, 4), UNKNOWN_SHAPE, (3, 4), (2, 3)]
+    data = tailrace.open_results(SAMPLES / "recording-3")
+    assert data["count"].value.values.tolist() == [2**53 + 1]
