@@ -2,7 +2,7 @@
 
 `python tests/cluster/saved_states.py DIRECTORY` writes a sample in the format of the Tailrace that runs it.
 With `sketch` as a second argument, the sample is of a sketched POD, with `lags` of lags and windows,
-and with `float32` of states that follow float32 arithmetic.
+with `float32` of states that follow float32 arithmetic, and with `rates` of maths between two derivatives.
 """
 
 import sys
@@ -92,6 +92,18 @@ def float32_recipe(arrays, level=0.0):
     }
 
 
+def rates_recipe(arrays):
+    row = arrays["phi"][:, 3]
+    rate = tailrace.derivative(row)
+    between = {
+        "scaled": 3 * rate,
+        "largest": abs(rate).max(axis=1),
+        "mapped": rate.map_blocks(lambda block: 2 * block),
+        "mixed": (row * rate).sum(axis=1),
+    }
+    return {name: tailrace.time_average(tailrace.derivative(y)) for name, y in between.items()}
+
+
 def compress(path):
     """Nearly all the buckets of a small field are zero."""
     with zipfile.ZipFile(path) as archive:
@@ -124,8 +136,7 @@ def simulate(address, job, steps, edges, time=float):
 
 if __name__ == "__main__":
     with tailrace.LocalCluster(1) as cluster, tailrace.Client(cluster.address) as client:
-        chosen = {"": recipe, "sketch": sketch_recipe, "lags": lags_recipe, "float32": float32_recipe}
-        sampled = client.submit(chosen["".join(sys.argv[2:])], name="sample")
+        sampled = client.submit(globals()["_".join([*sys.argv[2:], "recipe"])], name="sample")
         simulate(cluster.address, sampled, range(RESTART), [0, 10, 24])
         sampled.save(sys.argv[1])
     for saved in Path(sys.argv[1]).glob("*/*.npz"):

@@ -51,21 +51,29 @@ def _in_range(level: float, dtype: np.dtype[Any]) -> float:
         return float(unless_out_of_range(dtype.type(level), np.float64(level)))
 
 
+def _in_global_order(x: VirtualArray) -> list[int]:
+    """The axes of one step. Those that the simulation's array has too change places to be in its order."""
+    known = {n: place.axis for n, place in enumerate(x.places) if place}
+    in_order = iter(sorted(known, key=known.__getitem__))
+    return [next(in_order) if n in known else n for n in range(len(x.places))]
+
+
 class _Locator:
     """Turns a position in the watched array into the simulation's indices and coordinates."""
 
     def __init__(self, x: VirtualArray) -> None:
         self._origin, self._labels = x.origin, x.labels
         self._places = [
-            place if rolled is None else rolled
+            (place and place.indices) if rolled is None else rolled
             for place, rolled in zip(x.places, x.rolled_places, strict=True)
         ]
+        self._order = _in_global_order(x)
 
     def index(self, position: tuple[int, ...]) -> tuple[tuple[int, ...], tuple[bool, ...]]:
         """An alert's `index` and `is_global`."""
         own = [n if place is None else int(place[n]) for place, n in zip(self._places, position, strict=True)]
         if self._origin is None:
-            return tuple(own), tuple(place is not None for place in self._places)
+            return tuple(own[n] for n in self._order), tuple(self._places[n] is not None for n in self._order)
         by_axis = dict(zip(self._origin.axes, own, strict=True))
         index = tuple(by_axis.get(axis, n) for axis, n in enumerate(self._origin.locate(position)))
         return index, (True,) * len(index)

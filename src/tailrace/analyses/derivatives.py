@@ -19,22 +19,21 @@ def derivative(x: VirtualArray, *, order: int = 1) -> VirtualArray:
     Integers and booleans give float64, and float16 gives float32. The first step is `warmup`, and a
     step whose time is not later than the previous one is `failed`. A higher `order` is that derivative of
     the polynomial through the last `order + 1` used steps, however they are spaced. So is a derivative
-    of a derivative.
+    of a derivative. Where `x` mixes a derivative with other changing values, uneven times fail the step.
     """
     require_numbers("derivative", x)
-    latest, earliest = x.lags_of_rate or (0, 0)
-    time, own_order = x.time.lag(latest) if latest else x.time, earliest - latest
+    if x.static:
+        raise TypeError("a static array has no time axis, and so no derivative")
     # Each order at one lag, from the earliest on. Lagging the order below instead would double the work.
     rates: list[VirtualArray] = []
     for lag in range(whole_number("order", order, 1), -1, -1):
         earlier, rates = rates, [x.lag(lag) if lag else x]
-        for span, before in enumerate(earlier, own_order + 1):
-            rates.append(_rate(rates[-1], before, (time.lag(lag) - time.lag(lag + span)) / span))
+        for reached, before in enumerate(earlier, 1):
+            rates.append(_rate(rates[-1], before, x.time_step_of_rate(reached, lag)))
     return rates[-1]
 
 
 def _rate(x: VirtualArray, before: VirtualArray, interval: VirtualArray) -> VirtualArray:
-    interval = interval.map(without_copies(_forward), elementwise=True)
     if x.dtype.kind not in "fc":
         change = x.map(without_copies(_exact_difference), before, elementwise=True)
     else:
@@ -43,15 +42,6 @@ def _rate(x: VirtualArray, before: VirtualArray, interval: VirtualArray) -> Virt
     # The plus sign keeps a later sum of products from widening this arithmetic too.
     rate: VirtualArray = +(change / interval)
     return rate
-
-
-def _forward(interval: NDArray[np.float64]) -> NDArray[np.float64]:
-    if not 0 < interval.item() < np.inf:
-        raise ValueError(
-            f"a derivative needs time to advance, but it changed by {interval.item():g} since the previous "
-            "step: have rank 0 pass an increasing `time` to put, or use x - x.lag(1)"
-        )
-    return interval
 
 
 def _exact_difference(now: NDArray[Any], before: NDArray[Any]) -> NDArray[np.float64]:

@@ -20,6 +20,7 @@ class Alert:
     """The peak's place in the simulation's global array, without time.
 
     After a reduction, a transform or a `map` it has one entry for each axis of the watched array instead.
+    The global entries are in the order of the simulation's axes all the same.
     """
     is_global: tuple[bool, ...] = field(default=(), compare=False, metadata={"dims": ("axis",)})
     """For each entry of `index`: true if it counts in the simulation's array, false if in the watched one."""

@@ -58,6 +58,9 @@ That is what their results, and their values for other workers, take beyond the 
 The limit is `Load.spare_bytes` if that is more.
 """
 
+EARLIER_TIMES = 16
+"""The times of this many steps are remembered beyond the lease, by which a derivative knows a stray one."""
+
 SPENT = -1
 """Among the values for another worker, in the place of a task's number: the step's `spent_ticks`."""
 LEAST_SPENT_TICKS = 0.1
@@ -116,6 +119,8 @@ class Runner:
     def __init__(self, stopwatch: Stopwatch | None = None) -> None:
         self._stopwatch = stopwatch
         self._emitted: Emitted = []
+        self._times: dict[int, float] = {}
+        """By step. Unlike the arrivals, they outlast an epoch and go back beyond the lease."""
         self._reset(Load(-1, -1, [], -1))
 
     def receive(self, message: Input, payload: Payload = b"") -> None:
@@ -124,6 +129,7 @@ class Runner:
             case Arrived():
                 self._add_tile(message, payload)
             case Timestamp(step, time):
+                self._times[step] = time
                 self._arrive((TIMESTAMP, step, 0), np.float64(time))
             case blobs.Blob():
                 self._incoming.add(message, payload)
@@ -259,6 +265,9 @@ class Runner:
 
     def _retain(self, first: int, lagged: list[int]) -> None:
         self._retained = Retain(first, lagged)
+        oldest = min(lagged, default=first)
+        for step in sorted(step for step in self._times if step < oldest)[:-EARLIER_TIMES]:
+            del self._times[step]
         self._steps = {number: step for number, step in self._steps.items() if number >= first}
         self._runnable &= self._steps.keys()
         self._unplanned = {number: size for number, size in self._unplanned.items() if number >= first}
@@ -417,7 +426,7 @@ class Runner:
         if task.kind == PIECE:
             return task.details[0].read(*arrived)
         if task.kind == TIMESTAMP:
-            return arrived
+            return self._time_before(arrival[1], arrived) if task.details[0] == "before" else arrived
         if task.partition not in step.states:
             opened, afresh = arrived
             slots = packing.unpack(opened.packed, opened.blobs.values()) if opened.packed else {}
@@ -449,6 +458,10 @@ class Runner:
         return self._emit(
             Carried(self._load.epoch, step.number, task.partition, [*carried.blobs]), carried.packed
         )
+
+    def _time_before(self, step: int, time: float) -> np.float64:
+        others = [earlier for earlier, own in self._times.items() if earlier < step and own != time]
+        return np.float64(self._times[max(others)] if others else np.nan)
 
     def _shard(self, step: _Step, task: _Task, time: float, *chunks: Any) -> None:
         dtype, places = task.details

@@ -17,6 +17,7 @@ from tests.cluster.saved_states import (
     field,
     float32_recipe,
     lags_recipe,
+    rates_recipe,
     recipe,
     simulate,
     sketch_recipe,
@@ -81,7 +82,8 @@ def test_the_sample_of_a_sketch_resumes_with_its_points(cluster, client, tmp_pat
 
 
 @pytest.mark.parametrize(
-    ("sample", "analyses"), [("lags", lags_recipe), ("float32", partial(float32_recipe, level=1.0))]
+    ("sample", "analyses"),
+    [("lags", lags_recipe), ("rates", rates_recipe), ("float32", partial(float32_recipe, level=1.0))],
 )
 def test_the_lags_and_windows_that_version_0_5_saved_go_on(cluster, client, sample, analyses):
     """That version kept the lag of a scan's output in another form, and some values in float32."""
@@ -94,7 +96,7 @@ def test_the_lags_and_windows_that_version_0_5_saved_go_on(cluster, client, samp
             assert (result.status, result.reason) == (expected.status, ""), name
             if result.status == "ok":
                 np.testing.assert_allclose(
-                    result.value, expected.value, atol=1e-6, rtol=1e-7 if sample == "lags" else 1e-5
+                    result.value, expected.value, atol=1e-6, rtol=1e-5 if sample == "float32" else 1e-7
                 )
 
 

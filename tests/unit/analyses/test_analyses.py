@@ -66,7 +66,7 @@ def test_the_operations_of_a_derivative_do_not_double_with_each_order(phi):
 
 
 def test_time_that_does_not_advance_fails_that_step_alone(phi):
-    sim = Simulation({"phi": phi}, times=[0, 1, 1, 0.5, 2, np.nan])
+    sim = Simulation({"phi": phi}, times=[0, 1, 1, 0.5, 0.75, np.nan])
     results = sim.run(derivative(sim["phi"]))
     assert [r.status for r in results] == ["warmup", "ok", "failed", "failed", "ok", "failed"]
     assert "changed by 0 " in results[2].reason

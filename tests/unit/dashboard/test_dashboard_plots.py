@@ -200,7 +200,6 @@ def test_a_coordinate_has_the_digits_that_tell_it_from_its_neighbours(at, text):
     assert summary(Alert(True, 1, 9.0, (3,), (True,), coords={"r": at})).endswith(f"r = {text}")
 
 
-@pytest.mark.xfail(strict=True, reason="bug 606")
 def test_an_alert_on_a_windows_mean_of_a_transposed_array_has_no_ring_on_another_cell():
     def analyses(arrays):
         x = arrays["x"]
@@ -214,4 +213,4 @@ def test_an_alert_on_a_windows_mean_of_a_transposed_array_has_no_ring_on_another
         name: compose(picture, Viewpoint(), [past(results[1].value, Legend(grids=GRID))]).plots[0].marks
         for name, results in tailrace.evaluate(analyses, {"x": field}).items()
     }
-    assert marks["plain"] and marks["turned"] in ([], marks["plain"])
+    assert marks["plain"] and marks["turned"] == marks["plain"]

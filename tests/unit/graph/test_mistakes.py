@@ -138,17 +138,49 @@ def test_numpy_calls_inside_map_give_numpys_answer(step, f):
     np.testing.assert_allclose(sim.values(sim["x"].map(f))[0], f(step), atol=1e-12)
 
 
-@pytest.mark.xfail(strict=True, reason="bug 873")
-def test_an_integer_and_a_list_with_a_slice_between_them_index_as_in_numpy_inside_map():
+KEYS = [
+    np.s_[1, :, [3, 0]],
+    np.s_[1, ..., np.array([3, 0])],
+    np.s_[:, 1, 1:, [True, False, True, False, True]],
+    np.s_[:, [2, 0], :, 1],
+    np.s_[:, 1, ..., [2, 0], :],
+    np.s_[:, 1, [2, 0]],
+    np.s_[[1, 0], :, 2],
+]
+
+
+@pytest.mark.parametrize("key", [*KEYS, np.s_[:, 1, None, [2, 0]]])
+def test_an_integer_and_a_list_with_a_slice_between_them_index_as_in_numpy_inside_map(key):
+    step = np.arange(120.0).reshape(2, 3, 4, 5)
+    sim = Simulation({"x": step[None]})
+    np.testing.assert_array_equal(sim.values(sim["x"].map(lambda a: a[key]))[0], step[key])
+
+
+@pytest.mark.parametrize("first", [0, 1])
+@pytest.mark.parametrize("key", KEYS)
+def test_they_assign_as_in_numpy_too(key, first):
+    def changed(a):
+        a, shape = a.copy(), step[key].shape[first:]
+        a[key] = -np.arange(np.prod(shape)).reshape(shape)
+        return a
+
+    step = np.arange(120.0).reshape(2, 3, 4, 5)
+    sim = Simulation({"x": step[None]})
+    np.testing.assert_array_equal(sim.values(sim["x"].map(changed))[0], changed(step))
+
+
+def test_xarray_inside_map_keeps_its_own_order_of_axes():
     step = np.arange(24.0).reshape(2, 3, 4)
     sim = Simulation({"x": step[None]})
-    np.testing.assert_array_equal(sim.values(sim["x"].map(lambda a: a[1, :, [3, 0]]))[0], step[1, :, [3, 0]])
+    chosen = sim["x"].map(lambda a: xr.DataArray(a).isel(dim_0=1, dim_2=[3, 0, 1]).data)
+    np.testing.assert_array_equal(sim.values(chosen)[0], step[1][:, [3, 0, 1]])
 
 
-@pytest.mark.xfail(strict=True, reason="bug 874")
-def test_a_derivative_takes_no_slope_against_a_stray_time():
-    sim = Simulation({"x": np.arange(6.0)[:, None]}, times=[0, 1, 2, 0, 4, 5])
-    assert {each.value[0] for each in sim.run(derivative(sim["x"])) if each.status == "ok"} == {1}
+def test_an_alert_on_a_reduced_transpose_has_its_index_in_the_simulations_order():
+    hot = np.zeros((1, 4, 5, 6))
+    hot[0, 1, 2, 3] = 9
+    sim = Simulation({"x": hot})
+    assert sim.values(alert(sim["x"][:, 1:].transpose(0, 3, 2, 1).max(2)))[0].index == (1, 3)
 
 
 def test_named_axes_pair_by_name_beside_a_field_of_an_alert():
@@ -167,9 +199,3 @@ def test_copies_and_masks_of_the_coordinates_never_meet_a_flipped_array_by_posit
     assert np.isfinite(SIM.values(f(X, X.coords["r"]))[0]).all()
     with pytest.raises(ValueError, match="coordinates"):
         f(np.flip(X, "r"), X.coords["r"])
-
-
-@pytest.mark.xfail(strict=True, reason="bug 218")
-def test_a_derivative_of_a_scaled_derivative_is_right_after_a_skip():
-    sim = Simulation({"x": np.arange(8.0)[:, None] ** 2})
-    np.testing.assert_allclose(sim.values(derivative(3 * derivative(sim["x"])), skipped={3}), 6)

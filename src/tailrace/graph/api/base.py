@@ -8,7 +8,7 @@ from typing import Any, Self
 import numpy as np
 
 from tailrace.executor import nested
-from tailrace.graph.ir import precision
+from tailrace.graph.ir import precision, rates
 from tailrace.graph.ir.expressions import Expression, Places
 from tailrace.graph.ir.origins import Origin
 from tailrace.graph.rules import labelling
@@ -128,10 +128,12 @@ class ArrayBase:
         output = self.expression.views[0].field
         output.origin, output.places = other.origin, other.places
 
-    @property
-    def lags_of_rate(self) -> list[int]:
-        """If it is a derivative: the lags of the latest and the earliest step that it is computed from."""
-        return precision.lags_of_rate(self.expression)
+    def time_step_of_rate(self, order: int, lag: int) -> Self:
+        """What its derivative of this order divides by, `lag` steps ago."""
+        own = rates.spans_behind(self.expression)
+        spans = sorted(own if len(own) == 1 else {rates.Span(), *own})
+        wider = [rates.Span(latest + lag, earliest + lag + order) for latest, earliest in spans]
+        return self.derive(rates.mean_time_step(wider))
 
     def __copy__(self) -> Self:
         duplicate = object.__new__(type(self))

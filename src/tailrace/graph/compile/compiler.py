@@ -160,9 +160,9 @@ def _origin(array: VirtualArray) -> tuple[tuple[int, int, int, int] | None, ...]
         return ()
     return tuple(
         None
-        if axis is None or place is None or axis in origin.rolled
-        else (axis, place.start, place.stop, place.step)
-        for axis, place in zip(origin.axes, origin.places, strict=True)
+        if place is None or place.axis in origin.rolled
+        else (place.axis, place.indices.start, place.indices.stop, place.indices.step)
+        for place in origin.places
     )
 
 

@@ -19,7 +19,7 @@ from dask.delayed import delayed
 from numpy.lib.array_utils import normalize_axis_tuple
 
 from tailrace.executor import nested
-from tailrace.graph.dask import adapter
+from tailrace.graph.dask import adapter, numpy_indexing
 from tailrace.graph.rules.calls import (
     USE_APPLY,
     WITHOUT_EFFECT,
@@ -50,6 +50,8 @@ def with_numpy_meanings(f: Callable[..., Any]) -> Callable[..., Any]:
             "__array_function__": _dispatch,
             "__array_ufunc__": _dispatch_ufunc,
             "__matmul__": _matmul,
+            "__getitem__": numpy_indexing.get_item,
+            "__setitem__": numpy_indexing.set_item,
         }
         before = {name: getattr(array_class, name) for name in own if hasattr(array_class, name)}
 

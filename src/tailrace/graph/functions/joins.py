@@ -70,7 +70,8 @@ def _rolled(x: VirtualArray, shifts: Iterable[tuple[Any, Any]]) -> VirtualArray:
     for distance, n in shifts:
         (spatial,) = x.spatial_axes(n, "roll")
         if cut := -int(distance) % x.shape[n]:
-            labels = with_axis(x.axes, spatial, x.axes[spatial].rolled(-cut, x.places[spatial]))
+            place = x.places[spatial]
+            labels = with_axis(x.axes, spatial, x.axes[spatial].rolled(-cut, place and place.indices))
             origin = x.origin and x.origin.after_roll(spatial, -cut)
             joined = end_to_end([along(x, n, slice(cut, None)), along(x, n, slice(cut))], n, origin)
             x = x.derive(joined.step, labels)

@@ -23,7 +23,7 @@ from tailrace.executor.kernels import elementwise, histories
 from tailrace.executor.nested import Leaf
 from tailrace.executor.program import ALWAYS, CALL, LITERAL
 from tailrace.graph.ir.indices import IndexList, Indices
-from tailrace.graph.ir.origins import Origin
+from tailrace.graph.ir.origins import Origin, Place
 from tailrace.graph.ir.tasks import SMALL_BYTES, Graph, Past, Task
 from tailrace.graph.ir.warmup import Warmup, together
 from tailrace.protocol.arrays.index_lists import orthogonal
@@ -33,7 +33,7 @@ IndicesT = TypeVar("IndicesT", bound=Indices)
 Region: TypeAlias = tuple[Indices, ...]
 Edges: TypeAlias = tuple[tuple[int, ...], ...]
 """A grid: where its cells start on each axis, and then the axis' length."""
-Places: TypeAlias = tuple[range | None, ...]
+Places: TypeAlias = tuple[Place | None, ...]
 """For each axis, its elements' indices on an axis of the simulation's array, or None if they have none."""
 
 LONGEST_CHAIN = 300
@@ -353,11 +353,11 @@ class Selection(Expression):
     ) -> Expression:
         return change(self)
 
-    def place(self, n: int) -> range | None:
+    def place(self, n: int) -> Place | None:
         if (axis := self.axes[n]) is None or self.field.places is None:
             return None
         whole = self.field.places[axis]
-        return whole and _within(whole, self.ranges[axis])
+        return whole and Place(whole.axis, _within(whole.indices, self.ranges[axis]))
 
     def ranges_of(self, region: tuple[IndicesT, ...]) -> tuple[IndicesT | range, ...]:
         """Maps a region of the view to the field's indices.
@@ -386,6 +386,8 @@ class Selection(Expression):
     def is_carried(self, graph: Graph, lag: int) -> bool:
         """Whether its value `lag` steps ago is better kept as state than computed again."""
         field = self.field
+        if field.keeps_own_past:
+            return False
         if not field.replayable or (not field.stage and lag <= graph.scanned_lags.get(field.identity, -1)):
             return True
         # A twin is carried whenever its original would be, so that either can go on from the other's state.
@@ -393,7 +395,7 @@ class Selection(Expression):
         small = CARRY_RATIO * nbytes <= max(graph.read_bytes, LEAST_LEASE_BYTES)
         small |= graph.is_resumable and lag * nbytes <= SMALL_BYTES
         is_leased = lag <= graph.replayed_lag and field.repeats
-        return small and not (is_leased or field.opaque or field.keeps_own_past)
+        return small and not (is_leased or field.opaque)
 
     @cached_property
     def _is_whole(self) -> bool:

@@ -75,7 +75,7 @@ class Source(Field):
         self.layout, self.static = layout, layout.static
         self.edges, self.dtype = tuple(map(tuple, edges)), np.dtype(layout.dtype)
         self.origin = Origin(tuple(map(range, layout.shape)), tuple(range(len(layout.shape))))
-        self.places = self.origin.ranges
+        self.places = self.origin.places
         self.read_bytes = 0 if self.static else layout.nbytes
         self._finders = [cache(partial(_find, axis)) for axis in self.edges]
 

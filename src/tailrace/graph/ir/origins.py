@@ -2,10 +2,17 @@
 
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field, replace
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
+
+
+class Place(NamedTuple):
+    """Where one axis of a virtual array lies in the simulation's array."""
+
+    axis: int
+    indices: range
 
 
 @dataclass(frozen=True)
@@ -20,9 +27,9 @@ class Origin:
     """By global axis along which a roll has moved the elements: the indices that they came from."""
 
     @property
-    def places(self) -> tuple[range | None, ...]:
+    def places(self) -> tuple[Place | None, ...]:
         """The global indices along each spatial axis of the virtual array."""
-        return tuple(None if axis is None else self.ranges[axis] for axis in self.axes)
+        return tuple(None if axis is None else Place(axis, self.ranges[axis]) for axis in self.axes)
 
     def locate(self, position: Sequence[int]) -> tuple[int, ...]:
         """The global index of an element. Neither has a time axis."""

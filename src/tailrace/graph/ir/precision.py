@@ -20,6 +20,10 @@ class Choice(partial[Any]):
     """A function that picks one of its operands for each element, as `np.clip` and `np.select` do."""
 
 
+class Divisor(partial[Any]):
+    """The function that gives the time by which a derivative divides."""
+
+
 _POWERS = (np.multiply, np.square, np.power)
 _PRODUCTS = (*_POWERS, np.divide, np.reciprocal)
 _PARTS = (np.absolute, np.conjugate, np.real, np.imag)
@@ -83,22 +87,17 @@ def widen_range(x: Expression) -> Expression:
     return wide
 
 
-def lags_of_rate(x: Expression) -> list[int]:
-    """For a derivative or a slice of one, the lags of the latest and the earliest time that it spans.
-
-    A derivative is a quotient under a plus sign, whose divisor is made of those two times alone.
-    """
-    rate = x.operands[0] if isinstance(x, Elementwise) and x.function is np.positive else None
-    if not (isinstance(rate, Elementwise) and rate.function is np.divide and is_item(rate.operands[1])):
-        return []
-    lags = sorted({view.lag for view in rate.operands[1].views})
-    return lags if len(lags) == 2 else []
+def divisor_of(x: Any) -> Elementwise | None:
+    """The time that it divides by, if it is the quotient of a derivative."""
+    last = x.operands[-1] if isinstance(x, Elementwise) else None
+    last = last.operands[0] if is_item(last) else last
+    return last if isinstance(last, Elementwise) and isinstance(last.function, Divisor) else None
 
 
 def _is_arithmetic(x: Elementwise) -> bool:
     """A plus sign ends the arithmetic, except on a derivative of a product."""
     if x.function is np.positive:
-        return bool(lags_of_rate(x)) and multiplies(x.operands[0].operands[0])
+        return bool(divisor_of(x.operands[0])) and multiplies(x.operands[0].operands[0])
     return (x.function in _ARITHMETIC or isinstance(x.function, Choice)) and x.dtype.kind in "fc"
 
 

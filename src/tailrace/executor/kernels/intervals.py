@@ -1,0 +1,42 @@
+"""The time that a derivative divides by."""
+
+from collections.abc import Sequence
+from math import inf
+from typing import Any
+
+import numpy as np
+
+TOLERANCE = 0.01
+"""The terms of a derivative share one divisor only if their own differ from it by no more than this share."""
+
+
+def divisor(steps: Sequence[int], *times: Any) -> Any:
+    """The first of some mean time steps, which must all agree.
+
+    Each is over that many `steps`, and has three of the `times`: its end, its start, and the time that came
+    before its start, or NaN.
+    """
+    moments = [each.item() for each in times]
+    first, *others = (_length(*moments[3 * n : 3 * n + 3]) / count for n, count in enumerate(steps))
+    for other in others:
+        if abs(other - first) > TOLERANCE * first:
+            raise ValueError(
+                "a derivative of maths between a derivative and other values needs even times, but the time "
+                f"step is {first:g} for one term and {other:g} for another: differentiate the terms apart, "
+                "as in derivative(n) * derivative(x) + n * derivative(x, order=2)"
+            )
+    return np.full(np.shape(times[0]), first)
+
+
+def _length(end: float, start: float, before: float) -> float:
+    if not 0 < end - start < inf:
+        raise ValueError(
+            f"a derivative needs time to advance, but it changed by {end - start:g} since the previous "
+            "step: have rank 0 pass an increasing `time` to put, or use x - x.lag(1)"
+        )
+    if start < before < end:
+        raise ValueError(
+            f"a derivative takes no slope against a stray time, as {start:g} may be between {before:g} and "
+            f"{end:g}: have rank 0 pass an increasing `time` to put"
+        )
+    return end - start

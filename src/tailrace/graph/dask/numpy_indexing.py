@@ -1,0 +1,68 @@
+"""Keeps NumPy's order of axes where an analyst indexes a Dask array with a list.
+
+In `a[1, :, [3, 0]]` a slice parts the list from the integer, so NumPy puts the list's axis first. Dask leaves
+it in its place, and mixes the two orders up in an assignment or beside a new axis.
+"""
+
+import sys
+from typing import Any
+
+import dask.array as da
+import numpy as np
+
+_DASKS_GET: Any = da.Array.__getitem__
+_DASKS_SET: Any = getattr(da.Array, "__setitem__", None)
+_WRITTEN_FOR_DASK = ("dask", "xarray")
+"""These libraries index Dask arrays themselves, and count on Dask's order."""
+_ALL = slice(None)
+
+
+def get_item(array: da.Array, key: Any) -> Any:
+    if not _has_one_list(key):
+        return _DASKS_GET(array, key)
+    taken = _DASKS_GET(array, tuple(item for item in key if item is not None))
+    with_new_axes = tuple(x if x is None or x is ... else _ALL for x in key if not _is_integer(x))
+    return da.moveaxis(taken[with_new_axes], _axis_to_put_first(array, key), 0)
+
+
+def set_item(array: da.Array, key: Any, value: Any) -> None:
+    if _has_one_list(key) and np.ndim(value):
+        ndim, value = _DASKS_GET(array, key).ndim, da.asanyarray(value)
+        value = da.moveaxis(
+            value[(None,) * (ndim - value.ndim)], -ndim, _axis_to_put_first(array, key) - ndim
+        )
+        value = value[tuple(None if _is_integer(x) else x if x is ... else _ALL for x in key)]
+        key = tuple(slice(x, x + 1 or None) if _is_integer(x) else x for x in key)
+    _DASKS_SET(array, key, value)
+
+
+def _places(key: tuple[Any, ...]) -> list[int]:
+    """Where the integers and lists are."""
+    return [n for n, item in enumerate(key) if not (item is None or item is ... or type(item) is slice)]
+
+
+def _is_integer(item: Any) -> bool:
+    return bool(_places((item,))) and not np.ndim(item)
+
+
+def _has_one_list(key: Any) -> bool:
+    is_list = isinstance(key, tuple) and sum(np.ndim(key[n]) for n in _places(key)) == 1
+    return is_list and _caller() not in _WRITTEN_FOR_DASK
+
+
+def _axis_to_put_first(array: da.Array, key: tuple[Any, ...]) -> int:
+    """Which axis of Dask's answer comes first in NumPy's."""
+    places = _places(key)
+    if places[-1] - places[0] < len(places):
+        return 0
+    before = key[: next(n for n in places if np.ndim(key[n]))]
+    skipped: int = array.ndim - sum(item is not None and item is not ... for item in key)
+    return sum(skipped if item is ... else not _is_integer(item) for item in before)
+
+
+def _caller() -> str:
+    """The package whose code wrote the index."""
+    frame: Any = sys._getframe()
+    while frame.f_globals.get("__package__") == __package__:
+        frame = frame.f_back
+    return str(frame.f_globals.get("__name__")).partition(".")[0]

@@ -1,0 +1,76 @@
+"""Which moment the values of an expression belong to, and so what its derivative divides by.
+
+A plain value belongs to its step's time. A derivative belongs to the mean of the times that it spans, and so
+does whatever is computed from it alone.
+"""
+
+from collections.abc import Sequence
+from typing import Any, NamedTuple
+
+import numpy as np
+
+from tailrace.executor.kernels import intervals
+from tailrace.executor.program import CALL, TIMESTAMP
+from tailrace.graph.ir.expressions import Elementwise, Expression, Field, Region, Selection
+from tailrace.graph.ir.fields import TIME, Derived
+from tailrace.graph.ir.history import Window
+from tailrace.graph.ir.precision import Divisor, divisor_of
+from tailrace.graph.ir.tasks import ANYWHERE, Graph, Task
+
+
+class Span(NamedTuple):
+    """The lags of the latest and the earliest of some steps in a row."""
+
+    latest: int = 0
+    earliest: int = 0
+
+
+class _TimeBefore(Field):
+    """The time that came before a step's own, or NaN. It takes neither a longer lease nor any state."""
+
+    edges = ()
+    dtype = TIME.dtype
+    weak = keeps_own_past = True
+
+    def build(self, graph: Graph, region: Region, lag: int) -> Task:
+        if TIME.view().is_carried(graph, lag):  # A step whose time went back has failed, and carries nothing.
+            return graph.add(CALL, (np.float64, np.nan), (), self.dtype.itemsize, ANYWHERE)
+        return graph.add(TIMESTAMP, ("before", lag), (), self.dtype.itemsize, ANYWHERE)
+
+
+_TIME_BEFORE = _TimeBefore()
+
+
+def mean_time_step(spans: Sequence[Span]) -> Expression:
+    """That of the first span. A step fails if another span's differs, or if time has not advanced."""
+    times = [
+        field.view().lagged(lag)
+        for latest, earliest in spans
+        for field, lag in ((TIME, latest), (TIME, earliest), (_TIME_BEFORE, earliest))
+    ]
+    function = Divisor(intervals.divisor, tuple(earliest - latest for latest, earliest in spans))
+    return Elementwise(function, times, TIME.dtype, weak=True)
+
+
+def spans_behind(x: Expression) -> set[Span]:
+    """The span of each derivative that `x` is computed from, and `Span()` for anything else that changes."""
+    spans: set[Span] = set()
+    stack: list[tuple[Any, int]] = [(x, 0)]
+    seen = set(stack)
+    while stack:
+        each, lag = stack.pop()
+        inputs: Sequence[Any] = ()
+        if not isinstance(each, Selection):
+            if divisor := divisor_of(each):
+                ends = zip(divisor.operands[::3], divisor.operands[1::3], strict=True)
+                spans |= {Span(end.lag + lag, start.lag + lag) for end, start in ends}
+            else:
+                inputs = each.operands
+        elif isinstance(field := each.field, Derived) and not (field.stateful or isinstance(field, Window)):
+            inputs, lag = field.arguments, lag + each.lag
+        elif not field.static:
+            spans.add(Span())
+        found = {(y, lag) for y in inputs if isinstance(y, Expression)} - seen
+        stack += found
+        seen |= found
+    return spans
