@@ -21,7 +21,7 @@ It is called once for each whole chunk, and slices are picked from the result.
 ## Cost
 
 A slice that is taken after such a function reads the whole chunks that it touches, as after `map_blocks`. The time was not
-measured. The bytes are [1125](1125-noise-sends-the-whole-block.md).
+measured. The bytes were [1125](1125-noise-sends-the-whole-block.md).
 
 ## What did not work
 

@@ -1,6 +1,6 @@
 # 1125: One probe of elementwise noise sends the whole block
 
-State: open. Harm: promise. Found by the tester of the follow-up fixes.
+State: fixed. Harm: promise. Found by the tester of the follow-up fixes.
 
 ## How it showed
 
@@ -13,17 +13,18 @@ all slices see the same noise. That holds even if only one slice is taken.
 
 ## Fix
 
-None. Slicing before the `map` reads only the slice, and the manual now says so.
+The function is called on the regions that are asked for. Regions of one chunk that overlap are picked from one box around them all
+(`graph/ir/draws.py`). The compiler learns those boxes as it builds the tasks, and builds them again if a box has grown meanwhile.
 
 ## Test
 
-`test_one_probe_of_elementwise_noise_reads_one_element` in `tests/unit/graph/test_lags.py` is expected to fail.
+`test_a_slice_of_elementwise_noise_reads_only_its_elements` and `test_slices_of_noise_agree_wherever_they_meet` in `tests/unit/graph/test_lags.py`.
 
 ## Cost
 
-None.
+Slices that cross, such as a row and a column, read the box around both. Their analysis is compiled twice.
 
 ## What did not work
 
-No change was tried. Undoing the fix of 1009 would bring back wrong values as `ok`, which is worse. Drawing only what is needed
-takes a pass that collects all the regions asked of the field before any is built. That was too large for the time left.
+Undoing the fix of 1009 would bring back wrong values as `ok`. A pass over the expressions' views, before any task is built, was
+rejected on paper. It would miss a slice that comes after a reduction or a long list.

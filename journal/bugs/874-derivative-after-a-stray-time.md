@@ -1,6 +1,6 @@
 # 874: After a stray time, a derivative takes its slope against that time
 
-State: open. Harm: wrong. Found by the clients' tester.
+State: partly fixed. Harm: wrong. Found by the clients' tester.
 
 ## How it showed
 
@@ -14,18 +14,29 @@ clock, after which that slope is right. A repeated time lies in two steps' polyn
 
 ## Fix
 
-None. A recipe's derivative of up to 1 MiB, whose lags are carried, is `warmup` on that step.
+A step is `failed` if its interval starts at a time that went back, and ends beyond the time before that. A new clock that stays
+behind the old one keeps its slopes, as it keeps a `time_average`. Each executor remembers the times of 16 steps beyond its lease, also
+across epochs, and a task gives the derivative the time before its interval. Where lags are carried, the step is `warmup` as before.
+
+**What remains:** that memory is not copied. If every executor of the analysis is replaced between the stray step and the next,
+the slope is published as before.
+
+A stray time that does not go back cannot be known on its own step, since 0, 1, 2, 100 are also the times of a simulation that takes a long step.
 
 ## Test
 
-`test_a_derivative_takes_no_slope_against_a_stray_time` in `tests/unit/graph/test_mistakes.py`, expected to fail.
+`test_a_derivative_takes_no_slope_against_a_stray_time` and the three tests after it, in `tests/unit/graph/test_rates.py`.
+For what remains, `test_an_executor_that_starts_after_a_stray_time_takes_no_slope_against_it` there is expected to fail.
+
+`test_time_that_does_not_advance_fails_that_step_alone` had the times 1, 0.5, 2, and expected `ok` for the last. They are now 1, 0.5, 0.75.
 
 ## Cost
 
-None.
+A simulation that truly goes back, and passes its old time with the next step, loses that slope too.
 
 ## What did not work
 
-Nothing was tried. A carried gate would make the step `warmup`, but would give every derivative state, so that its steps could no
-longer overlap or share work. Checking the interval before would lease one more step of the field. Neither would catch a stray
-time that lies ahead.
+These were rejected on paper. A carried gate would give every derivative state, so that it could no longer share work.
+Checking the interval before through a lag would lease one more step of the field. A mark from rank 0 would outlast any worker, but
+rank 0 compares with its previous put and not with the analysis' previous step. With times that go back within each cycle of
+substeps, an analysis of every nth step would then never have a value.

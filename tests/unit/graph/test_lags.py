@@ -10,7 +10,6 @@ from tailrace import derivative, scan, without_copies
 from tailrace.graph import compile_job
 from tests.unit.graph.test_graph_history import (
     DATA,
-    SIM,
     SOME_STEPS,
     SPACE,
     STEPS,
@@ -21,6 +20,7 @@ from tests.unit.graph.test_graph_history import (
     count_steps,
     failing_at,
 )
+from tests.unit.harness import Simulation
 
 WORK = np.empty(DATA[0].size)
 
@@ -90,11 +90,43 @@ def test_all_slices_of_elementwise_noise_have_the_same_noise():
         np.testing.assert_array_equal(rows[step][1], rows[step - 1][0])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1125")
-def test_one_probe_of_elementwise_noise_reads_one_element():
-    y = X.map(lambda x: x + np.random.default_rng().normal(size=x.shape), elementwise=True)
-    probe = (slice(None), *[0] * len(SPACE))
-    assert SIM.compile(y[probe]).reads == SIM.compile(X[probe]).reads
+GRID = Simulation({"x": np.zeros((3, 12, 2400))}, (2, 2))
+CELLS = np.random.default_rng(0).permutation(2400)[:1500]
+
+
+def with_noise(x):
+    return x.map(lambda x: x + np.random.default_rng().normal(size=x.shape), elementwise=True)
+
+
+@pytest.mark.parametrize(
+    "use",
+    [
+        lambda y: y[:, 3, 4],
+        lambda y: y[:, 0, 0] + y[:, 5, 1100],
+        lambda y: y[:, 3, 1:] - y[:, 3, :-1],
+        lambda y: y[:, ::2, ::3],
+        lambda y: y.max(axis=1)[:, 7],
+        lambda y: y[:, 2, CELLS],
+    ],
+)
+def test_a_slice_of_elementwise_noise_reads_only_its_elements(use):
+    np.testing.assert_array_equal(GRID.mask(use(with_noise(GRID["x"])), "x"), GRID.mask(use(GRID["x"]), "x"))
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_slices_of_noise_agree_wherever_they_meet(seed):
+    rng, numbers = np.random.default_rng(seed), np.arange(12 * 2400).reshape(12, -1)
+
+    def part(length):
+        return slice(start := rng.integers(length), rng.integers(start, length) + 1, rng.integers(1, 4))
+
+    keys = [(part(12), part(2400)) for _ in range(5)] + [(part(12), CELLS)] * (seed % 2)
+    y = with_noise(with_noise(GRID["x"])) if seed % 3 else with_noise(GRID["x"])
+    first, *others = (y[:, *key] for key in keys)
+    drawn = {}
+    for key, values in zip(keys, GRID.values(first.map(lambda *parts: parts, *others))[0], strict=True):
+        for number, value in zip(numbers[key].flat, values.flat, strict=True):
+            assert drawn.setdefault(number, value) == value
 
 
 def test_a_scan_counts_no_step_on_which_the_lag_of_a_function_is_missing():

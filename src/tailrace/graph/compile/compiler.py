@@ -17,6 +17,7 @@ from tailrace.graph.compile import narrowing, overwriting, resumable, sharing, t
 from tailrace.graph.compile.capture_tasks import Sharding
 from tailrace.graph.dask import scans
 from tailrace.graph.ir import history
+from tailrace.graph.ir.draws import Draws
 from tailrace.graph.ir.expressions import Expression, Selection
 from tailrace.graph.ir.fields import JOIN_BYTES, MOST_STAGES, Source
 from tailrace.graph.ir.lowering import gather
@@ -63,7 +64,9 @@ def compile_job(
         layouts = {x.layout.name: x.layout for x in fields_behind(expressions) if isinstance(x, Source)}
         resumed = {n for n, x in reactions.items() if is_recipe and resumable.has_past_to_keep(x.expressions)}
         pipelines = sharing.pipelines(reactions, alone=resumed) if share else [[label] for label in reactions]
-        specs = [_compile({n: reactions[n] for n in names}, names[0] in resumed) for names in pipelines]
+        specs = [
+            _compile({n: reactions[n] for n in names}, names[0] in resumed, Draws()) for names in pipelines
+        ]
     sent = pushdown.on_their_own(specs, layouts)
     read_bytes = sum(
         documents.sent_bytes(read, layouts[read.array].dtype)
@@ -76,13 +79,14 @@ def compile_job(
 
 
 @without_collecting()
-def _compile(analyses: Mapping[str, Reaction], is_resumable: bool) -> AnalysisSpec:
+def _compile(analyses: Mapping[str, Reaction], is_resumable: bool, draws: Draws) -> AnalysisSpec:
     """Compiles one pipeline."""
     (name, reaction), is_shared = next(iter(analyses.items())), len(analyses) > 1
     array, arrays = reaction.array, {label: each.array for label, each in analyses.items()}
     expressions = [x for each in analyses.values() for x in each.expressions]
     steps, warmup = array.timeline.steps, together(x.warmup for x in expressions)
     graph = Graph(steps.stride, max((x.read_bytes for x in expressions), default=0))
+    graph.draws, draws.has_grown = draws, False
     if is_resumable:
         resumable.make_resumable(graph, expressions)
     graph.leased_lag = history.longest_leased_lag(graph, expressions)
@@ -93,6 +97,8 @@ def _compile(analyses: Mapping[str, Reaction], is_resumable: bool) -> AnalysisSp
         sharding = reaction.capturing and Sharding(graph, reaction.capturing)
         gates = [] if is_shared else history.gates(graph, warmup)
         saved = graph.narrow(elementwise.nothing, _save_state(graph), 0)
+    if draws.has_grown:
+        return _compile(analyses, is_resumable, draws)
     graph.end_trees_at_coordinator()
     shard_plan, shards_made = sharding.finish() if sharding else (None, [])
     tasks = graph.needed_by(

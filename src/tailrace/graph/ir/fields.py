@@ -282,13 +282,21 @@ class Stored(Passing):
 
 
 class Drawn(Stored):
-    """The values of an elementwise function that answers otherwise each time, as one that adds noise does."""
+    """The values of an elementwise function that answers otherwise each time, as one that adds noise does.
 
-    replayable = False
+    Each element is drawn once. So regions that overlap are picked from one box around them, and the others
+    are drawn apart, which reads no more than is asked for.
+    """
+
+    replayable = in_whole_cells = False
 
     def __init__(self, argument: Expression) -> None:
         super().__init__(argument)
         self.repeats, self.weak = False, argument.weak
+
+    def build(self, graph: Graph, region: Region, lag: int) -> Task:
+        box = graph.draws.box_around((self, self.locate(region)), region)
+        return super().build(graph, box, lag) if box == region else self._part(graph, box, region, lag)
 
 
 class Reduction(Derived):

@@ -8,6 +8,7 @@ from dataclasses import dataclass
 from typing import Any, Literal, NamedTuple
 
 from tailrace.executor.program import CALL, PIECE, RECALL, STEPS, Formula
+from tailrace.graph.ir.draws import Draws
 from tailrace.graph.ir.indices import Indices
 from tailrace.protocol.control.jobs import COORDINATOR
 
@@ -140,6 +141,7 @@ class Graph:
         """The gate of a hopping window that feeds a scan, with which the other windows fall in step."""
         self.tasks: list[Task] = []
         self.slots: list[Slot] = []
+        self.draws = Draws()
         self.uncopied: set[Task] = set()
         """The calls of an analyst's functions that are marked `without_copies`."""
         self.known: dict[Hashable, Task] = {}
