@@ -1,6 +1,6 @@
 # 1133: Two seeds report that the last copy of a committed state is dropped
 
-State: open. Harm: promise. Found by the simulator's seeds 71074 and 1015353, and not shown on real processes.
+State: fixed. Harm: promise. Found by the simulator's seeds 71074 and 1015353. The check was at fault, and the product is unchanged.
 
 ## How it showed
 
@@ -8,18 +8,27 @@ As it installed a new epoch, a worker dropped the last copy of a state that an e
 
 ## Cause
 
-It is not yet known whether the product or the check is at fault. In both seeds, the coordinator that had committed is no member of the new epoch. In seed 71074 its standby is none either, and the new epoch computes the step again from its pieces.
+Both seeds are storms, in which the pipeline's coordinator and its standby both die before a scheduler has heard of their latest commit.
 
-The check of [704](704-simulator-excuses.md) remembers the furthest commit of any coordinator, also of a dead one. So it may ask for a state that nobody needs any longer. An analysis that draws random numbers could, however, give that step another value the second time.
+| Seed | Committed | Both holders of the record are dead | The scheduler knew of |
+|---|---|---|---|
+| 71074 | Step 0, at 2.216 s | 2.324 s, by two crashes 10 ms apart | No step |
+| 1015353 | Step 8, at 35.475 s | 35.617 s, by the loss of two machines 12 ms apart | Steps up to 6 |
+
+The record alone says which state is the committed one. A worker's copy of a state looks the same whether its step was committed, failed on another worker, or never finished.
+So the pipeline forfeits its state, as the manual says for the loss of both holders. The new epoch does not give those steps another value, as this entry first feared: it writes records without a status for them, and the state then starts afresh.
+
+The check of [704](704-simulator-excuses.md) remembered the furthest commit of any coordinator, and so demanded a state that no living process could know to be committed.
 
 ## Fix
 
-None.
+The check notes which workers were the coordinators at that commit. It stops demanding the state only if all of those are dead and the scheduler's watermark is behind the commit. That takes two faults, so every seed with single faults is checked as before.
 
 ## Test
 
-`test_no_committed_state_is_dropped_after_the_loss_of_its_coordinator` in `tests/simulated/recovery/test_seeds.py` is expected to fail.
+`test_the_promises_hold_if_both_coordinators_die_before_their_commit_is_reported` in `tests/simulated/recovery/test_seeds.py` has both seeds.
+`test_dropping_a_committed_state_is_caught_while_one_coordinator_lives` plants a scheduler that ignores the surviving coordinator, and the check still finds that.
 
 ## What did not work
 
-Nothing was tried.
+Excusing every pipeline that the placement calls forfeited was not built. The check would then believe the very decision that it should test.

@@ -18,6 +18,8 @@ class LastCopies:
         """Pairs of a pipeline and a step: those that are leased, and those whose leases have ended."""
         self._committed = {}
         """By pipeline: the furthest watermark of any coordinator."""
+        self._witnesses = {}
+        """By pipeline: the ids of the workers that have been its coordinators at that watermark."""
         cluster.check_exit = self._check_exit
 
     def follow(self, scheduler):
@@ -38,7 +40,10 @@ class LastCopies:
         for pipeline, coordinator in store.pipelines.coordinators.items():
             known, watermark = self._committed.get(pipeline), coordinator.committed
             if watermark and (known is None or watermark.step > known.step):
-                self._committed[pipeline] = watermark
+                self._committed[pipeline], self._witnesses[pipeline] = watermark, set()
+            if watermark and watermark.step == self._committed[pipeline].step:
+                coordinators = store.view.pipelines[pipeline].coordinators
+                self._witnesses[pipeline].update(store.view.workers[each].id for each in coordinators)
         run, before = self._stores.get(store, ("", set()))
         self._stores[store] = (store.view.placement.run, held := set(store._replicas.items))
         self._check_gone(store, run, before - held, "dropped")
@@ -79,8 +84,18 @@ class LastCopies:
                 )
             case Kind.STATE if key.step >= 0 and key.pipeline in self._committed:
                 is_running = any(each.id == key.pipeline for job in jobs for each in job.pipelines)
-                return is_running and key.step in self._committed[key.pipeline].state_versions
+                is_current = key.step in self._committed[key.pipeline].state_versions
+                return is_running and is_current and not self._is_commit_forgotten(key.pipeline)
         return False
+
+    def _is_commit_forgotten(self, pipeline):
+        """Whether both workers with the record of the furthest commit died before a scheduler heard of it."""
+        cursor = (self._cursors or {}).get(pipeline)
+        if cursor and cursor.watermark.step >= self._committed[pipeline].step:
+            return False
+        return self._witnesses[pipeline].isdisjoint(
+            node.machine.member.id for node in self._cluster.workers if node.alive
+        )
 
     def _is_elsewhere(self, key, run, store):
         """A worker that has crashed in this epoch counts, since it may have confirmed its copy before."""

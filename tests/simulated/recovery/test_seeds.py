@@ -9,6 +9,7 @@ from tailrace.protocol.control.placement import Placement
 from tailrace.scheduler.jobs import resumption
 from tailrace.scheduler.membership.absent_workers import AbsentWorkers
 from tests.simulated import scenario
+from tests.simulated.invariants import Invariants
 from tests.simulated.story import Story
 from tests.simulated.world import both_ways
 
@@ -39,9 +40,9 @@ def test_a_rank_that_is_dismissed_from_a_replaced_run_finds_the_one_that_it_has_
     assert scenario.run(8526) == []
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1133")
-def test_no_committed_state_is_dropped_after_the_loss_of_its_coordinator():
-    assert scenario.run(71074) == []
+@pytest.mark.parametrize("seed", [71074, 1015353])
+def test_the_promises_hold_if_both_coordinators_die_before_their_commit_is_reported(seed):
+    assert scenario.run(seed) == []
 
 
 def test_a_seed_replays_exactly():
@@ -65,6 +66,24 @@ PLANTED = {
         resumption, "resumed", lambda pipeline, *_: pipeline
     ),
 }
+
+
+def test_dropping_a_committed_state_is_caught_while_one_coordinator_lives():
+    def without_reports(pipeline, before, reports, *rest, resumed=resumption.resumed):
+        return resumed(pipeline, before, {}, *rest)
+
+    story = Story(workers=3, analysis="chunked")
+    invariants = Invariants(story.cluster, story.simulation, storm=True)
+    world, placement = story.world, story.scheduler.placement
+    coordinator = world.nodes[placement.members[placement.pipelines()[100].coordinators[0]].address]
+    story.cluster.scheduler.paused = True
+    world.run(1)
+    world.kill(coordinator)
+    with mock.patch.object(resumption, "resumed", without_reports):
+        story.scheduler.seal()
+        world.resume(story.cluster.scheduler)
+        world.run(5)
+    assert any("dropped the last copy of Key(kind=<Kind.STATE" in each.what for each in invariants.violations)
 
 
 @pytest.mark.parametrize("bug", PLANTED)
