@@ -48,6 +48,8 @@ class Running:
     """The tick at which newcomers get work. Workers come in groups, and one epoch serves them all."""
     stalled: set[Link] = field(default_factory=set)
     """The leaving workers whose handover has stalled. They may go once all copies are in their places."""
+    drained: set[str] = field(default_factory=set)
+    """The ids of the benched workers that have handed over all that they held."""
 
 
 class Scheduler(Machine):
@@ -217,6 +219,8 @@ class Scheduler(Machine):
                 self._handle_unfit(worker, pipeline, error)
             case m.Drained() as drained, _:
                 self.absences.drained(name)
+                if isinstance(self.phase, Running) and drained.epoch == self._epoch:
+                    self.phase.drained.add(name)
                 self.send(worker.link, drained)
             case m.Stalled(self._epoch), Running() as running:
                 running.stalled.add(worker.link)
@@ -387,7 +391,7 @@ class Scheduler(Machine):
         if admission.progress and admission.progress.present:
             self._is_run_forming = False
         admission.give_up_ranks(self._ranks_given_up)
-        admission.review_doubt(self.placement, self.absences.absent)
+        admission.review_doubt(self.placement, self.absences.absent, phase.drained)
         registry.end_jobs()
         # A recipe would erase the jobs of a run that is only heard of, as a new run would.
         if not (self._has_heard_of_a_run or admission.run_state.is_in_doubt):

@@ -137,6 +137,24 @@ class View:
             return self._revisions.get(key.pipeline, 0) <= self.run_state.revision
         return key.step >= 0 or self._static_revisions.get(key.step, 0) <= self.run_state.revision
 
+    def is_backed_up(self, key: Key) -> bool:
+        """Whether it is a tile whose rank has left, and the scheduler has room for it on the standby too."""
+        if key.kind is not Kind.PIECE or not (self.run_state.vacated or self.is_draining(key)):
+            return False
+        cursors = filter(None, map(self.run_state.cursors.get, key.readers))
+        return any(key.step in cursor.leased and key.step not in cursor.single for cursor in cursors)
+
+    def was_left_pending(self, pipeline: Pipeline) -> bool:
+        """Whether its ranks may have closed with steps that only one worker had."""
+        cursor, schedule = self.run_state.cursors.get(pipeline.id), self.run_state.schedule
+        if cursor is None or cursor.suspended:
+            return cursor is not None
+        if pipeline.draining:
+            job = next(job for job in self.placement.jobs if any(n.id == pipeline.id for n in job.pipelines))
+            return not (job.aborted or set(cursor.leased).isdisjoint(pipeline.draining.backlog.single))
+        has_closed = self.run_state.vacated and not schedule.aborted
+        return has_closed and not set(cursor.leased).isdisjoint(schedule.unreplicated)
+
     def lacks_verdict(self, key: Key) -> bool:
         """Whether a rank has sent the item for a step that is not known to be admitted."""
         is_of_step = key.kind in (Kind.PIECE, Kind.TIMESTAMP) and key.step >= 0 and not self.is_draining(key)

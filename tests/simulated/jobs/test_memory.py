@@ -1,6 +1,5 @@
 """Stories on workers that have no room for a second copy of each step."""
 
-import copy
 import dataclasses
 from contextlib import contextmanager
 from itertools import pairwise
@@ -167,18 +166,6 @@ def test_the_next_run_has_room_beside_the_steps_of_a_hung_analysis(hung_for_s, s
         world.hung.clear()
         assert world.run(20, lambda: hung.done)
         assert set(used(hung)) >= set(kept)
-
-
-@pytest.fixture
-def without_spare_cover(monkeypatch):
-    """Like `as_if_large`, and `submit` too gains nothing by giving up cover."""
-
-    def always_covered(loads, sizes, copies, of_ranks=memory_plan._Loads.of_ranks):
-        loads = copy.copy(loads)
-        loads.with_cover = True
-        return of_ranks(loads, sizes, copies)
-
-    monkeypatch.setattr(memory_plan._Loads, "of_ranks", always_covered)
 
 
 @pytest.mark.parametrize(
@@ -557,7 +544,9 @@ def test_a_suspended_analysis_ends_once_the_silent_worker_with_its_pending_step_
 @pytest.mark.usefixtures("without_spare_cover")
 def test_the_last_steps_of_a_hung_analysis_outlive_the_crash_of_a_worker():
     with tight_story(3.2) as story:
-        story.world.kill(close_beside_a_hang(story))
+        holder = close_beside_a_hang(story)
+        story.world.run(3)
+        story.world.kill(holder)
         story.world.run(10)
         story.world.hung.clear()
         assert story.world.run(20, lambda: story.reader.done)

@@ -102,6 +102,19 @@ class Live(Struct, frozen=True, tag=True, array_like=True):
     """The phase of a pipeline that gets the steps of the present run."""
 
 
+class Backlog(NamedTuple):
+    """What a pipeline holds once its ranks have left."""
+
+    piece_bytes: int = 0
+    """The size of its largest piece."""
+    step_bytes: int = 0
+    """The size of all its pieces of one step."""
+    state_bytes: int = 0
+    """The size of one copy of its states and static arrays."""
+    single: tuple[int, ...] = ()
+    """The steps for which the plan has room for one copy only."""
+
+
 class Draining(Struct, frozen=True, tag=True, array_like=True):
     """What a pipeline still needs to know of its run, once another run has taken that one's place."""
 
@@ -111,6 +124,7 @@ class Draining(Struct, frozen=True, tag=True, array_like=True):
     size_bytes: int
     """The size of one copy of the steps and the state that the pipeline holds."""
     timestamps: list[Timestamp] = []
+    backlog: Backlog = Backlog()
 
 
 class Ended(Struct, frozen=True, tag=True, array_like=True):

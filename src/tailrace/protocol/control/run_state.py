@@ -58,6 +58,8 @@ class Cursor(Struct, frozen=True, array_like=True):
     """Its steps are those of an earlier run."""
     since: int = 0
     """The first step that it can be given, where that is later than `first`."""
+    single: list[int] = []
+    """Once its ranks have left: the leased steps that the workers have no room to hold twice for now."""
 
     def uncommitted(self, watermark: Watermark | None = None) -> list[int]:
         """The leased steps from the cursor's watermark on, or from a newer `watermark`."""
@@ -179,7 +181,7 @@ class RunState(Message):
     steered_at: dict[str, int] = {}
     """By steering name: the step of the latest value that an analysis has given it."""
     misses_workers: bool = False
-    """Some former worker is silent, and not known to be dead."""
+    """Some former worker is silent and not known to be dead, or is benched and has yet to hand over."""
 
     @property
     def has_ended(self) -> bool:

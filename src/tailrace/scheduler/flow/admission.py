@@ -18,6 +18,7 @@ from tailrace.scheduler.flow import leases, recalls, steering
 from tailrace.scheduler.flow.credit import Cause, Credit, Grant, Refusal
 from tailrace.scheduler.flow.rate import Pace
 from tailrace.scheduler.placement.memory_plan import MAX_CREDITS, Budget
+from tailrace.scheduler.placement.stranded import SpareRoom
 
 MAX_LISTED = 512
 MAX_REASONS, MAX_PIPELINE_REASONS = 64, 4
@@ -84,6 +85,8 @@ class Admission:
 
         It is the planned one, unless that has no room for a step beside a hung pipeline.
         """
+        self.spare_room: SpareRoom | None = None
+        """That of the present placement and jobs, if there is a run."""
         self._pace = Pace()
         self._refusal: Refusal | None = None
         self._refused_before = 0
@@ -179,7 +182,7 @@ class Admission:
             self.run_state,
             {pipeline.id for job in placement.running() for pipeline in job.pipelines},
         )
-        self._sent = self._run_state = replace(
+        self._run_state = replace(
             before,
             schedule=replace(recalls.without_barred(before.schedule), epoch=placement.epoch, serial=0),
             revision=placement.revision,
@@ -190,7 +193,8 @@ class Admission:
             and not before.vacated
             and _misses_a_machine(placement, placement.absent),
         )
-        self.progress, self.needs_new_epoch = None, False
+        self._fit_stranded_copies()
+        self._sent, self.progress, self.needs_new_epoch = self.run_state, None, False
         return self.run_state
 
     def first_step_within(self, budget: Budget) -> int:
@@ -277,16 +281,17 @@ class Admission:
         if ranks_given_up != self.run_state.ranks_given_up:
             self._run_state = replace(self.run_state, ranks_given_up=ranks_given_up)
 
-    def review_doubt(self, placement: Placement, absent: Sequence[Member]) -> None:
+    def review_doubt(self, placement: Placement, absent: Sequence[Member], drained: Set[str]) -> None:
         """The doubt ends once the ranks have come to this epoch, or the other machines' workers are dead.
 
-        It also notes whether any worker is absent.
+        It also notes whether any worker is absent, or is benched and not among those that have `drained`.
         """
         has_ranks = self.progress is not None and self.progress.present
         if self.run_state.is_in_doubt and (has_ranks or not _misses_a_machine(placement, absent)):
             self._run_state = replace(self.run_state, is_in_doubt=False)
-        if bool(absent) != self.run_state.misses_workers:
-            self._run_state = replace(self.run_state, misses_workers=bool(absent))
+        misses_workers = bool(absent) or any(each.id not in drained for each in placement.benched)
+        if misses_workers != self.run_state.misses_workers:
+            self._run_state = replace(self.run_state, misses_workers=misses_workers)
 
     def declare_complete(self) -> None:
         self._run_state = replace(self.run_state, complete=True)
@@ -330,6 +335,7 @@ class Admission:
         else:
             self._offer(now)
             self._offered, self._offered_at = self.run_state, now
+        self._fit_stranded_copies()
         self._note_preparing(now)
         if not self.has_news:
             return None
@@ -421,9 +427,9 @@ class Admission:
             self._refused_before = min(self._refused_before, schedule.reached)  # The cause may be gone.
 
     def _admit_copies(self) -> None:
-        """Lets the workers make the second copies that they have room for."""
+        """Lets the workers make the second copies that they have room for, while some rank is left."""
         schedule, progress = self.run_state.schedule, self.progress
-        if not schedule.unreplicated or progress is None:
+        if not schedule.unreplicated or progress is None or self.run_state.vacated:
             return
         is_ending = bool(schedule.aborted) or progress.ranks.left or not progress.ranks.putting
         if is_ending:  # Closing ranks do not wait for the steps of a suspended pipeline.
@@ -431,6 +437,18 @@ class Admission:
         credit = Credit(self.run_state, self._running, self.budget, MAX_CREDITS, self._budgets)
         schedule = replace(self.run_state.schedule, unreplicated=credit.admit_copies(is_ending=is_ending))
         self._run_state = replace(self.run_state, schedule=schedule)
+
+    def _fit_stranded_copies(self) -> None:
+        """Says which steps that their ranks have left behind have no room for a second copy."""
+        run_state, budget, cursors = self.run_state, self.budget, self.run_state.cursors
+        if not (self.spare_room and (run_state.vacated or any(n.is_draining for n in cursors.values()))):
+            return
+        in_use = Credit(run_state, self._running, budget, MAX_CREDITS, self._budgets).in_use
+        # More than two full windows are rarely in use, however much room there is.
+        steps = max(in_use, min(budget.room, 2 * MAX_CREDITS))
+        single = self.spare_room.single_steps(run_state, steps, budget.copy_cost)
+        cursors = {n: replace(cursor, single=single.get(n, [])) for n, cursor in cursors.items()}
+        self._run_state = replace(run_state, cursors=cursors)
 
     def _note_preparing(self, now: float) -> None:
         is_early = self._first_offer_at is not None and now - self._first_offer_at < PREPARING_S

@@ -169,6 +169,11 @@ class Credit:
             if any(pipeline.id not in budget.summarised for pipeline in pipelines):  # Summaries take no room.
                 room -= (budget.ahead + 1) * self._step_cost(pipelines) + (0 if budget.is_lean else 1)
 
+    @property
+    def in_use(self) -> float:
+        """What the steps that are offered or in progress take, in whole steps."""
+        return self._in_use(self._held)
+
     def taken_slots(self, progress: ProgressReport, late_before: int) -> int:
         """How many slots the steps that have been offered will take up on some rank.
 

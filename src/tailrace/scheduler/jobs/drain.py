@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from tailrace.protocol.control.placement import Draining, JobEntry
 from tailrace.protocol.control.run_state import Cursor, RunState
 from tailrace.protocol.wire.messages import Report
+from tailrace.scheduler.placement import stranded
 from tailrace.scheduler.placement.demand import Demand
 
 
@@ -25,10 +26,15 @@ def start_draining(job: JobEntry, run_state: RunState, demand: Demand) -> tuple[
         # A finished pipeline has only its final state, and a recipe's next job reserves the room for that.
         is_finished = cursor.watermark.step >= run_state.end_of(pipeline)
         versions = 2 if not is_finished else 0 if job.campaign else 1
-        size_bytes = int(copies / 2 * demand.pinned[pipeline.id].sum() + versions * states[pipeline.id])
+        state_bytes = versions * states[pipeline.id]
         if not is_finished:  # The job's static arrays count once.
-            size_bytes, static_bytes = size_bytes + static_bytes, 0
-        draining = Draining(run_state.end_of(pipeline), run_state.schedule.unknown_before, size_bytes)
+            state_bytes, static_bytes = state_bytes + static_bytes, 0
+        draining = Draining(
+            run_state.end_of(pipeline),
+            run_state.schedule.unknown_before,
+            int(copies / 2 * demand.pinned[pipeline.id].sum() + state_bytes),
+            backlog=stranded.backlog_of(pipeline, run_state, demand, state_bytes),
+        )
         pipelines.append(replace(pipeline, phase=draining))
         cursors[pipeline.id] = replace(cursor, skips=[*run_state.skips, *cursor.skips], is_draining=True)
     return replace(job, pipelines=pipelines, aborted=run_state.schedule.aborted), cursors

@@ -28,6 +28,7 @@ from tailrace.scheduler.jobs import drain, resumption, validation
 from tailrace.scheduler.jobs.table import NAME_TAKEN, NUMBER_TAKEN, JobTable
 from tailrace.scheduler.placement import assignment, memory_plan, quotas
 from tailrace.scheduler.placement.demand import Bytes, Claim, Demand
+from tailrace.scheduler.placement.stranded import SpareRoom
 
 RETAINED_JOBS = 32
 RETAINED_PROGRAM_BYTES = 128 << 10
@@ -322,7 +323,7 @@ class JobRegistry:
         """The same placement with the present jobs."""
         placement = self._with_jobs(before, list(range(len(before.members))))
         if self.run:
-            self.admission.amend(placement, memory_plan.plan(placement, self._demand()))
+            self.admission.amend(placement, self._budget_for(placement))
         return placement
 
     def place(
@@ -356,8 +357,13 @@ class JobRegistry:
 
     def install(self, placement: Placement) -> RunState:
         return self.admission.install(
-            placement, memory_plan.plan(placement, self._demand()) if self.run else memory_plan.Budget()
+            placement, self._budget_for(placement) if self.run else memory_plan.Budget()
         )
+
+    def _budget_for(self, placement: Placement) -> memory_plan.Budget:
+        """Plans for the placement that comes into force, and tells admission of the room that is left."""
+        self.admission.spare_room = SpareRoom(placement, demand := self._demand())
+        return memory_plan.plan(placement, demand)
 
     def set_errors(self, errors: Mapping[int, str]) -> None:
         """By pipeline: why its steps are to fail."""

@@ -12,6 +12,7 @@ from collections import defaultdict
 from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass, field, replace
 from math import ceil
+from typing import NamedTuple
 
 import numpy as np
 
@@ -240,6 +241,10 @@ class _Loads:
         state += _undivided_bytes(self._demand, self._after_loss[1].max(), self.results)
         return state, tasks + scratch
 
+    def data_beside(self, tasks: Bytes) -> Bytes:
+        """The share for data, while the executors take this much."""
+        return np.minimum(self.data, self.common - np.minimum(tasks, self.tasks))
+
     def second_copy(self, sizes: Bytes) -> Bytes:
         return self.of_ranks(sizes, copies=2) - self.of_ranks(sizes, copies=1)
 
@@ -251,6 +256,28 @@ def steps_at_once(placement: Placement, demand: Demand) -> dict[int, int]:
     """By pipeline: how many steps its executors may have under way."""
     loads = _Loads(placement, demand)
     return {pipeline: loads.steps_at_once(spec) for pipeline, _, spec, _ in demand.claims}
+
+
+class PresentLoads(NamedTuple):
+    """Bytes by worker while none is lost. The jobs of earlier runs are left out."""
+
+    room: Bytes
+    """What the states and the captures leave for steps."""
+    lagged: Bytes
+    first: Bytes
+    """One step in one copy."""
+    both: Bytes
+
+
+def present_loads(placement: Placement, demand: Demand) -> PresentLoads:
+    loads = _Loads(placement, demand, with_cover=False)
+    state, tasks = loads.fixed()
+    return PresentLoads(
+        loads.data_beside(tasks) - state - loads.of_ranks(demand.reserved, copies=2),
+        loads.of_ranks(demand.lagged() - demand.reserved, copies=2),
+        loads.of_ranks(demand.whole, copies=1),
+        loads.of_ranks(demand.whole, copies=2),
+    )
 
 
 def plan(placement: Placement, demand: Demand) -> Budget:
@@ -288,7 +315,7 @@ def _plan(loads: _Loads, demand: Demand, *, is_tight: bool = False) -> Budget:
     run, specs, pieces = demand.run, [claim.spec for claim in demand.claims], [int(n) for n in demand.whole]
     slots, rank = min((buffer_slots(size, run.buffer_bytes[rank]), rank) for rank, size in enumerate(pieces))
     state, tasks = loads.fixed()
-    data = np.minimum(loads.data, loads.common - np.minimum(tasks, loads.tasks))
+    data = loads.data_beside(tasks)
     step, lagged = loads.of_ranks(demand.whole, copies=2), loads.of_ranks(demand.lagged(), copies=2)
     lagged += (draining := loads.draining())
 

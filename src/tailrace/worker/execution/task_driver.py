@@ -234,9 +234,8 @@ class TaskDriver:
 
     def report_losses(self) -> None:
         """Ends each step for which an input will never come."""
-        cursor = self._view.run_state.cursors.get(self._pipeline.id)
-        if cursor and cursor.suspended and self._view.run_state.misses_workers:
-            return  # Its ranks may have left steps with one copy, and a silent worker may have that.
+        if self._view.run_state.misses_workers and self._view.was_left_pending(self._pipeline):
+            return  # A worker that is out of reach may have the only copy.
         run_state, pieces = self._run_state, cache(partial(self._replicas.pieces_coming, self._pipeline.id))
         why_missing = cache(partial(self._why_missing, pieces))
         for step in self._windows:

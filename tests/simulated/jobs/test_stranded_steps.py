@@ -1,0 +1,120 @@
+"""The steps of a hung analysis that `close` had to leave `pending`, and their second copies."""
+
+import pytest
+
+from tailrace.protocol.wire.messages import Kind
+from tests.simulated.jobs.test_jobs import STUCK_S, statuses, sums_are_right, used
+from tests.simulated.jobs.test_memory import PIECE_BYTES, close_beside_a_hang, tight_story
+from tests.simulated.story import SIZE
+from tests.simulated.users import Simulation
+from tests.simulated.world import both_ways
+
+
+def copies_by_piece(story):
+    keys = [key for node in story.cluster.live_workers() for key in node.machine._replicas.items]
+    return {keys.count(key) for key in keys if key.kind is Kind.PIECE and 100 in key.readers}
+
+
+def start_next_run(story, analysis, size=SIZE):
+    simulation = Simulation(story.world, size, 1.0, 4 * PIECE_BYTES, name="next")
+    assert story.world.run(STUCK_S, lambda: all(node.machine.session for node in simulation.nodes))
+    submitter = story.cluster.submit(300, size, (analysis,))
+    assert story.world.run(3, lambda: submitter.done) and not submitter.refusal
+    simulation.start()
+    story.world.run(10)
+    return story.cluster.read(300, (analysis,))[0]
+
+
+def assert_all_are_analysed(story):
+    pending = story.simulation.closed[1].undelivered
+    story.world.run(10)
+    story.world.hung.clear()
+    assert story.world.run(20, lambda: story.reader.done)
+    assert pending and set(pending) <= set(used(story.reader))
+    assert "lost" not in statuses(story.reader) and sums_are_right(story.reader)
+
+
+@pytest.mark.parametrize(("workers", "steps"), [(3, 4.2), (5, 3.2), (5, 5.2)])
+@pytest.mark.parametrize("next_size", [0, 2, SIZE])
+def test_they_outlive_a_crash_in_the_room_that_is_kept_back(workers, steps, next_size):
+    with tight_story(steps, workers) as story:
+        close_beside_a_hang(story)
+        story.world.run(3)
+        if next_size:
+            start_next_run(story, "corner", next_size)
+        story.world.kill(story.primary(1))
+        assert_all_are_analysed(story)
+
+
+def test_they_are_copied_again_once_a_lost_worker_is_replaced():
+    with tight_story(3.2, workers=3) as story:
+        close_beside_a_hang(story)
+        for _ in range(3):
+            story.world.run(5)
+            story.world.kill(story.primary(1))
+            story.world.run(5)
+            story.cluster.add_worker()
+        assert_all_are_analysed(story)
+
+
+def test_the_next_run_takes_their_room_only_for_as_long_as_it_needs_it():
+    with tight_story(3.2) as story:
+        close_beside_a_hang(story)
+        story.world.run(3)
+        assert copies_by_piece(story) == {2}
+        following = start_next_run(story, "total", 2 * SIZE)
+        story.world.run(5)
+        assert statuses(following) == {"ok"}
+        assert 1 in copies_by_piece(story)
+        story.cancel(300)
+        story.world.run(3)
+        assert copies_by_piece(story) == {2}
+        story.world.kill(story.primary(1))
+        assert_all_are_analysed(story)
+
+
+def test_they_are_copied_once_more_workers_have_come():
+    with tight_story(3.2) as story:
+        close_beside_a_hang(story)
+        start_next_run(story, "total", 2 * SIZE)
+        assert 1 in copies_by_piece(story)
+        for _ in range(3):
+            story.cluster.add_worker()
+        story.world.run(10)
+        assert copies_by_piece(story) == {2}
+        story.world.kill(story.primary(1))
+        assert_all_are_analysed(story)
+
+
+@pytest.mark.parametrize("has_next_run", [False, True])
+@pytest.mark.usefixtures("without_spare_cover")
+def test_an_analysis_that_has_woken_still_waits_for_a_silent_worker_with_an_only_copy(has_next_run):
+    with tight_story(5.2) as story:
+        world = story.world
+        close_beside_a_hang(story)
+        if has_next_run:
+            start_next_run(story, "total")
+        world.pipeline_task_s[100] = 0.3
+        world.hung.clear()
+        assert world.run(20, lambda: not story.cursors[100].suspended)
+        assert 1 in copies_by_piece(story)
+        holder = story.primary(1)
+        holder.paused = True
+        world.run(10)
+        world.resume(holder)
+        assert_all_are_analysed(story)
+
+
+@pytest.mark.usefixtures("without_spare_cover")
+def test_an_only_copy_is_waited_for_on_a_worker_that_reaches_the_scheduler_and_no_peer():
+    with tight_story(3.2) as story:
+        close_beside_a_hang(story)
+        start_next_run(story, "corner")
+        world, holder = story.world, story.primary(1)
+        cuts = both_ways([holder], set(story.cluster.workers) - {holder})
+        world.cuts |= cuts
+        assert world.run(20, lambda: story.scheduler.placement.benched)
+        world.run(5)
+        world.heal(cuts)
+        assert world.run(120, story.cluster.is_repaired)
+        assert_all_are_analysed(story)
