@@ -1,6 +1,6 @@
 # 862: A state claims steps past its run's end
 
-State: partly fixed. Harm: wrong. Found by the developer who fixed 302, with the campaign's load script.
+State: fixed. Harm: wrong. Found by the developer who fixed 302, with the campaign's load script.
 
 ## How it showed
 
@@ -12,14 +12,13 @@ A replacement begins after the steps that have been offered. If the run ends bef
 
 ## Fix
 
-A state's step is cut off at its run's end. That needs the run's end to be at hand, so it does not cover a replacement whose predecessor is still at work when the next run opens.
+A state's step is cut off at its run's end. Once the next run has opened, that end comes from the campaign's history, which notes it in the same turn in which the run ends.
 
 ## Test
 
 `test_a_replacement_that_the_run_never_reaches_claims_no_later_step` in `tests/cluster/campaign/test_batch_jobs.py`.
 
-For what remains, `test_a_replacement_that_waits_beyond_its_runs_end_claims_no_later_step` in `tests/simulated/jobs/test_campaigns.py` is expected to fail.
-There, a state that ends with step 3 claims to be good up to 7, and a restart at 5 says nothing of step 4.
+`test_a_replacement_that_waits_beyond_its_runs_end_claims_no_later_step` in `tests/simulated/jobs/test_campaigns.py` has the next run open first.
 
 ## Cost
 
@@ -27,4 +26,4 @@ None that was measured.
 
 ## What did not work
 
-Nothing else was tried.
+The first fix looked only at the present run's end. A replacement whose predecessor was still at work when the next run opened then claimed step 7 for a run that had ended at 4.

@@ -1,16 +1,17 @@
 """Campaigns in the simulated world."""
 
+import math
 from functools import partialmethod
 
 import pytest
 from msgspec.structs import replace
 
-from tailrace.campaign import retention
+from tailrace.campaign import files, retention
 from tailrace.campaign.rechunk import Rechunk
 from tailrace.protocol.state import snapshots
 from tailrace.scheduler.jobs import restore_sources
 from tailrace.worker.results.coordinator import Coordinator
-from tests.simulated.campaign import Campaign, HeadReader, Run, expected
+from tests.simulated.campaign import Campaign, Edition, HeadReader, Run, expected
 
 SEEDS = [0, 1, 266, 269, 518, 1011, 7053]
 """In 518, a replacement whose only step is skipped ends before the job that it replaces.
@@ -184,7 +185,6 @@ def test_a_recipe_waits_for_its_own_slow_job_of_the_run_before_and_leaves_no_ste
     assert all(pipeline.past.is_whole for pipeline in job.pipelines)
 
 
-@pytest.mark.xfail(strict=True, reason="bug 862")
 def test_a_replacement_that_waits_beyond_its_runs_end_claims_no_later_step():
     campaign = Campaign(0)
     world, campaign.world.task_s = campaign.world, 0.001
@@ -202,3 +202,57 @@ def test_a_replacement_that_waits_beyond_its_runs_end_claims_no_later_step():
     assert world.run(300, second.is_admitted)
     (job,) = campaign.placement.fed()
     assert "left out" in job.by_name()["total"].past.note
+
+
+def put_and_end(campaign, name, steps, clock, fault=None):
+    """Returns the weights of a run of these steps. The fault comes just before its first."""
+    world = campaign.world
+    run = Run(world, name, steps.start, 0.2, clock)
+    assert world.run(20, run.is_admitted)
+    if fault == "scheduler":
+        world.kill(campaign.cluster.scheduler)
+        campaign.cluster.restart_scheduler()
+    elif fault == "replacement":
+        campaign.propose()
+    world.run(5)
+    run.stop = steps.stop
+    run.put()
+    world.run(10)
+    run.end(killed=False)
+    assert world.run(60, lambda: all(job.is_over for job in campaign.placement.jobs))
+    campaign.save()
+    return list(run.weights.values())
+
+
+@pytest.mark.parametrize("fault", [None, "scheduler", "replacement"])
+@pytest.mark.parametrize("is_followed", [False, True])
+@pytest.mark.parametrize("is_mistake", [False, True])
+def test_a_restarts_own_time_tells_a_mistaken_run_from_a_new_phase(tmp_path, is_mistake, is_followed, fault):
+    """The second run counts from 0, while its clock goes on from the first one's checkpoint."""
+    campaign = Campaign(0)
+    campaign.path, campaign.world.task_s = tmp_path, 0.001
+    campaign.propose()
+    first = put_and_end(campaign, "first", range(4), 0)
+    second = put_and_end(campaign, "second", range(8), 4)
+    if is_followed:
+        put_and_end(campaign, "next", range(8, 10), 4)
+    last = put_and_end(campaign, "last", range(4, 14), 0 if is_mistake else 4, fault)
+    weights = [*(first if is_mistake else second[:4]), *last]
+    assert chunked_values(campaign)[13] == expected("chunked", weights, Edition())
+    runs = files.read_history(tmp_path).segments
+    assert runs[-1].follows == runs[0 if is_mistake else 1].run
+
+
+def test_a_restart_whose_times_are_all_nan_does_not_wait_for_ever(tmp_path):
+    campaign = Campaign(0)
+    campaign.path, campaign.world.task_s = tmp_path, 0.001
+    campaign.propose()
+    first = put_and_end(campaign, "first", range(4), 0)
+    put_and_end(campaign, "second", range(8), 4)
+    run = Run(campaign.world, "last", 4, 0.2, math.nan)
+    assert campaign.world.run(20, run.is_admitted)
+    run.stop = 5
+    run.put()
+    assert campaign.world.run(60, lambda: not campaign.placement.fed()[0].pipelines[0].past.awaits)
+    run.end(killed=False)
+    assert chunked_values(campaign)[4] == expected("chunked", [*first, run.weights[4]], Edition())

@@ -147,8 +147,11 @@ def test_runs_that_only_the_directory_has_stay_the_latest():
     assert restarted(History(lineage.merged_segments(saved, held)), 40).segments[-1].follows == "d"
 
 
-@pytest.mark.xfail(strict=True, reason="bug 1028")
-def test_a_restart_passes_over_a_mistaken_run_that_another_has_followed():
+@pytest.mark.parametrize(("first", "follows"), [((10, 10), "a"), ((17, 17), "a"), ((10, 20), "b")])
+def test_a_restart_passes_over_a_mistaken_run_that_another_has_followed(first, follows):
+    """Only the restart's own first time tells that from a rollback within a new phase."""
     runs = [timed("a", 0, range(10), (10,)), timed("b", 0, range(10, 30), (10, 20))]
     runs.append(timed("d", 20, range(30, 33), follows="b"))
-    assert restarted(History(runs), 10).segments[-1].follows == "a"
+    history = restarted(History(runs), 10)
+    assert history.segments[-1].rivals
+    assert lineage.predecessor_by_time(history, Moment(*first)) == follows

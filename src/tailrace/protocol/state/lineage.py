@@ -6,10 +6,13 @@ however little is known of the run that rolled back.
 
 There are two exceptions, for runs that began at the wrong step. A run drops out if its clock shows that.
 And a run that counted from 0 may have forgotten its first step, so the runs before it remain candidates.
+Such a clock may also be that of a new phase, which counts afresh on purpose. So where the clocks matter, the
+restart's own first time has the last word.
 """
 
 import hashlib
 from collections.abc import Iterator, Mapping, Sequence
+from math import inf
 from operator import attrgetter
 
 from msgspec.structs import replace
@@ -45,8 +48,32 @@ def with_run(history: History, new: Segment) -> History:
     if known and not known.unserved:
         return history
     earlier = [each for each in history.segments if each is not known]
-    new = replace(new, follows=_predecessor(History(earlier, history.snapshots), new))
+    before = History(earlier, history.snapshots)
+    new = replace(new, follows=_predecessor(before, new))
+    new = replace(new, rivals=_rivals(before, new))
     return History([*earlier, _merged(known, new) if known else new], history.snapshots)
+
+
+def following(history: History, predecessor: str) -> History:
+    """The history in which the latest run is known to follow that one."""
+    *earlier, latest = history.segments
+    return History([*earlier, replace(latest, follows=predecessor, rivals=())], history.snapshots)
+
+
+def predecessor_by_time(history: History, first: Moment) -> str:
+    """Of the runs that the latest may follow, the one whose clock leads nearest to its first known time."""
+    latest = history.segments[-1]
+
+    def error(run: str) -> float:
+        moments = [each for s in history.segments if s.run == run for each in _moments(history, s)]
+        if not (before := [each for each in moments if each.step < latest.first_step][-1:]):
+            return inf
+        # Between two known moments, the clock is taken to have run evenly.
+        after = [each for each in moments if each.step >= latest.first_step][:1]
+        pace = _time_step(before + after if after else moments)
+        return abs(before[0].time + pace * (first.step - before[0].step) - first.time)
+
+    return latest.follows if error(latest.follows) == inf else min(latest.follows, *latest.rivals, key=error)
 
 
 def merged_segments(older: History, newer: Sequence[Segment]) -> list[Segment]:
@@ -155,15 +182,33 @@ def _ancestries(segments: Sequence[Segment]) -> Iterator[dict[str, int]]:
 
 
 def _predecessor(history: History, new: Segment) -> str:
-    """The run that put the step before the new run's first.
-
-    Each ancestry has one such run. The latest gives way to an earlier one only if that has a checkpoint there
-    and it has none, or if it never came so far.
-    """
+    """The run that put the step before the new run's first, as far as can be told without its own times."""
     step = new.first_step
     segments = without_strangers(history.segments, new.arrays)
     followed = {each.follows for each in segments}
     segments = [s for s in segments if s.run in followed or not _should_have_begun_at(history, s, step)]
+    return _last_before(history, segments, step)
+
+
+def _rivals(history: History, new: Segment) -> tuple[str, ...]:
+    """The other runs that the new one would follow if every odd clock showed a mistake, or if none did."""
+    step, segments = new.first_step, without_strangers(history.segments, new.arrays)
+    doubted: set[str] = set()
+    for each in segments:
+        if each.follows in doubted or _should_have_begun_at(history, each, step):
+            doubted.add(each.run)
+    trusted = [each for each in segments if each.run not in doubted]
+    return tuple(
+        sorted({_last_before(history, own, step) for own in (segments, trusted)} - {"", new.follows})
+    )
+
+
+def _last_before(history: History, segments: Sequence[Segment], step: int) -> str:
+    """Which of these runs put the step before this one.
+
+    Each ancestry has one such run. The latest gives way to an earlier one only if that has a checkpoint there
+    and it has none, or if it never came so far.
+    """
     candidates: list[Segment] = []
     for stops in _ancestries(segments):
         own = [each for each in segments if each.run in stops and each.first_step < step]

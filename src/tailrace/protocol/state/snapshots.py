@@ -9,6 +9,8 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 KEPT_CHECKPOINTS = 2
+FIRST_TIME = -1
+"""What an analysis awaits while only its run's first time can tell which run that one follows."""
 
 
 class Signature(Struct, frozen=True):
@@ -67,6 +69,8 @@ class Clock(Struct, frozen=True, array_like=True):
     """For its last checkpoints that are known: the steps that a restart would begin with."""
     times: tuple[Moment, ...] = ()
     """The first that is known, the last before each of those checkpoints, and the last of all."""
+    is_blank: bool = False
+    """Timestamps have come, but none with a finite time. Only a worker's report says this."""
 
     def merge(self, other: "Clock") -> "Clock":
         checkpoints = sorted({*self.checkpoints, *other.checkpoints})[-KEPT_CHECKPOINTS:]
@@ -93,6 +97,8 @@ class Segment(Struct, frozen=True):
     """A digest of the names, shapes and types of its arrays."""
     unserved: bool = False
     """The recipe has had no job in it, because it was refused or is not yet compiled."""
+    rivals: tuple[str, ...] = ()
+    """The runs that it may follow instead, until its first time has told. Directories do not keep this."""
 
     def with_checkpoints(self, steps: Iterable[int]) -> "Segment":
         return replace(self, clock=self.clock.merge(Clock(tuple(steps))))
@@ -157,8 +163,10 @@ class RestoreSource(Struct, frozen=True):
     awaits: int = 0
     """The pipeline that it replaces, or its own of the run before, while that is still making its state.
 
-    Meanwhile `origin` is only what it can fall back on.
+    It may also be FIRST_TIME. Meanwhile `origin` is only what it can fall back on.
     """
+    by_predecessor: "dict[str, RestoreSource]" = {}
+    """While it awaits FIRST_TIME: what it is to be, for each run that its own may follow."""
 
     @property
     def remark(self) -> str:

@@ -21,7 +21,7 @@ from tailrace.protocol.control.placement import (
     Watermark,
 )
 from tailrace.protocol.state import lineage
-from tailrace.protocol.state.snapshots import Clock, History, RestoreSource, Snapshot
+from tailrace.protocol.state.snapshots import FIRST_TIME, Clock, History, RestoreSource, Snapshot
 from tailrace.protocol.state_machine import Payload
 from tailrace.protocol.wire import documents
 from tailrace.protocol.wire.campaign_messages import Compiled, Pin, Pinned, Propose
@@ -258,6 +258,8 @@ class Campaigns:
         """Takes the states of the jobs that have ended into their campaign's history, and prunes that."""
         registry = self._registry
         self._settle_replacements()
+        for known in [each for each in self._table.campaigns.values() if each.history.segments]:
+            self._settle_predecessor(known)
         for job in [job for job in registry.jobs.values() if job.campaign]:
             for pipeline in job.pipelines:
                 self._settle_origin(job.id, pipeline)
@@ -332,6 +334,10 @@ class Campaigns:
         """A replacement may have been due to begin past its run's end, and its state says nothing of that."""
         run, run_state = self._registry.run, self._registry.admission.run_state
         end = run_state.end if run and run.id == job.run else FOREVER
+        if (run is None or run.id != job.run) and watermark.state_version == RESUMED:
+            campaign = self._table.active_campaign(job.name)
+            segments = campaign.history.segments if campaign else []
+            end = next((each.end for each in segments if each.run == job.run), end)
         return restore_sources.states_of(job, pipeline, replace(watermark, step=min(watermark.step, end)))
 
     def _with_live_states(self, campaign: Campaign, reached: int) -> History:
@@ -369,13 +375,29 @@ class Campaigns:
         jobs = [self._registry.jobs.get(attempt.job) for attempt in campaign.attempts]
         latest = [job for job in jobs if job and (job.is_over or self._registry.has_started(job))][-1:]
         kept = campaign.history.snapshots
-        for job in latest:
+        # While it is not known which run the latest follows, any of the states may be the right ones.
+        for job in [] if whole.segments and whole.segments[-1].rivals else latest:
             pasts = {pipeline.name: pipeline.past for pipeline in job.pipelines if pipeline.past}
             worthy = [
                 s for n, past in pasts.items() for s in lineage.worth_keeping(whole, n, past.checkpoints)
             ]
             kept = [each for each in dict.fromkeys(kept) if each in worthy]
         return History(whole.segments, kept)
+
+    def _settle_predecessor(self, campaign: Campaign) -> None:
+        """Decides which run the campaign's latest follows, once its first time is known or will never be."""
+        registry, admission, latest = self._registry, self._registry.admission, campaign.history.segments[-1]
+        if not latest.rivals:
+            return
+        is_present = registry.run is not None and registry.run.id == latest.run
+        clock = admission.progress.clock if is_present and admission.progress else None
+        if clock and clock.times:
+            predecessor = lineage.predecessor_by_time(campaign.history, clock.times[0])
+        elif (clock and clock.is_blank) or registry.ended or not is_present:
+            predecessor = latest.follows
+        else:
+            return
+        self._table.put_campaign(replace(campaign, history=lineage.following(campaign.history, predecessor)))
 
     def _settle_origin(self, job_id: int, pipeline: Pipeline) -> None:
         """Gives a replacement its origin, once the pipeline that it replaces has ended or hangs.
@@ -388,6 +410,10 @@ class Campaigns:
         ):
             return
         registry, settled = self._registry, replace(past, origin=None, awaits=0)
+        if past.awaits == FIRST_TIME:
+            if (chosen := self._after_first_time(registry.jobs[job_id], past)) is None:
+                return
+            settled = chosen
         for job in registry.jobs.values():
             for old in (each for each in job.pipelines if each.id == past.awaits):
                 if job.run != registry.jobs[job_id].run:
@@ -404,6 +430,21 @@ class Campaigns:
         self._table.put_pipelines(
             job_id, [replace(n, past=settled) if n.id == pipeline.id else n for n in pipelines]
         )
+
+    def _after_first_time(self, job: JobEntry, past: RestoreSource) -> RestoreSource | None:
+        """The restore source of a pipeline that awaits its run's first time, or None until that has told."""
+        campaign = self._table.campaigns.get(job.campaign)
+        segments = campaign.history.segments if campaign else []
+        likeliest = next(iter(past.by_predecessor.values()))
+        if (own := next((each for each in segments if each.run == job.run), None)) is None:
+            return likeliest
+        if own.rivals and own is segments[-1]:
+            return None
+        chosen = past.by_predecessor.get(own.follows, likeliest)
+        if (heir := self._table.active_campaign(job.name)) and self._is_inherited(job, heir):
+            kept = [*heir.history.snapshots, *_restart_points([chosen], job.run, own.first_step)]
+            self._table.put_campaign(replace(heir, history=History(heir.history.segments, kept)))
+        return chosen
 
     def _owes_state(self, job: JobEntry, pipeline: Pipeline, first_step: int) -> bool:
         """Whether a pipeline of an earlier run has yet to make its state for a restart at that step."""
@@ -458,7 +499,7 @@ class Campaigns:
         job_id, kept = (int.from_bytes(digest[:8]) >> 4) + 1, campaign.history.snapshots
         spec = offer.compiled.error or validation.open_job(offer.packed, registry.open_run)
         error = spec if isinstance(spec, str) else ""
-        pasts = [] if isinstance(spec, str) else self._restore_sources(campaign, job_id, spec, history)
+        pasts = [] if isinstance(spec, str) else self._possible_sources(campaign, job_id, spec, history)
         request = Submit(job_id, campaign.priority, replace=True)
         error = error or registry.submit(request, offer.packed, placement, campaign.id)
         segments = lineage.recent(history.segments)
@@ -485,6 +526,19 @@ class Campaigns:
         )
         if error:
             self._undo_replacement(campaign.name, campaign.id)
+
+    def _possible_sources(
+        self, campaign: Campaign, job_id: int, spec: JobSpec, history: History
+    ) -> list[RestoreSource | None]:
+        """As `_restore_sources`, for each run that the present one may follow."""
+        runs = [history.segments[-1].follows, *history.segments[-1].rivals]
+        pasts = [
+            self._restore_sources(campaign, job_id, spec, lineage.following(history, run)) for run in runs
+        ]
+        return [
+            restore_sources.awaiting_first_time(dict(zip(runs, own, strict=True)))
+            for own in zip(*pasts, strict=True)
+        ]
 
     def _restore_sources(
         self, campaign: Campaign, job_id: int, spec: JobSpec, history: History

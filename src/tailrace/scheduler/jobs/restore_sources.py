@@ -8,6 +8,7 @@ from tailrace.protocol.control.jobs import AnalysisSpec, only_widens
 from tailrace.protocol.control.placement import RESUMED, Checkpoint, JobEntry, Pipeline, Watermark
 from tailrace.protocol.state import lineage, snapshots
 from tailrace.protocol.state.snapshots import (
+    FIRST_TIME,
     KEPT_CHECKPOINTS,
     PADDED,
     REVISED,
@@ -112,6 +113,15 @@ def awaiting(past: RestoreSource, late: Pipeline) -> RestoreSource:
         return past
     note = "waits for its state from the run before, in which it hangs"
     return replace(past, awaits=late.id, note=note, is_whole=True)
+
+
+def awaiting_first_time(by_predecessor: dict[str, RestoreSource | None]) -> RestoreSource | None:
+    """Has an analysis wait until it is known which run its own follows. The likeliest comes first."""
+    known = {run: past for run, past in by_predecessor.items() if past}
+    likeliest = next(iter(known.values()), None)
+    if likeliest is None or all(each == likeliest for each in known.values()):
+        return likeliest
+    return replace(likeliest, awaits=FIRST_TIME, by_predecessor=known)
 
 
 def without_state(pipeline: int, analysis: AnalysisSpec, cause: str) -> RestoreSource:

@@ -34,7 +34,8 @@ class Timestamps:
     def add(self, timestamp: Timestamp) -> None:
         self._by_step[timestamp.step] = timestamp
         times = (Moment(timestamp.step, timestamp.time),) if isfinite(timestamp.time) else ()
-        self.clock = self.clock.merge(Clock(tuple(step + 1 for step in timestamp.checkpoints), times))
+        clock = self.clock.merge(Clock(tuple(step + 1 for step in timestamp.checkpoints), times))
+        self.clock = Clock(clock.checkpoints, clock.times, is_blank=not clock.times)
 
     def clear(self, *, new_run: bool) -> None:
         """Forgets the timestamps, which the root sends again in each epoch."""
