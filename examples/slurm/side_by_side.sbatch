@@ -55,9 +55,15 @@ set_comment() {
         sleep 2
     done
 }
+withdraw_next_link() {
+    squeue --noheader --me --states=PENDING --format='%A %E %k' |
+        awk -v chain="$TAILRACE_CHAIN" -v job="$SLURM_JOB_ID" \
+            '$3 == chain && $2 ~ "^afterany:" job "([^0-9]|$)" { print $1 }' | xargs -r scancel
+}
 if [[ ${TAILRACE_CHAIN:-} ]]; then
     # Two jobs may start together. So each first says that it is starting, and then the lower number goes on.
     set_comment "$TAILRACE_CHAIN-starting"
+    withdraw_next_link # This job has left one if it lost its first node, and was requeued.
     while :; do
         queue=$(squeue --noheader --me --states=PENDING,CONFIGURING,RUNNING,SUSPENDED --format='%A %T %k')
         undecided=
@@ -76,15 +82,19 @@ if [[ ${TAILRACE_CHAIN:-} ]]; then
     set_comment "$TAILRACE_CHAIN"
 fi
 
-# A link queues the next one only as it ends. So a link that is cancelled or requeued leaves none behind.
+# A link queues the next one as it starts, so that the chain goes on even if this script is killed. The script
+# withdraws that link if the chain is to end, and queues it at its own end if Slurm refused it at first.
 time_limit=$(about_job %l)
+next_link='' goes_on='' has_finished=''
 queue_next_link() {
-    local links=$((LINKS - 1)) next
-    LINKS=1
-    ((links > 0)) || return 0
-    next=$(LINKS=$links TAILRACE_CHAIN=$TAILRACE_CHAIN sbatch --parsable --comment="$TAILRACE_CHAIN" \
-        --dependency="afterany:$SLURM_JOB_ID" --time="$time_limit" --nodes="${#nodes[@]}" "$0" "${arguments[@]}")
-    say "job $next is the next link"
+    [[ -z $next_link ]] || return 0
+    next_link=$(LINKS=$((LINKS - 1)) TAILRACE_CHAIN=$TAILRACE_CHAIN sbatch --parsable --comment="$TAILRACE_CHAIN" \
+        --dependency="afterany:$SLURM_JOB_ID" --time="$time_limit" --nodes="${#nodes[@]}" "$0" "${arguments[@]}") &&
+        say "job $next_link is the next link"
+}
+settle_next_link() {
+    ((LINKS > 1)) || return 0
+    if [[ $goes_on ]]; then queue_next_link; else withdraw_next_link; fi || say "Slurm refused to change the chain"
 }
 
 export warned=$PWD/tailrace-$SLURM_JOB_ID.warned
@@ -98,20 +108,27 @@ stop_steps() {
     until wait; do :; done
     rm -f "$contact" "$PWD/.${contact##*/}".* "$warned"
 }
-trap stop_steps EXIT
-trap 'trap "" TERM; if [[ $(about_job %r) == TimeLimit ]]; then queue_next_link; fi; exit 143' TERM
+trap 'trap "" TERM; settle_next_link; stop_steps' EXIT
+trap 'trap "" TERM; if [[ -z $has_finished && $(about_job %r) == TimeLimit ]]; then goes_on=1; fi; exit 143' TERM
 trap 'scancel --signal=USR1 "$SLURM_JOB_ID"' USR1 # A warning that came to this script alone is passed on.
+if ((LINKS > 1)); then queue_next_link || true; fi
 
 # Runs a command on an analysis node. If that node is lost, it runs the command again on the next, unless
-# it is the analyst's own script, which may not be safe to run twice.
+# it is the analyst's own script, which may not be safe to run twice. A recorder that is killed outright, as
+# for want of memory, starts again too, since the cluster keeps its results only for a while.
 on_analysis_node() {
     local name=$1 node exit_code=1
     shift
     trap : TERM
     for node in "${analysis_nodes[@]}"; do
         has_lost "$node" && continue
-        step --mpi=none --job-name="$name" --nodelist="$node" --nodes=1 --ntasks=1 \
-            bash -c 'trap "" USR1 USR2; exec "$@"' "$name" "$@" && exit_code=0 || exit_code=$?
+        for _ in {1..10}; do
+            step --mpi=none --job-name="$name" --nodelist="$node" --nodes=1 --ntasks=1 \
+                bash -c 'trap "" USR1 USR2; exec "$@"' "$name" "$@" && exit_code=0 || exit_code=$?
+            [[ $name == recorder && $exit_code == 137 ]] || break
+            if has_lost "$node" || [[ $(about_job %T) != RUNNING ]]; then break; fi
+            say "the recorder was killed, and starts again"
+        done
         if [[ $name == analyst ]] || ! has_lost "$node"; then break; fi
         say "node $node is lost, and the $name with it"
     done
@@ -191,8 +208,8 @@ fi
 
 # The simulation has finished only if it ended well without being told to. One that was told to has not failed
 # by dying of the signal.
-if [[ ! -e $warned ]] && ((simulation_code == 0)); then LINKS=1; fi
+if [[ ! -e $warned ]] && ((simulation_code == 0)); then has_finished=1; fi
 if [[ -e $warned ]] && ((simulation_code > 128)); then simulation_code=0; fi
 stop_steps
-if [[ $(about_job %T) == RUNNING ]]; then queue_next_link; fi
+if [[ -z $has_finished && $(about_job %T) == RUNNING ]]; then goes_on=1; fi
 exit $((simulation_code ? simulation_code : analysis_code))

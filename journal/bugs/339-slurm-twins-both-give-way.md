@@ -1,6 +1,6 @@
 # 339: Two batch jobs that start together both give way
 
-State: partly fixed. Harm: stops. Found by the operator tester.
+State: fixed. Harm: stops. Found by the operator tester.
 
 ## How it showed
 
@@ -14,17 +14,18 @@ A job set the chain's comment, and gave way to any other job that had it.
 
 A job first marks itself as starting. It gives way to one that has the chain's comment, or to a starting one with a lower number. It waits for a starting one with a higher number to decide, since that may have looked first.
 
-A chain still ends silently if its script is killed outright, because a link queues the next only as it ends. That was not attempted.
+A chain also ended silently if its script was killed outright, because a link queued the next only as it ended. It now does so as it starts, and withdraws that link if the simulation finishes, or the job is cancelled or requeued.
+A requeued job withdraws any that it has left behind, before it looks for a twin.
 
 ## Test
 
 `test_of_two_jobs_that_start_together_one_carries_the_campaign_on` in `tests/cluster/cli/test_slurm.py`.
 
-For what remains, `test_a_chain_goes_on_after_its_script_has_been_killed` in `tests/cluster/cli/test_slurm.py` is expected to fail.
+`test_a_chain_goes_on_after_its_recorder_and_then_its_script_have_been_killed` is next to it. The other tests there now expect the pending link, and the withdrawn ones, in the queue.
 
 ## Cost
 
-None that was measured.
+A chain has one more job in the queue. If you cancel a job whose script is not running, as while it waits to be requeued after a lost node, cancel its next link too.
 
 ## What did not work
 

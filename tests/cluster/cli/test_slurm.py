@@ -58,7 +58,7 @@ def wait_for_recorded_steps(folder):
 
 
 def start_again(slurm, folder, job):
-    slurm.wait_for("PENDING")
+    eventually(lambda: slurm.jobs()[job] == "PENDING", "the job's return to the queue")
     slurm.run("scontrol", "update", f"JobId={job}", "StartTime=now")
     wait_for_recorded_steps(folder)
 
@@ -68,17 +68,17 @@ def test_a_chain_outlives_an_analysis_node_and_goes_on_from_the_step_of_a_warnin
     wait_for_recorded_steps(folder)
     slurm.lose(lost := slurm.node_of(first, "scheduler"))
     wait_for_recorded_steps(folder)
-    assert slurm.jobs() == {first: "RUNNING"} and slurm.node_of(first, "recorder") != lost
+    assert list(slurm.jobs().values()) == ["RUNNING", "PENDING"] and slurm.node_of(first, "recorder") != lost
 
     twin = start_chain(slurm, folder, "--nodes=1")
-    slurm.wait_for("RUNNING", "FAILED")
+    slurm.wait_for("RUNNING", "PENDING", "FAILED")
     assert "gives way" in (folder / f"slurm-{twin}.out").read_text()
 
     slurm.run("scancel", "--signal=USR1", first)  # This is what `--signal=USR1@180` does.
-    slurm.wait_for("COMPLETED", "FAILED", "RUNNING")
+    slurm.wait_for("COMPLETED", "RUNNING", "FAILED", "PENDING")
     wait_for_recorded_steps(folder)
-    slurm.run("scancel", list(slurm.jobs())[-1])
-    slurm.wait_for("COMPLETED", "FAILED", "CANCELLED")
+    slurm.run("scancel", list(slurm.jobs())[1])
+    slurm.wait_for("COMPLETED", "CANCELLED", "FAILED", "CANCELLED")
 
     modes = tailrace.open_results(folder / "kept", superseded=True)["modes"]
     used = modes.where(modes.status == "ok", drop=True)
@@ -104,7 +104,7 @@ def test_a_requeued_link_has_one_successor_and_its_ranks_write_a_checkpoint_at_t
     slurm.lose(slurm.node_of(first, "batch"))
     start_again(slurm, folder, first)
     slurm.run("scontrol", "update", f"JobId={first}", "EndTime=now+1")
-    slurm.wait_for("TIMEOUT", "RUNNING")
+    slurm.wait_for("TIMEOUT", "CANCELLED", "CANCELLED", "RUNNING", "PENDING")  # Each requeue withdrew a link.
     assert (folder / f"slurm-{first}.out").read_text().count("Stopped with a checkpoint after step") == 2
 
 
@@ -117,7 +117,7 @@ def test_the_results_of_a_simulation_that_fails_are_kept_and_one_that_finishes_e
         "sbatch", "--parsable", "--nodes=1", *command, cwd=folder, RANKS_PER_NODE="1", **LOCAL
     )
     start_chain(slurm, folder, steps=5)
-    slurm.wait_for("FAILED", "COMPLETED")
+    slurm.wait_for("FAILED", "COMPLETED", "CANCELLED")
     assert "ExitCode=7:0" in slurm.run("scontrol", "show", "job", failing)
     assert (folder / f"analysis-{failing}.out").read_text() == "inf\n"
     assert not list(folder.glob("tailrace-*"))
@@ -130,13 +130,17 @@ def test_of_two_jobs_that_start_together_one_carries_the_campaign_on(slurm, fold
     slurm.run("scontrol", "update", "PartitionName=all", "State=UP")
     eventually(lambda: "FAILED" in slurm.jobs().values(), "a job that gives way")
     wait_for_recorded_steps(folder)
-    assert sorted(slurm.jobs().values()) == ["FAILED", "RUNNING"]
+    assert sorted(slurm.jobs().values()) == ["FAILED", "PENDING", "RUNNING"]
 
 
-@pytest.mark.xfail(strict=True, reason="bug 339")
-def test_a_chain_goes_on_after_its_script_has_been_killed(slurm, folder):
+def test_a_chain_goes_on_after_its_recorder_and_then_its_script_have_been_killed(slurm, folder):
     first = start_chain(slurm, folder)
+    wait_for_recorded_steps(folder)
+    steps = slurm.run("squeue", "--noheader", "--steps", f"--jobs={first}", "--format=%j %i")
+    slurm.run("scancel", "--signal=KILL", dict(line.split() for line in steps.splitlines())["recorder"])
+    eventually(lambda: "recorder was killed" in (folder / f"slurm-{first}.out").read_text())
     wait_for_recorded_steps(folder)
     slurm.run("scancel", "--batch", "--signal=KILL", first)
     eventually(lambda: slurm.jobs()[first] not in ("RUNNING", "COMPLETING"), "the job's end")
-    assert {"PENDING", "RUNNING"} & set(slurm.jobs().values())
+    wait_for_recorded_steps(folder)
+    assert list(slurm.jobs().values())[1:] == ["RUNNING", "PENDING"]
