@@ -4,7 +4,6 @@ import atexit
 import os
 import secrets
 import socket
-import sys
 import threading
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
@@ -16,6 +15,7 @@ from typing import Any, Literal, Protocol, Self
 import numpy as np
 from numpy.typing import ArrayLike
 
+from tailrace.bridge import exits
 from tailrace.bridge.arrays.arguments import PutArguments
 from tailrace.bridge.arrays.blocks import all_blocks, blocks_of, checked_declaration
 from tailrace.bridge.launch import simulation_name
@@ -125,6 +125,7 @@ class Bridge:
         self._loop = loops.background()
         self._loop.call_soon_threadsafe(self._shell.start)
         self._pid = os.getpid()
+        exits.watch()
         atexit.register(self._leave_at_exit)
 
     def wait_for_analysis(self, timeout: float | None = 60) -> bool:
@@ -305,11 +306,8 @@ class Bridge:
             self.close(failure=_describe(error))
 
     def _leave_at_exit(self) -> None:
-        """Closes the bridge at exit, reporting the exception that ended the script if there was one.
-
-        At an interactive prompt the last exception did not end the process, so it is ignored.
-        """
-        self.__exit__(None, None if hasattr(sys, "ps1") else getattr(sys, "last_value", None), None)
+        """Closes the bridge at exit, reporting the exception that ended the script if there was one."""
+        self.__exit__(None, exits.fatal_error(), None)
 
     def _plan_wait(self, receipt: Receipt, wait: bool | None, began: float, starved: bool) -> float | None:
         """Asks for the step's replication. Returns when to stop waiting, or None if `put` should not wait."""

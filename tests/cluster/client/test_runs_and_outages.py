@@ -185,18 +185,27 @@ def test_a_name_means_the_replacement_though_the_old_job_ends_later(cluster, cli
         gate.unlink(missing_ok=True)
 
 
-EXITS_WITH_1 = """
+PUTS_ONE_STEP = """
 import sys, numpy as np, tailrace
 bridge = tailrace.Bridge(sys.argv[1], rank=0, size=1, arrays={"u": tailrace.Block((2,), (0,), (2,), float)})
 assert bridge.wait_for_analysis()
 bridge.put({"u": np.ones(2)})
-sys.exit(1)
 """
+UNSEEN_ON_3_11 = pytest.mark.xfail(sys.version_info < (3, 12), strict=True, reason="bug 602")
 
 
-@pytest.mark.xfail(strict=True, reason="bug 602")
-def test_a_rank_that_exits_with_an_error_code_outside_with_aborts_its_run(cluster, client):
-    with subprocess.Popen([sys.executable, "-c", EXITS_WITH_1, cluster.address]):
+@pytest.mark.parametrize(
+    ("ending", "aborted"),
+    [
+        ("sys.exit(1)", "rank 0 failed: it exited with status 1"),
+        ("sys.exit(0)", ""),
+        ("try: sys.exit(1)\nexcept SystemExit as error: error.code", ""),
+        ("import threading; threading.Thread(target=sys.exit, args=[1]).start()", ""),
+        pytest.param("raise SystemExit(1)", "rank 0 failed: it exited with status 1", marks=UNSEEN_ON_3_11),
+    ],
+)
+def test_a_rank_that_exits_with_an_error_code_outside_with_aborts_its_run(cluster, client, ending, aborted):
+    with subprocess.Popen([sys.executable, "-c", PUTS_ONE_STEP + ending, cluster.address]):
         job = client.submit(field(client.arrays()))
         assert len(list(job.results("u", timeout=PATIENCE_S))) == 1
-    assert job.aborted
+    assert job.aborted == aborted
