@@ -207,9 +207,13 @@ def test_a_recorder_that_is_killed_while_its_recipe_starts_can_be_run_again(
     assert values(tmp_path / "kept") == sums(2)
 
 
-@pytest.mark.xfail(strict=True, reason="bug 326")
-def test_no_capture_is_dropped_while_the_recorder_is_away(cluster, keeping, tmp_path):
-    recipe = RECIPE.replace("u[:, 0] > 100", "tailrace.capture(u, when=u[:, 0] % 2 > 0)")
+@pytest.mark.parametrize(
+    "copies", [1, pytest.param(100_000, marks=pytest.mark.xfail(strict=True, reason="bug 326"))]
+)
+def test_no_capture_is_dropped_while_the_recorder_is_away(cluster, keeping, tmp_path, copies):
+    captured = f"u[:, :1] * np.ones({2 * copies})"
+    capture = f"tailrace.capture({captured}, when=u[:, 0] % 2 > 0)"
+    recipe = "import numpy as np\n" + RECIPE.replace("u[:, 0] > 100", capture)
     with keeping(recipe=recipe) as first:
         first.process.kill()
     with bridge_at(cluster.address, 0) as bridge:

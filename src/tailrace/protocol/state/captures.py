@@ -7,6 +7,7 @@ committed with each result, reaches every worker in the run state, and stays in 
 over.
 """
 
+from bisect import bisect_left
 from collections.abc import Iterable
 
 from msgspec import Struct
@@ -17,6 +18,8 @@ from tailrace.protocol.arrays.labels import Labels
 MAX_STEPS = 1024
 MAX_EVENTS = 16
 """The most steps and events in a capture index, which every record and every run state carries."""
+MAX_SMALL_EVENTS = 128
+"""A recipe's small captures may be this many, since its recorder may be away for a while."""
 
 
 class ShardPlan(Struct, frozen=True):
@@ -47,6 +50,8 @@ class Room(Struct, frozen=True, array_like=True):
     """How many steps may be under way, each with its shards."""
     ranks: int
     """The size of the run that its partitions belong to."""
+    events: int = MAX_EVENTS
+    """How many captures it may hold."""
 
 
 class Event(Struct, frozen=True, array_like=True):
@@ -72,7 +77,9 @@ class CaptureIndex(Struct, frozen=True, array_like=True):
         return next((event for event in self.events if event.step == step), None)
 
     def has_captured(self, step: int) -> bool:
-        return any(event.steps[0] <= step <= event.steps[-1] and step in event.steps for event in self.events)
+        """Events that overlap have the same steps there, so the first that reaches the step decides."""
+        place = bisect_left(self.events, step, key=lambda event: event.steps[-1])
+        return place < len(self.events) and step in self.events[place].steps
 
     def advanced(self, step: int, is_true: bool | None, shards: ShardPlan) -> "CaptureIndex":
         """The capture index after a step that has shards, given the condition's value on it, if any."""
@@ -86,10 +93,10 @@ class CaptureIndex(Struct, frozen=True, array_like=True):
             events.append(Event(step, recent, shards.after))
         return CaptureIndex(recent[max(0, len(recent) - shards.before) :], is_true, tuple(events))
 
-    def within(self, quota: int) -> "CaptureIndex":
+    def within(self, quota: int, most: int = MAX_EVENTS) -> "CaptureIndex":
         """Drops the oldest events until the newest has room for all of its steps, and notes that in it."""
         events, dropped = list(self.events), []
-        while len(events) > MAX_EVENTS or (len(events) > 1 and count_steps(events) + events[-1].owed > quota):
+        while len(events) > most or (len(events) > 1 and count_steps(events) + events[-1].owed > quota):
             dropped.append(events.pop(0).step)
         if not dropped:
             return self
@@ -101,9 +108,10 @@ def count_steps(events: Iterable[Event]) -> int:
     return len({step for event in events for step in event.steps})
 
 
-def explain_drops(event: Event, quota: int) -> str:
+def explain_drops(event: Event, room: Room) -> str:
     """The reason that goes with an event's result."""
     if not event.dropped:
         return ""
     which = f"capture{'s' * (len(event.dropped) > 1)} of step {', '.join(map(str, event.dropped))}"
-    return f"dropped the {which} to make room: the quota is {quota} steps, in {MAX_EVENTS} captures at most"
+    quota = f"{room.quota} steps, in {room.events} captures at most"
+    return f"dropped the {which} to make room: the quota is {quota}"

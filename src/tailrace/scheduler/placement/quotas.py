@@ -9,9 +9,16 @@ from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 import numpy as np
 from msgspec.structs import replace
 
-from tailrace.protocol.control.jobs import COORDINATOR, JobSpec
+from tailrace.protocol.control.jobs import COORDINATOR, AnalysisSpec, JobSpec
 from tailrace.protocol.control.placement import PEEK_PRIORITY, JobEntry, Pipeline
-from tailrace.protocol.state.captures import MAX_EVENTS, MAX_STEPS, Room, ShardPlan, count_steps
+from tailrace.protocol.state.captures import (
+    MAX_EVENTS,
+    MAX_SMALL_EVENTS,
+    MAX_STEPS,
+    Room,
+    ShardPlan,
+    count_steps,
+)
 from tailrace.protocol.state_machine import Payload
 from tailrace.protocol.wire import documents
 from tailrace.protocol.wire.documents import Run
@@ -22,6 +29,9 @@ SPARED_SHARE = 1 / 3
 """The largest fraction of the workers' free memory that a job gets for captures beyond its first."""
 RUN_AHEAD_BYTES = 8 << 20
 """Several steps may be under way while their shards take no more than this together."""
+SMALL_BYTES = 32 << 20
+SMALL_SHARDS = 4096
+"""Captures count as small while an analysis' together take no more than this, in no more shards."""
 NEEDED_CREDITS = 3
 """With room for fewer steps than this, a job skips although the workers keep up."""
 
@@ -52,15 +62,16 @@ def grant(
 ) -> tuple[dict[int, Room], Budget]:
     """The room of each new pipeline that captures, and the budget that is left beside more bytes by rank."""
     wanted = {pipeline: spec.shards for pipeline, _, spec, _ in claims if spec.shards}
+    limits = {pipeline: _most_captures(spec) for pipeline, _, spec, _ in claims if spec.shards}
 
     def attempt(captures: int) -> tuple[dict[int, Room], Budget]:
-        rooms = {pipeline: _room(shards, captures, run) for pipeline, shards in wanted.items()}
+        rooms = {n: _room(shards, min(captures, limits[n]), run) for n, shards in wanted.items()}
         sizes = (_most_steps(wanted[n], room) * _by_rank(wanted[n], room, run) for n, room in rooms.items())
         return rooms, plan_with(sum(sizes, np.zeros(run.size)))
 
     granted = attempt(1)
     least, captures = granted[1], 2
-    most = 1 if claims[0].priority == PEEK_PRIORITY or least.shortfall or not wanted else MAX_EVENTS
+    most = 1 if claims[0].priority == PEEK_PRIORITY or least.shortfall else max(limits.values(), default=1)
     while captures <= most:
         rooms, plan = attempt(captures)
         if plan.shortfall or plan.is_lean != least.is_lean:
@@ -86,9 +97,20 @@ def emptied(jobs: Iterable[JobEntry]) -> Iterator[JobEntry]:
             )
 
 
+def _most_captures(spec: AnalysisSpec) -> int:
+    """A power of two. Only a recipe's analysis has a definition, and may have a recorder."""
+    assert spec.shards
+    sizes, steps = spec.shards.size_bytes.values(), spec.shards.length
+    small = min(SMALL_BYTES // max(1, sum(sizes)), SMALL_SHARDS // len(sizes), MAX_STEPS) // steps
+    captures = MAX_EVENTS
+    while spec.definition and 2 * captures <= min(small, MAX_SMALL_EVENTS):
+        captures *= 2
+    return captures
+
+
 def _room(shards: ShardPlan, captures: int, run: Run) -> Room:
     at_once = min(AMPLE_CREDITS, max(1, RUN_AHEAD_BYTES // sum(shards.size_bytes.values())))
-    return Room(min(MAX_STEPS, captures * shards.length), at_once, run.size)
+    return Room(min(MAX_STEPS, captures * shards.length), at_once, run.size, max(MAX_EVENTS, captures))
 
 
 def _most_steps(shards: ShardPlan, room: Room) -> int:

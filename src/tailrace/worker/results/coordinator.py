@@ -227,8 +227,8 @@ class Coordinator:
         capture_index = (capture_index or CaptureIndex()).advanced(ended.step, is_true, self._shards)
         if not capture_index.event_at(ended.step):
             return capture_index, ended.reason
-        capture_index = capture_index.within(room.quota)
-        return capture_index, explain_drops(capture_index.events[-1], room.quota)
+        capture_index = capture_index.within(room.quota, room.events)
+        return capture_index, explain_drops(capture_index.events[-1], room)
 
     def _noting_checkpoints(self, watermark: Watermark, step: int) -> Watermark:
         """Records the watermark's state for each checkpoint at which it is current.
