@@ -6,12 +6,11 @@ from tests.simulated import priorities, users
 from tests.simulated.story import Story
 
 
-@pytest.mark.parametrize("number", [*range(6), 10, 36, 73, 104, 114, 250, 477, 587])
+@pytest.mark.parametrize("number", [*range(6), 10, 36, 73, 104, 114, 250, 477, 587, 703])
 def test_the_top_alert_gets_every_step_and_no_job_loses_one(number):
     assert priorities.run(priorities.FIRST_SEED + number) == []
 
 
-@pytest.mark.xfail(strict=True, reason="bug 851")
 def test_a_job_with_large_pieces_costs_the_alert_no_step_beside_a_backlog_of_small_ones():
     with users.in_floats(), users.rows_by_rank(priorities.ROWS):
         story = Story(analysis="peak", period_s=1.0, buffer_bytes=4 * priorities.PIECE_BYTES, holds_gil=True)

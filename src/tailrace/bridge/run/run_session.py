@@ -51,6 +51,8 @@ class RunSession:
         self._machine, self._rank, self._outbox, self._statics = machine, join.rank, outbox, statics
         self._votes: dict[int, Collection[int]] = {}
         """The steps that it has voted for, each with the pipelines that the offer withheld it from."""
+        self._slotted: set[int] = set()
+        """The offers that it has set a slot aside for, while their votes wait for a deferred task."""
         self._admitted_before = frozenset[int]()
         """The steps that an earlier epoch admitted, or that it put before their recall, while on offer."""
         self._adopted = (NO_REVISION, 0)
@@ -219,16 +221,22 @@ class RunSession:
         return [step for step in self.schedule.offers if step >= solver.position and step not in self._votes]
 
     def _vote(self, solver: SolverState) -> None:
-        """Votes yes on the nearest offers. A step of summaries alone does not wait for a slot."""
-        if not (unvoted := self._unvoted(solver)):
+        """Votes yes on the nearest offers. A step of summaries alone does not wait for a slot.
+
+        An offer keeps the slot that it has found, as a vote does, even if a new job then leaves fewer.
+        """
+        self._slotted.intersection_update(unvoted := self._unvoted(solver))
+        if not unvoted:
             return
-        free = self._free_slots()
+        left_out = {step: self.schedule.withheld.get(step, ()) for step in unvoted}
+        free = self._free_slots() - sum(self.buffers.may_take_slot(n, left_out[n]) for n in self._slotted)
         for step in unvoted[: max(0, self._free_steps())]:
-            withheld = self.schedule.withheld.get(step, ())
+            if free > 0 and step not in self._slotted and self.buffers.may_take_slot(step, left_out[step]):
+                self._slotted.add(step)
+                free -= 1
             promise = solver.promise if step == solver.position else None
-            if self.buffers.reserve(step, withheld, promise, has_slot=free > 0):
-                self._votes[step] = withheld
-            free -= self.buffers.may_take_slot(step, withheld)
+            if self.buffers.reserve(step, left_out[step], promise, has_slot=step in self._slotted):
+                self._votes[step] = left_out[step]
 
     def _report(self, solver: SolverState, clock_s: float) -> None:
         schedule, entries, told = self.schedule, self._outbox.entries, self._told

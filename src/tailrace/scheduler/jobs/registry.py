@@ -199,10 +199,18 @@ class JobRegistry:
         progress = self.admission.progress
         on_ranks = {*schedule.kept, *schedule.unreplicated, *(progress.in_slots if progress else ())}
         is_lower = any(self.jobs[job_id].priority > claims[0].priority for job_id in self._specs)
-        if is_lower and len(on_ranks.union(schedule.withheld)) > plan.slots:
-            # Ranks would have no slot for a step that was withheld, and so could not vote for the higher job.
-            firsts += [step + 1 for step in schedule.withheld]
+        slotless = {*schedule.withheld, *self._promised_without_elements(plan)}
+        if is_lower and len(on_ranks | slotless) > plan.slots:
+            # Ranks would have no slot for such a step, and so could not vote for the higher job.
+            firsts += [step + 1 for step in slotless]
         return max(firsts)
+
+    def _promised_without_elements(self, plan: memory_plan.Budget) -> list[int]:
+        """The coming steps that are offered or admitted for summaries alone."""
+        run_state, schedule = self.admission.run_state, self.admission.run_state.schedule
+        bulky = [each for job in self._own() for each in job.pipelines if each.id not in plan.summarised]
+        coming = (step for step in schedule.offers + schedule.admitted if step >= schedule.reached)
+        return [step for step in coming if not any(run_state.gives(each, step) for each in bulky)]
 
     def _entry(self, request: Submit, spec: JobSpec, plan: _Plan, epoch: int, campaign: int) -> JobEntry:
         assert self.run
