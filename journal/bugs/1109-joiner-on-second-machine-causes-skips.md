@@ -1,6 +1,6 @@
 # 1109: A worker joins from a second machine, and a running job skips
 
-State: open. Harm: stops. Found by the tester of the workers' fixes. It is a cost of the fixes of [104](104-unequal-memory-one-machine.md) and [408](408-machine-loss-overfills.md), and 0.5.0 does not have it.
+State: no fix possible. Harm: stops. Found by the tester of the workers' fixes. It is a cost of the fixes of [104](104-unequal-memory-one-machine.md) and [408](408-machine-loss-overfills.md), and 0.5.0 does not have it.
 
 ## How it showed
 
@@ -12,7 +12,9 @@ All second copies go to the other machine as long as a single step fits there. T
 
 ## Fix
 
-None. To survive the loss of the first machine, the joiner must hold a copy of everything. So one of two promises has to give, and losing accepted steps is worse than skipping. The changelog has the upgrade step.
+None is possible. With workers on two machines, accepted steps must survive the loss of either. After the loss of the first, the joiner is the whole cluster.
+It must then hold the lag, which is 208 MB, and every step under way, in its 236 MB for input. That is 1.8 steps, however the copies are placed or encoded beforehand.
+So a wider window either loses accepted steps in one fault, or takes the joiner past its limit. Both are worse than skipping. 0.5.0 had the wider window because it did not survive that fault. The changelog has the upgrade step.
 
 ## Test
 

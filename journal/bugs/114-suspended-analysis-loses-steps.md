@@ -21,8 +21,19 @@ The next run needs its room from somewhere else, so the copies that are made at 
 A pause or a cut of the worker with a single copy lost it too, since nobody waited for one worker alone. A long check on real processes showed that.
 A suspended pipeline now calls nothing lost while a worker is silent.
 
-**What remains.** Where the workers have no room for second copies, `close` still reports those steps as undelivered. They are analysed when the task ends, unless their one worker crashes first.
-The case demands that none is undelivered, so it still fails on that count.
+Those steps then stayed on one worker even where memory lay unused, and a long check on real processes lost them in a crash (`python -m tests.promises.hanging --seed 4`).
+They now get a **backup** on the standby, in whatever memory the plan is not using at present: the cover for a lost worker, the room for a next run that has not come or needs less, and any workers that join later.
+Nobody is told that such a step is safe, so the scheduler may take the room back. It works that out afresh with each run state (`scheduler/placement/stranded.py`).
+After a loss the standby has the only copy, in room that the plan always had for it. A backup goes only once the primary has confirmed its own copy.
+
+Random stories of a hang, a `close`, a next run and faults then found that a worker which reaches the scheduler and no peer is benched, and so was not "silent". Its only copies were called lost. The wait now lasts until every benched worker has handed over.
+It also goes on after the analysis has woken, for as long as it leases a step that was left `pending`.
+
+**What remains.** A step is lost if its one worker crashes while there is no room for its backup, or in about the first second after `close`, before the backup is made.
+On many workers the cover is small, so a next run that needs all of the memory leaves none. `close` still reports the steps as undelivered, so the case, which demands that none is, fails on that count.
+
+Plain copies cannot close that gap. `submit` accepts a job with room for one step and no more, and until a task has run for some periods nothing tells a slow one from a hung one. By then the window's steps are admitted.
+They can be neither dropped nor copied, and `close` must not wait for a hang. Parity across workers would fit in the cover, but was too large a change for this round.
 
 ## Test
 
@@ -30,12 +41,15 @@ Two tests in `tests/simulated/jobs/test_memory.py` asserted the loss. They now d
 and `test_the_next_run_has_room_beside_the_steps_of_a_hung_analysis`. `tests/simulated/priorities.py` allows no lost step either.
 `test_a_suspended_analysis_waits_for_a_silent_worker_that_has_the_only_copy_of_a_pending_step` has the pause.
 
+`tests/simulated/jobs/test_stranded_steps.py` has the backups and the two further waits. The story of seed 4 passed on real processes, in one run.
+
 For what remains, `test_the_last_steps_of_a_hung_analysis_outlive_the_crash_of_a_worker` in `tests/simulated/jobs/test_memory.py` is expected to fail.
 
 ## Cost
 
 In one of the first test's four forms, the next run's equal job now skips until the hung task ends. It has Halden's ratio of room to step, a lag, and a suspension during the run. See [515](515-hung-job-blocks-the-next-run.md).
 A job with a lag may leave one more step `pending` at `close`.
+Backups cross the network once more. They can fill the share for input, so the running analyses may be left with their least share of memory.
 
 ## What did not work
 
@@ -43,6 +57,8 @@ A job with a lag may leave one more step `pending` at `close`.
 |---|---|
 | Only remove the dropping | The next run's job starved in all four forms, because `close` had spent its room on second copies. |
 | A window so small that every step can be copied | Not built. At Halden's 6.5 GB, two copies of a step and its lag take four of 6.27 steps' room, and a successor takes two. That leaves a window of one step, so every failover would skip. |
-| Make the copies at `close` out of the cover for a lost worker | Not built. The case would pass, but that loss would then overfill the others, and on many workers it frees next to nothing. |
+| Accept the steps at `close`, with copies in the cover for a lost worker | Not built. The case would pass, but an accepted step must be copied again after a loss, which would overfill the others. A backup need not be. |
+| Keep the backups, and let the next run skip | Not built. Every hang would then stop the next run, to guard against a hang together with a crash. |
+| Mark backups as shared items | Not built. A new scheduler takes a shared piece as proof that a rank may have had it accepted, and would keep its room for good. |
 | Go by the placement's list of absent workers | That changes only with the epoch, so a job never ended after the worker had died. The run state now says it. |
 | Let `close` wait | Not built. It would hold the simulation for as long as the analysis hangs. |

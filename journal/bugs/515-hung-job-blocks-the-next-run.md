@@ -18,7 +18,9 @@ A run made way only once every unfinished pipeline was stuck in a task. And what
 - A recipe needs its own last state. So its next job waits for its draining job, unless that hangs. Other jobs do not wait for it.
 
 **What remains.** If a hung analysis' steps fill the workers, a job that needs elements skips until the task ends or is cancelled. The case without `slow` is of that kind.
-No rule can mend that. The steps were accepted, so they must stay, and the next run may ask for any job that fits an empty cluster. Only refusing every job that needs over half of the memory would leave room for the same job again.
+No rule can mend that. The steps were accepted, so they must stay, and the next run may ask for any job that fits an empty cluster.
+0.5.0 made room in one such case, a hung job with a lag, by dropping the steps that were left `pending`. That was the loss of [114](114-suspended-analysis-loses-steps.md), so the skips that have replaced it stay.
+Only refusing every job that needs over half of the memory would leave room for the same job again.
 
 ## Test
 
