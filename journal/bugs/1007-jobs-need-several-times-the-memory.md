@@ -15,8 +15,13 @@ its lags if any fed a scan.
 ## Fix
 
 A field that only moves elements has a second kind of twin, whose values are NumPy's own unless those are out of range. An extreme
-or an alert reads that one alone. As a side effect, it now sees an underflow on the way behind such a field. A gradient does
-arithmetic, and is still computed in both precisions.
+or an alert reads that one alone. As a side effect, it now sees an underflow on the way behind such a field.
+
+The twin of a window carries the float32 operands of its arithmetic if those are smaller than the float64 results, and does the
+arithmetic on all its steps when it is due (`graph/compile/narrow_windows.py`). So a window of one array's arithmetic has the state that it had in 0.5.0.
+
+**What remains:** a window of the arithmetic of two arrays, or of a derivative of a product, is float64 under a sum, an extreme or an alert.
+So is a recipe's window of up to 64 MiB, and any in an analysis whose scans are fed by a lag or window, since saved states hold its results.
 
 The compiler notes for each simulation array how far back the scans need it (`Graph.scanned_lags`). Longer lags and other windows
 are leased again, and warm up after a restart while the state goes on.
@@ -27,19 +32,20 @@ are leased again, and warm up after a restart while the state goes on.
 `test_a_large_past_that_feeds_no_scan_is_leased_beside_one_that_does` in `test_earlier_lags.py`. The stencil's memory test no
 longer shields its stencil from the widening. It counts pieces in the type of the result, and runs in both types.
 
-For what remains, `test_a_window_of_a_quotient_needs_no_more_memory_than_its_float32_steps` in `tests/unit/graph/test_precision.py` is expected to fail for a mean.
+`test_a_window_of_a_quotient_needs_no_more_memory_than_its_float32_steps` and the two tests after it in `test_precision.py`.
+The first of those two, with two arrays, is expected to fail.
 
 ## Cost
 
-Since [1124](1124-clipped-maximum-exceeds-its-cap.md), a window under a maximum is float32 again. The figures below are from before that.
-A window under a sum or an alert is still float64.
+For a field of 8 MB on two workers, the mean of `(x / 3).window(6)` has 101 MB of state, as in 0.5.0. It asks for a limit of 629 MB
+(489 MB in 0.5.0), and takes 59 ms of CPU a step (23 ms). The figures below are from before windows carried their operands.
 
-The lag of 20 needs 325 MB again, and a window of 20 needs 315 MB, as in 0.5.0. The window of a quotient needs 1,524 MB, since it
-is float64, so the tester's first job is still refused at 1 GB. Written as `x.window(6) / 3` it fits in 300 MB. With `+(x / 3)`,
+The lag of 20 needs 325 MB again, and a window of 20 needs 315 MB, as in 0.5.0. The window of a quotient needed 1,524 MB, since it
+was float64, so the tester's first job was still refused at 1 GB. Written as `x.window(6) / 3` it fits in 300 MB. With `+(x / 3)`,
 which is not widened, it needs 825 MB, and why that is more than 657 MB was not looked into. The changelog has the upgrade step.
 The Laplacian of a Laplacian reserves 2.56 float32 pieces, after 3.75, and 1.38 without the widening.
 
 ## What did not work
 
 Keeping a step in float32 unless it is out of range was rejected on paper: the memory that is reserved would no longer be a bound.
-So was moving the arithmetic behind the window, since saved windows hold its results.
+So was float32 with one exponent for each chunk, which loses the small values of a chunk that spans over 76 decades.

@@ -20,13 +20,13 @@ The same change ends 1121, 1122, 1127 and the rest of 1003, all of which followe
 
 ## Test
 
-`test_a_maximum_does_not_exceed_its_cap` in `tests/unit/graph/test_precision.py`. The table of products there now expects NumPy's
-float32 maximum wherever the type is float32. The tester's script passes, and so does the case of 209.
+`test_a_maximum_does_not_exceed_its_cap` in `tests/unit/graph/test_precision.py`.
+The tester's script passes, and so does the case of 209.
 
 ## Cost
 
-`(phi / n).max()` underflows to 0 again, and the maximum of a rolled or clipped `n * n` overflows, as in NumPy and 0.5.0. That takes
-values outside float32's range, while the new bugs took only a cap or an upgrade. So 209 is partly open again.
+`(phi / n).max()` underflowed to 0 again, and the maximum of a rolled or clipped `n * n` overflowed, as in NumPy and 0.5.0. That takes
+values outside float32's range, while the new bugs took only a cap or an upgrade. 209 was then fixed without a change of type.
 The maximum of a plain product, such as `(x * x).max()`, is float64 as in 0.5.0, and is compared as a float64.
 
 ## What did not work

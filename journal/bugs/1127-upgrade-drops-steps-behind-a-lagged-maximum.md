@@ -17,7 +17,7 @@ The maximum is float32 again, and so has its former size: see [1124](1124-clippe
 
 ## Test
 
-`test_the_lag_of_a_maximum_is_carried_in_its_former_size` in `tests/unit/campaign/test_widened_states.py`. The tester's script,
+`test_the_lag_of_a_maximum_is_carried_if_it_was_small_in_its_former_type` in `tests/unit/campaign/test_widened_states.py`. The tester's script,
 which resumes a state of 0.5.0, passes.
 
 ## Cost

@@ -1,6 +1,6 @@
 # 220: A clock that goes back disturbs other states
 
-State: partly fixed. Harm: wrong. Found by the operator tester.
+State: no fix possible for what remains. Harm: wrong. Found by the operator tester.
 
 ## How it showed
 
@@ -17,7 +17,16 @@ A step that was behind ran from the initial state of the whole analysis, and the
 (b) and (c) are fixed. If the analysis has other scans, the second step goes on from the old state without the averages' slots,
 and the failed step is in no state. `since` is then the averages' first step, and `reason` says that the other scans go on.
 
-(a) has no fix: the times 4, 0, 10, 20 are also those of one stray step, which the manual promises to leave out.
+(a) has no fix. Take two simulations that put the values 100, 100, 1, 1, 1 at the times 3, 4, 0, 10, 20:
+
+| Simulation | What happened | The right last average |
+|---|---|---|
+| First | Its clock began again at 0, with a time step of 10. | 1 |
+| Second | It has one clock, and passed 0 by mistake for the time 6. | 413 / 17, without that step |
+
+Their calls are the same to the last byte, so every program gives both the same result. Any `ok` value is wrong for one of them.
+Giving no value breaks the promise that a single stray step is left out, and for good, since no later step tells the two apart.
+A restart before the time 0 changes nothing, since the first step of a run can have a stray time too. The step that went back is always published as `failed`.
 
 (d) stays. The accepted step is published as `failed`, and the average says where it begins. To use it, a checkpoint would have to
 hold two states. An analysis with nothing but averages still counts that failed step once the new clock is certain, as the manual
@@ -38,3 +47,4 @@ Beside other scans, an average begins with the new clock's second step.
 
 Letting the average reset itself when it sees an earlier time was rejected on paper. Behind a hopping window it may not run again
 until the new clock has passed the old one.
+Guessing from the size of the time step was rejected too. It changes after skips and in adaptive solvers, and a wrong guess would erase the average of a whole campaign.

@@ -3,8 +3,9 @@
 import numpy as np
 import pytest
 
-from tailrace import derivative
-from tailrace.protocol.control.jobs import only_widens
+from tailrace import derivative, time_average
+from tailrace.graph import compile_job
+from tailrace.protocol.control.jobs import in_double, only_widens
 from tests.unit.harness import Simulation
 
 X = Simulation({"x": np.ones((3, 4, 4, 4), "f4")}, (2,))["x"]
@@ -36,11 +37,16 @@ def test_a_pod_gets_the_type_that_its_saved_basis_was_made_from(y, former):
     assert y.dtype == former
 
 
-def test_the_lag_of_a_maximum_is_carried_in_its_former_size():
-    sim = Simulation({"x": np.ones((3, 64, 64, 16), "f4")}, (2,))
-    x = sim["x"]
-    plain, quotient = (sum(sim.compile(y.max(3).lag(2)).state_bytes.values()) for y in (x, x / 3))
-    assert quotient == plain > 0
+def test_the_lag_of_a_maximum_is_carried_if_it_was_small_in_its_former_type():
+    """Two steps of the plane are under 1 MiB in float32, and over it in float64."""
+    x = Simulation({"x": np.ones((3, 384, 256, 2), "f4")}, (2,))["x"]
+
+    def lags(y):
+        rate = time_average(derivative(y.max(3), order=2))
+        (spec,) = compile_job("", {"rate": rate}, None, is_recipe=True).analyses
+        return [(in_double(slot.role), slot.box, slot.length) for slot in spec.states.history]
+
+    assert lags(x / 3) == lags(x) != []
 
 
 def test_a_state_goes_on_into_wider_floats_and_never_into_narrower_ones():

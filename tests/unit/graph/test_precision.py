@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 
 from tailrace import alert, derivative, incremental_pca, time_average
+from tailrace.graph import compile_job
 from tests.unit.harness import Simulation
 
 RANDOM = np.random.default_rng(0)
@@ -47,8 +48,6 @@ def test_a_mean_and_an_alert_see_the_true_values(product, between):
     y = BETWEEN[between](PRODUCTS[product](N, PHI))
     true = BETWEEN[between](PRODUCTS[product](DENSITY.astype(float), POTENTIAL.astype(float)))
     np.testing.assert_allclose(SIM.values(y.mean(SPACE)), true.mean(SPACE), rtol=1e-6)
-    if product == "underflow on the way" and between == "gradient":
-        return  # Behind a gradient, only a result that is out of range shows the need for float64.
     found = SIM.values(alert(y, above=2 * true.max()))
     np.testing.assert_allclose([each.peak for each in found], true.max(SPACE), rtol=1e-6)
     assert not any(each.fired for each in found)
@@ -61,20 +60,37 @@ def has_a_double_maximum(product, between):
 
 @pytest.mark.parametrize("between", BETWEEN)
 @pytest.mark.parametrize("product", PRODUCTS)
-def test_a_maximum_keeps_its_type_and_is_numpys_in_that_type(product, between):
+def test_a_maximum_keeps_its_type_and_is_published_in_it_unless_it_is_out_of_range(product, between):
     dtype = "f8" if has_a_double_maximum(product, between) else "f4"
     top = BETWEEN[between](PRODUCTS[product](N, PHI)).max(SPACE)
-    with np.errstate(all="ignore"):
-        same = BETWEEN[between](PRODUCTS[product](DENSITY.astype(dtype), POTENTIAL.astype(dtype)))
+    true = BETWEEN[between](PRODUCTS[product](DENSITY.astype(float), POTENTIAL.astype(float))).max(SPACE)
     assert top.dtype == dtype
-    np.testing.assert_allclose(SIM.values(top), same.max(SPACE), rtol=1e-6)
+    found = SIM.values(top)
+    np.testing.assert_allclose(found, true, rtol=1e-6)
+    assert found[0].dtype == (dtype if 1e-37 < true[0] < 1e38 else "f8")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 209")
-@pytest.mark.parametrize("between", ["roll", "clip"])
-def test_the_maximum_of_a_rolled_or_clipped_product_does_not_overflow(between):
-    true = BETWEEN[between](DENSITY.astype(float) ** 2)
-    np.testing.assert_allclose(SIM.values(BETWEEN[between](N * N).max(SPACE)), true.max(SPACE), rtol=1e-6)
+@pytest.mark.parametrize(
+    "use",
+    [
+        lambda y: 2 * y.min(1) + y.max(1),
+        lambda y: np.ptp(y, 1),
+        lambda y: np.nanmax(y, 1).mean(1),
+        lambda y: np.max(y, 1, where=y >= 0, initial=0).max(1),
+    ],
+)
+@pytest.mark.parametrize("f", [lambda n, phi: phi / n, lambda n, phi: np.roll(n * n, 1, 1)])
+def test_what_follows_an_extreme_sees_its_true_value(f, use):
+    true = use(f(DENSITY.astype(float), POTENTIAL.astype(float)))
+    np.testing.assert_allclose(SIM.values(use(f(N, PHI))), true, rtol=1e-6)
+
+
+def test_so_do_an_alert_a_lag_and_a_comparison():
+    top, true = (PHI / N).max(SPACE), (POTENTIAL / DENSITY.astype(float)).max(SPACE)
+    assert all(each.fired for each in SIM.values(alert(top, above=1e-50)))
+    np.testing.assert_allclose(SIM.values(top.lag(2)), true[:-2], rtol=1e-6)
+    np.testing.assert_allclose(SIM.values(derivative(top)), np.diff(true), rtol=1e-6)
+    assert all(SIM.values((np.roll(N * N, 1, 1) / N).max(SPACE) < 6e19))
 
 
 def test_a_window_a_derivative_and_argmax_see_them_too():
@@ -116,7 +132,7 @@ def test_a_pca_sees_all_the_digits_of_an_integer_maximum():
 
 def test_a_window_under_an_alert_is_carried_once():
     carried = SIM.compile(alert((X / 3).window(4), above=1)).state_bytes
-    assert sum(carried.values()) == pytest.approx(PLAIN.size * 8, rel=0.01)
+    assert sum(carried.values()) == pytest.approx(PLAIN.nbytes, rel=0.01)
 
 
 @pytest.mark.parametrize("between", BETWEEN)
@@ -156,14 +172,54 @@ def test_the_bits_of_a_sum_do_not_depend_on_what_other_jobs_read(monkeypatch, to
     assert sim.values(analysis) == alone
 
 
-@pytest.mark.parametrize(
-    "reduction", [np.max, pytest.param(np.mean, marks=pytest.mark.xfail(strict=True, reason="bug 1007"))]
-)
+@pytest.mark.parametrize("reduction", [np.max, np.mean])
 def test_a_window_of_a_quotient_needs_no_more_memory_than_its_float32_steps(reduction):
     carried = SIM.compile(reduction((X / 3).window(4), (1, 2, 3))).state_bytes
     assert sum(carried.values()) <= 1.01 * PLAIN.nbytes
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 209")
-def test_the_maximum_of_a_tiny_quotient_is_not_zero():
-    assert all(SIM.values((PHI / N).max(SPACE)))
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1007")
+def test_nor_does_a_window_of_the_quotient_of_two_arrays():
+    carried = SIM.compile((PHI / N).window(4).mean((1, 2, 3))).state_bytes
+    assert sum(carried.values()) <= 1.01 * PLAIN.nbytes
+
+
+@pytest.mark.parametrize("hop", [1, 2])
+@pytest.mark.parametrize(
+    "f",
+    [
+        lambda n: n * n,
+        lambda n: np.where(n > 3.5e19, n * n, 0) * np.arange(1, 4, dtype="f4"),
+        lambda n: n * n.max(1, keepdims=True).lag(1),
+        lambda n: n.map(lambda a: -a, elementwise=True) ** 3,
+        lambda n: n * n * n.time,
+    ],
+)
+def test_a_window_that_carries_the_operands_has_the_means_of_the_steps(f, hop):
+    sim = Simulation({"n": np.concatenate([DENSITY, DENSITY[::-1], DENSITY])}, (3,))
+    y = f(sim["n"])
+    found, true = y.window(3, hop)[:, 1:, ::2].mean((2, 3)), y[:, ::2].mean(SPACE).window(3, hop)[:, 1:]
+    np.testing.assert_allclose(sim.values(found, skipped={5}), sim.values(true, skipped={5}), rtol=1e-12)
+
+
+def test_the_maximum_of_a_window_of_tiny_quotients_is_not_zero():
+    true = (POTENTIAL / DENSITY.astype(float)).max()
+    np.testing.assert_allclose(SIM.values((PHI / N).window(4).max((1, 2, 3))), [true], rtol=1e-6)
+
+
+def test_the_maximum_of_a_gradient_is_numpys_own_beside_values_that_underflow():
+    data = PLAIN.copy()
+    data[:, ::7] = 1e-30
+    sim = Simulation({"x": data}, (3,))
+    y, true = (np.gradient(x * x, 0.3, axis=1) for x in (sim["x"], data))
+    np.testing.assert_array_equal(sim.values(y.max(1)), true.max(1))
+
+
+def test_a_recipes_window_carries_the_operands_only_if_it_is_too_large_for_a_checkpoint():
+    x = Simulation({"x": np.broadcast_to(np.float32(1), (1, 2048, 1024))}, (2,))["x"]
+    small, large = (
+        compile_job("", {"y": (x / 3).window(n).mean((1, 2, 3))}, None, is_recipe=True).analyses[0]
+        for n in (2, 9)
+    )
+    assert any("float64[2, 2048" in slot.array for slot in small.states.history)
+    assert sum(large.state_bytes.values()) == pytest.approx(9 * 8 << 20, rel=0.01)

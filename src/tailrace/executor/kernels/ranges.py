@@ -25,6 +25,17 @@ def in_range(function: Callable[..., Any], types: Sequence[np.dtype[Any] | None]
     return np.where(are_in_range | is_same, unless_out_of_range(narrow, wide), wide)
 
 
+def stencil_in_range(stencil: Callable[..., Any], dtype: np.dtype[Any], values: Any, *others: Any) -> Any:
+    """The same for a linear function of neighbouring `values`, which stand for this narrower type."""
+    given = values.astype(dtype)
+    narrow, wide = stencil(given, *others), stencil(values, *others)
+    kept = unless_out_of_range(narrow, wide)
+    if (given == values).all():
+        return kept
+    # A value that has underflowed may make no difference beside a larger one.
+    return np.where(stencil(given.astype(values.dtype), *others) == wide, kept, wide)
+
+
 def _narrowed(operands: Sequence[Any], types: Sequence[np.dtype[Any] | None]) -> list[Any]:
     return [x if dtype is None else x.astype(dtype) for x, dtype in zip(operands, types, strict=True)]
 
@@ -32,6 +43,13 @@ def _narrowed(operands: Sequence[Any], types: Sequence[np.dtype[Any] | None]) ->
 def unless_out_of_range(narrow: Any, wide: Any) -> Any:
     """The narrow values, but the wide ones where those have overflowed or underflowed."""
     return np.where(np.isfinite(narrow) & ~_is_tiny(wide, narrow.dtype), narrow, wide)
+
+
+def narrowed_if_in_range(dtype: np.dtype[Any], wide: Any) -> Any:
+    """The values in this narrower type, unless any of them would overflow or underflow there."""
+    narrow = np.asarray(wide, dtype)
+    kept = unless_out_of_range(narrow, wide)
+    return narrow if np.array_equal(kept, narrow, equal_nan=True) else kept
 
 
 def _is_tiny(values: Any, dtype: np.dtype[Any]) -> Any:

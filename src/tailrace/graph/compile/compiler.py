@@ -8,12 +8,12 @@ from dataclasses import replace
 from threading import Lock
 
 from tailrace.executor import nested, outcomes, program
-from tailrace.executor.kernels import elementwise
+from tailrace.executor.kernels import elementwise, ranges
 from tailrace.executor.program import ALWAYS, CALL, PIECE, PUBLISH, RECALL, SAVE, STEPS, TIMESTAMP, Record
 from tailrace.graph.api import fallbacks
 from tailrace.graph.api.array import VirtualArray
 from tailrace.graph.api.reactions import Analysis, Reaction
-from tailrace.graph.compile import narrowing, overwriting, resumable, sharing, turnover
+from tailrace.graph.compile import narrow_windows, narrowing, overwriting, resumable, sharing, turnover
 from tailrace.graph.compile.capture_tasks import Sharding
 from tailrace.graph.dask import scans
 from tailrace.graph.ir import history
@@ -21,10 +21,12 @@ from tailrace.graph.ir.draws import Draws
 from tailrace.graph.ir.expressions import Expression, Selection
 from tailrace.graph.ir.fields import JOIN_BYTES, MOST_STAGES, Source
 from tailrace.graph.ir.lowering import gather
+from tailrace.graph.ir.precision import widen_range
 from tailrace.graph.ir.subexpressions import fields_behind
 from tailrace.graph.ir.tasks import ANYWHERE, Graph, Task, without_collecting
 from tailrace.graph.ir.warmup import together
 from tailrace.graph.rules import foreign
+from tailrace.graph.rules.extremes import is_made_of_rounded
 from tailrace.graph.rules.timeline import one_run
 from tailrace.protocol.arrays import boxes
 from tailrace.protocol.arrays.boxes import Box
@@ -92,7 +94,7 @@ def _compile(analyses: Mapping[str, Reaction], is_resumable: bool, draws: Draws)
     graph.leased_lag = history.longest_leased_lag(graph, expressions)
     graph.narrowed = narrowing.narrowed_arrays(expressions)
     with _room_to_recurse():
-        graph.substitutes = sharing.substitutes(expressions)
+        graph.substitutes = sharing.substitutes(expressions) | narrow_windows.substitutes(graph, expressions)
         result = _bundle(graph, arrays) if is_shared else _result(graph, name, array)
         sharding = reaction.capturing and Sharding(graph, reaction.capturing)
         gates = [] if is_shared else history.gates(graph, warmup)
@@ -146,8 +148,17 @@ def _result(graph: Graph, name: str, array: VirtualArray) -> Task:
     skeleton, expressions = nested.split(array.step, Expression)
     if (nbytes := _result_bytes(array)) > MAX_RESULT_BYTES:
         raise ValueError(f"analysis {name!r}: {program.too_large(nbytes)}")
-    values = [gather(graph, _published(x), tuple(map(range, x.shape)), 0, COORDINATOR) for x in expressions]
+    values = [_whole(graph, x) for x in expressions]
     return graph.add(CALL, (nested.fill, skeleton), values, 0, COORDINATOR)
+
+
+def _whole(graph: Graph, x: Expression) -> Task:
+    """The task for one array of a result."""
+    region = tuple(map(range, x.shape))
+    if not is_made_of_rounded(x):
+        return gather(graph, _published(x), region, 0, COORDINATOR)
+    wide = gather(graph, widen_range(x), region, 0, COORDINATOR)
+    return graph.add(CALL, (ranges.narrowed_if_in_range, x.dtype), [wide], x.nbytes, COORDINATOR)
 
 
 def _bundle(graph: Graph, arrays: Mapping[str, VirtualArray]) -> Task:

@@ -102,8 +102,13 @@ def _original(graph: Graph, field: Field) -> Field:
 
 
 def _kind(field: Field) -> str:
-    """Tailrace 0.5.0 saved the input of a `Drawn` field in its place, which must not pass for its values."""
-    return describe([edges[-1] for edges in field.edges], field.dtype) + " drawn" * isinstance(field, Drawn)
+    """Tailrace 0.5.0 saved the input of a `Drawn` field, and a window's results in the place of an operand.
+
+    Those must not pass for these fields' values.
+    """
+    is_operand = isinstance(field, Window) and field.holds_operand
+    mark = " drawn" * isinstance(field, Drawn) + " operand" * is_operand
+    return describe([edges[-1] for edges in field.edges], field.dtype) + mark
 
 
 def _roles(fields: Sequence[Field], feeding: set[Field]) -> dict[Field, str]:

@@ -17,7 +17,7 @@ from tailrace.graph.api.reactions import Reaction
 from tailrace.graph.dask.tracing import Traced
 from tailrace.graph.ir import precision
 from tailrace.graph.ir.expressions import Elementwise, Expression, Field, in_order
-from tailrace.graph.ir.fields import Along, Derived, Reduction, Stored
+from tailrace.graph.ir.fields import Along, Derived, Kept, Reduction
 from tailrace.graph.ir.gather import Applied
 from tailrace.graph.ir.subexpressions import CommonSubexpressions, fields_behind
 from tailrace.graph.ir.warmup import together
@@ -106,12 +106,6 @@ def _divide(sharers: Sequence[_Candidate]) -> Iterable[list[_Candidate]]:
         yield group
 
 
-class _Kept(Stored):
-    """A stored result that computes only the regions asked for, so that the job reads no more than before."""
-
-    in_whole_cells = False
-
-
 def substitutes(expressions: Sequence[Expression]) -> dict[Field, Field]:
     """The field to compute in the place of each one behind the expressions.
 
@@ -122,7 +116,7 @@ def substitutes(expressions: Sequence[Expression]) -> dict[Field, Field]:
     reductions = [field for field in dict.fromkeys(common.first.values()) if isinstance(field, Reduction)]
     slow = {each: [x for x in in_order(each.arguments[0]) if _is_slow(x)] for each in reductions}
     uses = Counter(x for found in slow.values() for x in {*map(common.operation, found)})
-    kept = {x: _Kept(x).view() for x, count in uses.items() if count > 1}
+    kept = {x: Kept(x).view() for x, count in uses.items() if count > 1}
     rebuilt: dict[Field, Field] = {}
     for reduction, found in slow.items():
         done: dict[Expression, Expression] = {x: kept[y] for x in found if (y := common.operation(x)) in kept}

@@ -1,14 +1,14 @@
 """The fields behind reshape, repeat, long lists, cumsum, argmax and gradient, which work chunk by chunk."""
 
 from collections.abc import Callable, Sequence
-from functools import cache
+from functools import cache, partial
 from itertools import pairwise
 from math import ceil, prod
 from typing import Any
 
 import numpy as np
 
-from tailrace.executor.kernels import chunkwise, elementwise
+from tailrace.executor.kernels import chunkwise, elementwise, ranges
 from tailrace.executor.program import CALL
 from tailrace.graph.ir.expressions import (
     Expression,
@@ -183,8 +183,6 @@ class Gradient(Shifting):
     `spacing` is the distance between neighbours, or the coordinates of the whole axis.
     """
 
-    only_moves = False
-
     def __init__(self, argument: Expression, spacing: Expression, axis: int, edge_order: Any) -> None:
         super().__init__([argument, spacing])
         self._argument, self._spacing, self._axis, self._order = argument, spacing, axis, edge_order
@@ -210,5 +208,7 @@ class Gradient(Shifting):
         start = max(0, min(along[0] - 1, length - self._order - 1))
         stop = min(length, max(along[-1] + 2, self._order + 1))
         wider = gather(graph, self._argument, with_axis(region, self._axis, range(start, stop)), lag)
-        details = (elementwise.gradient, self._axis, self._order, start, as_slice(along, start))
+        details: Any = (elementwise.gradient, self._axis, self._order, start, as_slice(along, start))
+        if self.original and self.rounds_as_original:
+            details = (ranges.stencil_in_range, partial(*details), self.original.dtype)
         return graph.add(CALL, details, [wider, whole(graph, self._spacing, lag)], self.nbytes(region))

@@ -229,9 +229,9 @@ class Field(ABC):
         """For a field that hides products: one that computes them in float64."""
         return self
 
-    def in_range(self) -> "Field | None":
-        """For a field that hides products: its twin that `rounds_as_original`, if it can have one."""
-        return None
+    def in_range(self) -> "Field":
+        """For a field that hides products: its twin that `rounds_as_original`."""
+        return self
 
     def published(self) -> "Field":
         """The same field, for chunks that go to the analyst as they are."""

@@ -204,8 +204,6 @@ class Passing(Derived):
     A sum of it can then have the arithmetic behind it done in float64, as if it were not there.
     """
 
-    only_moves = True
-    """False if it does arithmetic on the elements."""
     _twins: Mapping[bool, Field] = {}
     """By their `rounds_as_original`."""
     _passed: Sequence[Expression] = ()
@@ -223,8 +221,8 @@ class Passing(Derived):
     def widened(self) -> Field:
         return self._twin(rounds=False)
 
-    def in_range(self) -> Field | None:
-        return self._twin(rounds=True) if self.only_moves else None
+    def in_range(self) -> Field:
+        return self._twin(rounds=True)
 
     def _twin(self, rounds: bool) -> Field:
         # The earliest come first, since a chain of them can be longer than Python can recurse.
@@ -234,7 +232,7 @@ class Passing(Derived):
             field = stack.pop()
             if not (isinstance(field, Passing) and field.hides_products) or field in waiting:
                 continue
-            if rounds not in field._twins and (field.only_moves or not rounds):
+            if rounds not in field._twins:
                 waiting[field] = None
                 stack += [view.field for x in field._passed for view in x.views]
         widen = widen_range if rounds else widen_products
@@ -281,14 +279,20 @@ class Stored(Passing):
         return compute(graph, self._argument, region, lag)
 
 
-class Drawn(Stored):
+class Kept(Stored):
+    """A stored result that computes only the regions asked for, so that the job reads no more than before."""
+
+    in_whole_cells = False
+
+
+class Drawn(Kept):
     """The values of an elementwise function that answers otherwise each time, as one that adds noise does.
 
     Each element is drawn once. So regions that overlap are picked from one box around them, and the others
     are drawn apart, which reads no more than is asked for.
     """
 
-    replayable = in_whole_cells = False
+    replayable = False
 
     def __init__(self, argument: Expression) -> None:
         super().__init__(argument)
@@ -351,7 +355,9 @@ class Reduction(Derived):
     def over(self, argument: Expression) -> "Reduction":
         """The same reduction of another expression."""
         wide = widen_range(argument) if self._widens else None
-        return Reduction(argument, self._reducer, self.dtype, wide)
+        other = Reduction(argument, self._reducer, self.dtype, wide)
+        other.original, other.rounds_as_original = self.original, self.rounds_as_original
+        return other
 
     def view(self) -> Selection:
         """A lag of the whole argument moves to the result, which is the smaller one to keep."""

@@ -10,6 +10,7 @@ the lags of an analysis mean the same steps, and one that lacks its step's value
 """
 
 from collections.abc import Iterator, Sequence
+from copy import copy
 from dataclasses import replace
 from numbers import Integral
 from typing import Any
@@ -65,6 +66,8 @@ class Window(Passing):
     """The last `n` values of an expression, on a new first axis. Its gate is the same window of ticks."""
 
     replayable = False
+    holds_operand = False
+    """Whether `of_operand` has made it."""
 
     def __init__(self, argument: Expression, n: int, hop: int, gate: "Window | None") -> None:
         super().__init__([argument])
@@ -82,6 +85,13 @@ class Window(Passing):
             stretch=inner.stretch + span + (inner.first + 1 - inner.stretch) % hop * (inner.period == 1),
             windowed=True,
         )
+
+    def of_operand(self, x: Expression) -> "Window":
+        """A window on the same steps, which carries a part of this one's expression."""
+        other = copy(self)
+        other.arguments, other._argument, other.holds_operand, other.original = [x], x, True, None
+        other.edges, other.dtype, other.rounds_as_original = (self.edges[0], *x.edges), x.dtype, False
+        return other
 
     def enclosing(self, region: Region, lag: int) -> Region:
         return (range(self._n), *region[1:])
@@ -139,6 +149,7 @@ class Window(Passing):
         return (
             isinstance(x, Selection)
             and isinstance(x.field, Source)
+            and not self.holds_operand
             and self not in graph.scanned_lags
             and self._n + x.lag <= LONGEST_LEASED_WINDOW
             and self._n * x.nbytes > SMALL_BYTES

@@ -182,10 +182,8 @@ def _in_range(x: Any, done: dict[Expression, Expression]) -> Any:
             function = x.function if x.dtype == wide else partial(ranges.in_range, x.function, types)
             operands = [y if _is_condition(y, x) else _in_range(y, done) for y in x.operands]
             done[x] = Elementwise(function, operands, wide)
-        elif isinstance(x, Selection) and x.field.hides_products and (twin := x.field.in_range()):
-            done[x] = replace(x, field=twin)
-        elif (view := _wide_view(x)) is not x:
-            done[x] = Elementwise(ranges.unless_out_of_range, [x, view], wide)
+        elif isinstance(x, Selection) and x.field.hides_products:
+            done[x] = replace(x, field=x.field.in_range())
         else:
             done[x] = cast(x, wide)
     return done[x]

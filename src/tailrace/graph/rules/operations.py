@@ -15,10 +15,12 @@ from tailrace.graph.ir.precision import (
     double,
     has_double_extremes,
     is_item,
+    multiplies,
     widen_products,
     widen_range,
 )
 from tailrace.graph.rules.calls import USE_APPLY
+from tailrace.graph.rules.extremes import Rounded
 
 FOLDS: dict[str, np.ufunc] = {
     "sum": np.add,
@@ -89,7 +91,8 @@ def reduce(x: Expression, name: str, axes: tuple[int, ...], dtype: Any = None, d
         x = cast(x, dtype)
     if name in ("sum", "mean", "prod", "var"):
         x = widen_products(x)
-    wide = widen_range(x) if name in _EXTREMES and has_double_extremes(x) else x
+    own_dtype, is_rounded = x.dtype, name in _EXTREMES and multiplies(x) and not has_double_extremes(x)
+    wide = widen_range(x) if name in _EXTREMES else x
     if wide.views != x.views:  # Only a kernel over the same chunks can wait until it is needed.
         x = wide
     if name == "var":
@@ -103,4 +106,5 @@ def reduce(x: Expression, name: str, axes: tuple[int, ...], dtype: Any = None, d
             total = FOLDS[name].reduce(np.ones(1, x.dtype)).dtype
         count = prod(x.shape[axis] for axis in axes) if name == "mean" else None
         result = Reduction(x, Fold(axes, FOLDS[name], total, count), total)
-    return result.view() if dtype is None else cast(result.view(), dtype)
+    view = (Rounded(result, own_dtype) if is_rounded else result).view()
+    return view if dtype is None else cast(view, dtype)

@@ -1,0 +1,55 @@
+"""A minimum or maximum of float32 arithmetic that keeps NumPy's type, and yet has the range of float64.
+
+Comparisons with Python numbers and saved states depend on that type. So the extreme is found in float64 and
+then rounded. A sum, an alert and the analyst see the unrounded value wherever that is out of range.
+"""
+
+from dataclasses import replace
+from typing import Any
+
+import numpy as np
+
+from tailrace.executor.program import CALL
+from tailrace.graph.ir.expressions import Expression, Field, Region, Selection
+from tailrace.graph.ir.fields import Derived, Reduction
+from tailrace.graph.ir.precision import double, multiplies
+from tailrace.graph.ir.tasks import Graph, Task
+
+
+class Rounded(Derived):
+    """An extreme in a narrower type. The one that it is rounded from is its twin."""
+
+    hides_products = True
+
+    def __init__(self, wide: Reduction, dtype: np.dtype[Any]) -> None:
+        super().__init__(wide.arguments)
+        self._wide, self.dtype, self.edges, self.places = wide, dtype, wide.edges, wide.places
+        wide.original, wide.rounds_as_original = self, True
+
+    @property
+    def form(self) -> tuple[Any, ...]:
+        return *self._wide.form, self.dtype
+
+    def widened(self) -> Field:
+        return self._wide
+
+    def in_range(self) -> Field:
+        return self._wide
+
+    def build(self, graph: Graph, region: Region, lag: int) -> Task:
+        wide = self._wide.chunk(graph, region, lag)
+        return graph.add(CALL, (_rounded, self.dtype), [wide], self.nbytes(region))
+
+    def view(self) -> Selection:
+        return replace(self._wide.view(), field=self)
+
+
+def _rounded(dtype: np.dtype[Any], values: Any) -> Any:
+    return np.asarray(values, dtype)
+
+
+def is_made_of_rounded(x: Expression) -> bool:
+    """Whether it is narrow arithmetic in which all the arrays that change are rounded extremes."""
+    fields = [view.field for view in x.views if not (view.field.static or view.weak)]
+    is_narrow = multiplies(x) and x.dtype != double(x.dtype)
+    return is_narrow and bool(fields) and all(isinstance(field, Rounded) for field in fields)
