@@ -12,24 +12,40 @@ An importable module is pickled by name, and the workers import its file afresh.
 
 ## Fix
 
-When a call is written or a recipe is sent, `graph/rules/settings.py` compares the variables that it reads with the literals in
-their modules' files. If one differs, loading checks that it has that value there too, and otherwise refuses the job with a way
-out.
+The workers still import the module, and a call takes along just the variables that the analyst has changed.
 
-What remains: a variable whose value in the file is computed, such as an array, a class attribute, and a module that is installed
-or imported inside the function. In `evaluate`, a call that was written before the first change sees the later value.
+1. `graph/rules/reach.py` finds the variables that a call can read: those of modules, classes and functions, also through an import inside a function, and through the objects that an earlier call hands it.
+2. `graph/rules/settings.py` compares each with what a fresh import gives. For a constant such as `GAIN = 5.0` the text tells that. Otherwise another process on the analyst's machine imports the module, and reports fingerprints. An unchanged module adds nothing to the job.
+3. `executor/scopes.py` sets those variables while the call runs, so two calls of one analysis can have two values.
+
+`evaluate` needs no other process. It keeps each variable as it was, and uses that copy if the variable has changed by the time of the run.
+In an installed package of up to 100 files, public variables with a literal value count. They enter a recipe's digest too.
+
+Four kinds of variable are left to the workers, so a change to one is still missed:
+
+| Variable | Why |
+|---|---|
+| One that the function itself fills or updates. | `if LEVEL is None: LEVEL = 1` leaves the same trace as an analyst's `LEVEL = 1`. And a flag such as `READY = True` must not arrive, since the worker would skip its own set-up. |
+| One that differs between two imports. | An analyst's value cannot be told from a third import's. Sending it would give every executor the same unseeded generator, or the analyst's temporary folder. |
+| One that cannot be pickled. | A pool or a library's handle changes as it is used. Its public attributes are sent if they can be. If the file gave it a literal, the job is refused. |
+| One in a library, or a computed one in an installed package. | Nothing tells the analyst's settings from the package's own state. |
+
+The first two cannot be told from the values alone. That would take watching every assignment from the import on, which may come before Tailrace's own.
 
 ## Test
 
-`test_a_setting_that_the_workers_would_not_have_is_refused` in `tests/unit/graph/test_freezing.py`.
-
-For what remains, `test_a_computed_setting_reaches_the_workers_or_is_refused` in `tests/unit/graph/test_freezing.py` is expected to fail.
+`tests/cluster/own_code` compares 57 ways to use a helper, on real executors, with plain NumPy in the analyst's process. `tests/unit/graph/test_settings.py` has what must not be sent, and two expected failures for what remains.
+Of the first 44 ways, as a job of analyses, 0.5.0 got 3 right, 39 wrong and 2 failed. With the first fix, 3 were right, 19 wrong and 22 refused or failed.
 
 ## Cost
 
-None that was measured.
+A module with more than constants is imported once more on the analyst's machine, and twice if something has changed. Its import's side effects happen there too, as they do in each executor.
+Each call reads the variables that it can reach. `evaluate` keeps a copy of each, up to 16 MiB, and sees the latest value of a larger one.
 
 ## What did not work
 
-Two designs were rejected on paper. Sending all of the analyst's modules by value fails for any that holds a file or a lock.
-Comparing every variable with the workers' would refuse a module that notes its host or its start time.
+The first fix compared variables with the literals in the file, and refused the job. It missed every computed value, and refused memos (bugs 1005 and 1126).
+Sending whole modules caused bugs 1029 and 1181 to 1183.
+
+Three designs were rejected on paper. Sending every variable that a function reads breaks a sentinel such as `MISSING = object()`, and sends large tables.
+Comparing on the worker takes a host's name for a setting, and a table's last bits on another processor too. Running the module a second time in the analyst's own process repeats its registrations there.

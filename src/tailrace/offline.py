@@ -13,7 +13,7 @@ from tailrace.client.captures.handle import HeldShards
 from tailrace.executor.packing import PackedState
 from tailrace.executor.runner import Emitted, Runner
 from tailrace.graph import Analysis, VirtualArray, compile_job, source
-from tailrace.graph.rules import labelling
+from tailrace.graph.rules import labelling, settings
 from tailrace.protocol.arrays import dlpack, index_lists
 from tailrace.protocol.arrays.declaration import Block, assemble
 from tailrace.protocol.arrays.labels import Labels
@@ -48,7 +48,8 @@ def evaluate(
     recording = _Recording(arrays, time, static)
     layouts = assemble([{name: recording.block(name) for name in recording.arrays}])
     sources = {name: source("", layout).labelled(recording.labels(name)) for name, layout in layouts.items()}
-    analyses = recipe(_VirtualArrays(sources))
+    with settings.staying_here():
+        analyses = recipe(_VirtualArrays(sources))
     job = compile_job("evaluate", analyses, deadline_s=None, share=False)
     return {spec.name: list(_results(pushdown.unreduced(spec), recording)) for spec in job.analyses}
 

@@ -29,9 +29,10 @@ import numpy as np
 from dask.delayed import Delayed
 
 from tailrace.campaign.outside import Words
-from tailrace.campaign.sources import SourceFile, is_library
+from tailrace.campaign.sources import SourceFile
 from tailrace.executor.namespaces import closure_of, nested_code
 from tailrace.graph.rules import freezing
+from tailrace.graph.rules.libraries import is_library
 from tailrace.protocol.arrays.labels import Labels
 
 COMPUTED_BYTES = 256 << 20

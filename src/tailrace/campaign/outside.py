@@ -17,14 +17,13 @@ from importlib.util import find_spec
 from itertools import islice, product
 from pathlib import Path
 
-from tailrace.campaign.sources import SourceFile, is_library
+from tailrace.campaign.sources import SourceFile
+from tailrace.graph.rules.libraries import files_of_small_package, is_library
 
 HASHED_BYTES = 256 << 20
 """Of a file of twice this size or more, about this much counts, in evenly spread blocks."""
 BLOCK_BYTES = 1 << 20
 MOST_PATHS = 10_000
-MOST_FILES = 100
-"""A package with more is taken for a library, whose text changes only with its version."""
 _READING = re.compile(
     "open|read|load|loadtxt|loadmat|fromfile|genfromtxt|memmap|imread|File|Dataset"
     "|read_(text|bytes|csv|table|parquet|hdf|json|excel|pickle)"
@@ -105,9 +104,7 @@ def _package(name: str) -> tuple[str, str, str] | None:
         spec = find_spec(name)
     if not (spec and spec.has_location and spec.origin and is_library(spec.origin)):
         return None
-    folder = Path(spec.origin).parent
-    found = folder.rglob("*.py") if spec.submodule_search_locations else folder.glob(f"{name}.py")
-    if len(files := sorted(islice(found, MOST_FILES + 1))) > MOST_FILES:
+    if (files := files_of_small_package(spec.origin)) is None:  # Its text changes only with its version.
         return None
     texts = repr([SourceFile(str(each)).digest() for each in files])
     versions = sorted(map(version, _distributions().get(name, ())))

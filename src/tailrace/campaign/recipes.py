@@ -3,13 +3,15 @@
 import pickle
 from collections.abc import Callable, Mapping
 from contextlib import suppress
-from typing import TypeAlias
+from inspect import BoundArguments
+from typing import Any, TypeAlias
 
 from msgspec.structs import replace
 
 from tailrace.campaign import sources
-from tailrace.campaign.definitions import Definition, Definitions
+from tailrace.campaign.definitions import Definition, Definitions, functions_among
 from tailrace.campaign.digests import Digests, digest, is_own_class, texts_behind
+from tailrace.campaign.recipe_modules import OpenRecipe, pack_recipe
 from tailrace.executor import bytecode, own_modules
 from tailrace.graph import Analysis, VirtualArray, compile_job, source
 from tailrace.graph.api import fallbacks
@@ -19,8 +21,6 @@ from tailrace.graph.ir import subexpressions
 from tailrace.graph.ir.expressions import Expression
 from tailrace.graph.ir.fields import Source
 from tailrace.graph.ir.tasks import Graph
-from tailrace.graph.rules import foreign
-from tailrace.graph.rules.settings import with_settings
 from tailrace.protocol.arrays.declaration import check_name
 from tailrace.protocol.control.jobs import FOREVER, AnalysisSpec, JobSpec
 from tailrace.protocol.state.public_calls import observed_by
@@ -45,7 +45,7 @@ class _Arrays(dict[str, VirtualArray]):
 
 def pack(recipe: Recipe) -> bytes:
     """The recipe as it travels to the workers, with the digests of its source texts."""
-    pickled = foreign.sent(bytecode.dumps, with_settings(recipe, recipe), "the recipe")
+    pickled = pack_recipe(recipe)
     return bytecode.dumps((pickled, texts_behind(recipe), texts_behind(recipe, as_before=True)))
 
 
@@ -89,8 +89,14 @@ def _traced(
     arrays = _Arrays({name: source(run.id, layout) for name, layout in run.layouts.items()})
     for name, array in arrays.items():
         definitions.add_source(array, run.layouts[name])
-    with observed_by(definitions):
-        return pickle.loads(pickled)(arrays), definitions
+    recipe = OpenRecipe(pickled)
+
+    def observe(name: str, arguments: BoundArguments, call: Callable[[], Any]) -> Any:
+        recipe.pass_on_changes(functions_among([*arguments.args, *arguments.kwargs.values()]))
+        return definitions(name, arguments, call)
+
+    with observed_by(observe):
+        return recipe.run(arrays), definitions
 
 
 def _with_blocks(job: JobSpec, packed: Payload, run: Run, order: Compile) -> JobSpec:

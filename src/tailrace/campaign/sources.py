@@ -1,4 +1,4 @@
-"""Finds the source text of an analyst's own functions and modules, and tells those from libraries."""
+"""Finds the source text of an analyst's own functions and modules."""
 
 import __future__
 
@@ -6,43 +6,20 @@ import ast
 import hashlib
 import linecache
 import sys
-import sysconfig
 from collections.abc import Iterable, Iterator
 from contextlib import suppress
-from functools import cache, cached_property
+from functools import cached_property
 from importlib.machinery import ModuleSpec, PathFinder
-from importlib.metadata import distributions
 from importlib.util import find_spec, resolve_name
 from pathlib import Path
 from types import CodeType
 from typing import Any
 
-import tailrace
 from tailrace.executor.namespaces import nested_code
 from tailrace.executor.own_modules import OwnModules, Text
+from tailrace.graph.rules.libraries import is_library
 
-_BUILT_IN = Path(sysconfig.get_path("stdlib")).resolve(), Path(tailrace.__file__).resolve().parent
 _DOCUMENTED = (ast.Module, ast.ClassDef, ast.FunctionDef, ast.AsyncFunctionDef)
-
-
-@cache
-def is_library(file: str) -> bool:
-    """Whether a file belongs to Python, to Tailrace or to an installed package, wherever that lies."""
-    if file.startswith("<"):
-        return file.startswith("<frozen ")
-    path = Path(file).resolve()
-    return (
-        any(map(path.is_relative_to, _BUILT_IN))
-        or not {"site-packages", "dist-packages"}.isdisjoint(path.parts)
-        or any(path.relative_to(folder).parts[0] in _installed_in(folder) for folder in path.parents)
-    )
-
-
-@cache
-def _installed_in(folder: Path) -> set[str]:
-    """The files and folders that a package manager has put here, as `pip install --target` does."""
-    records = (each.read_text("RECORD") or "" for each in distributions(path=[str(folder)]))
-    return {line.partition(",")[0].partition("/")[0] for record in records for line in record.splitlines()}
 
 
 def own_texts(names: Iterable[str]) -> dict[str, Text]:

@@ -11,7 +11,7 @@ from weakref import WeakSet
 
 import cloudpickle
 
-_COPIES: WeakSet[ModuleType] = WeakSet()
+COPIES: WeakSet[ModuleType] = WeakSet()
 """The modules that came to this process in a pickle."""
 
 
@@ -66,7 +66,7 @@ class _Namespace:
 
 def blank_module(name: str) -> ModuleType:
     """Saved states may name this function and `_same`, so both must keep their names."""
-    _COPIES.add(module := ModuleType(name))
+    COPIES.add(module := ModuleType(name))
     return module
 
 
@@ -77,11 +77,11 @@ def _same(module: ModuleType) -> ModuleType:
 def is_copied(module: ModuleType) -> bool:
     """Whether a pickle holds the module's variables, and not just its name."""
     registered = tuple(f"{name}." for name in cloudpickle.list_registry_pickle_by_value())
-    return module in _COPIES or f"{module.__name__}.".startswith(registered)
+    return module in COPIES or f"{module.__name__}.".startswith(registered)
 
 
 def _belongs_to_a_copy(variables: dict[str, Any]) -> bool:
-    modules = [sys.modules.get(variables.get("__name__", "")), *_COPIES]
+    modules = [sys.modules.get(variables.get("__name__", "")), *COPIES]
     return any(type(each) is ModuleType and vars(each) is variables and is_copied(each) for each in modules)
 
 

@@ -70,7 +70,6 @@ def test_a_neighbour_in_a_subfolder_is_sent_and_an_edit_of_it_is_no_rerun(keep, 
     assert code == 1 and "pass --replace" in errors
 
 
-@pytest.mark.xfail(strict=True, reason="bug 1128")
 @pytest.mark.parametrize("head", ["", "import threading\nL = threading.Lock()"])
 def test_a_neighbour_in_a_subfolder_keeps_what_the_recipe_has_set_in_it(keep, tmp_path, head):
     (tmp_path / "lib").mkdir()

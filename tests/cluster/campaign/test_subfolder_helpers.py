@@ -103,3 +103,22 @@ def test_a_table_that_the_helper_builds_itself_is_not_sent(tmp_path):
 def test_a_helper_that_only_a_lambda_uses_is_found_through_its_folder(tmp_path):
     scaled = "(lambda x: lib.gains.scaled(x))"
     assert opened(tmp_path, DOUBLING, "import lib.gains", scaled, "print(recipe(3))") == 6
+
+
+def test_each_run_of_a_recipe_starts_from_its_helper_as_it_is_imported(tmp_path):
+    helper = "GAIN = [5]\ndef doubled(x):\n    GAIN[0] *= 2\n    return GAIN[0] * x"
+    thrice = (
+        "from tailrace.campaign.recipe_modules import OpenRecipe; "
+        "from tailrace.executor import bytecode; packed = bytecode.dumps((recipe, [])); "
+        "del sys.modules['lib'], sys.modules['lib.gains']; "
+        "print([OpenRecipe(packed).run(1) for _ in range(3)][-1])"
+    )
+    assert opened(tmp_path, helper, "from lib import gains", "gains.doubled", thrice) == 10
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1272")
+def test_a_change_to_an_imported_name_reaches_a_helper_in_a_subfolder(sums, tmp_path):
+    (tmp_path / "config.py").write_text("OPTIONS = {'gain': 5}")
+    helper = "import config\ndef scaled(x): return config.OPTIONS['gain'] * x"
+    top = "from config import OPTIONS; from lib import gains"
+    assert sums(helper, range(3), top, "OPTIONS['gain'] = 2") == [0, 2, 6]

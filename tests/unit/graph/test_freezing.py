@@ -1,13 +1,9 @@
 """An analyst's function keeps the values that its variables had when the call was written."""
 
 import pickle
-import sys
-from contextlib import suppress
 from dataclasses import dataclass
 from functools import partial
-from importlib import import_module
 
-import cloudpickle
 import dask
 import numpy as np
 import pytest
@@ -127,32 +123,6 @@ def test_a_result_that_holds_an_instance_leaves_its_class_as_it_is_now():
     assert (counter(30), type(settings), settings.level) == (False, script["Settings"], 50)
 
 
-@pytest.fixture
-def own_module(tmp_path, monkeypatch):
-    text = "LEVEL = 1\nCALLS = []\ndef above(x):\n    CALLS.append(1)\n    return x > LEVEL\n"
-    (tmp_path / "own_settings.py").write_text(text)
-    monkeypatch.syspath_prepend(tmp_path)
-    yield import_module("own_settings")
-    del sys.modules["own_settings"]
-
-
-@pytest.mark.parametrize("callable_", ["own.above", "lambda x: x > own.LEVEL", "lambda x: own.above(x)"])
-def test_a_setting_that_the_workers_would_not_have_is_refused(own_module, callable_):
-    f = eval(callable_, {"__name__": "__main__", "own": own_module})
-    assert f(3)
-    unchanged = bytecode.dumps(frozen(f))
-    own_module.LEVEL = 5
-    changed = bytecode.dumps(frozen(f))
-    cloudpickle.register_pickle_by_value(own_module)
-    by_value = bytecode.dumps(frozen(f))
-    cloudpickle.unregister_pickle_by_value(own_module)
-    assert not pickle.loads(changed)(3)
-    del sys.modules["own_settings"]  # As on a worker, it is imported afresh.
-    assert pickle.loads(unchanged)(3) and not pickle.loads(by_value)(3)
-    with pytest.raises(ValueError, match=r"own_settings\.LEVEL was 5 .* but is 1"):
-        pickle.loads(changed)
-
-
 @pytest.mark.parametrize("has_changed", [False, True])
 def test_two_functions_that_saw_one_version_of_a_class_share_it(has_changed):
     script = {"__name__": "__main__", "level": 10}
@@ -165,44 +135,57 @@ def test_two_functions_that_saw_one_version_of_a_class_share_it(has_changed):
     assert isinstance(make(), script["Counter"]) != has_changed
 
 
-@pytest.mark.xfail(strict=True, reason="bug 1123")
-def test_a_class_stays_one_when_a_variable_of_its_method_changes_between_two_calls():
-    script = {"__name__": "__main__", "level": 10}
-    exec(f"{SCRIPT}\ndef make(): return Counter()\ndef test(x): return isinstance(x, Counter)", script)
-    make = frozen(script["make"])
-    script["level"] = 50
-    make, test = (pickle.loads(bytecode.dumps(each)) for each in (make, frozen(script["test"])))
-    assert test(make())
+CLASSES = """import dataclasses, enum
+level = 1
+
+@dataclasses.dataclass
+class Peak:
+    height: int
+    def is_hot(self): return self.height > level
+    def text(self): return describe(self)
+
+class Mode(enum.Enum):
+    HIGH = 1
+    def is_hot(self): return self.value > level
+
+class Event:
+    made = 0
+    def __init__(self): Event.made += 1
+
+class Regime:
+    kinds = {}
+    def __init_subclass__(cls): Regime.kinds[cls.__name__] = cls
+
+class Quiet(Regime): pass
+"""
 
 
+@pytest.mark.parametrize("call", ["apply", "map"])
 @pytest.mark.parametrize(
-    "text",
+    ("made", "between", "test"),
     [
-        "TABLE = {0: None}\nTABLE[1] = lambda: 1\ndef f(): return len(TABLE)",
-        "TABLE = {0: None}\ndef fill(table): table[1] = f\ndef f(): return len(TABLE)\nfill(TABLE)",
-        "MEMO = {0: 1}\ndef f(): return MEMO.setdefault(1, 2)",
-        "MEMO = {0: {}}\ndef f(): return MEMO[0].setdefault(1, 2)",
-        "MEMO = {0: {}}\ndef f():\n    MEMO[0][1] = 2\n    return MEMO[0][1]",
-        "MEMO = {0: {}}\ndef f(): return MEMO.get(0).setdefault(1, 2)",
+        ("Peak(2)", "level = 5", "x == Peak(2) and not x.is_hot()"),
+        ("Peak(2)", "level = 5", "not x.is_hot()"),
+        ("Peak(2)", "def describe(peak): return 'high'", "x == Peak(2) and x.text() == 'high'"),
+        ("{Mode.HIGH: [Peak(2)]}", "level = 5", "x[Mode.HIGH] == [Peak(2)]"),
+        ("Event()", "Event()", "isinstance(x, Event)"),
+        ("Quiet()", "class Bursting(Regime): pass", "isinstance(x, Regime) and type(x) is Quiet"),
     ],
 )
-def test_a_table_that_a_module_fills_itself_is_no_setting(text, tmp_path, monkeypatch):
-    (tmp_path / "own_table.py").write_text(text)
-    monkeypatch.syspath_prepend(tmp_path)
-    f = import_module("own_table").f
-    assert f() == 2
-    sent = bytecode.dumps(frozen(f))
-    del sys.modules["own_table"]
-    assert pickle.loads(sent)() == 2
-    del sys.modules["own_table"]
+def test_a_class_stays_one_when_it_changes_between_two_calls(call, made, between, test):
+    exec(CLASSES, script := {"__name__": "__main__"})
+    objects = SIM["x"].map(dask.delayed(eval(f"lambda x: {made}", script)))
+    exec(between, script)
+    f = eval(f"lambda x: {test}", script)
+    passed = objects.apply(f, shape=(), dtype=bool) if call == "apply" else objects.map(dask.delayed(f))
+    script["level"] = -1
+    assert list(SIM.values(passed)) == [True]
 
 
-@pytest.mark.xfail(strict=True, reason="bug 813")
-def test_a_computed_setting_reaches_the_workers_or_is_refused(tmp_path, monkeypatch):
-    (tmp_path / "computed.py").write_text("LEVEL = abs(-1)\ndef above(x):\n    return x > LEVEL\n")
-    monkeypatch.syspath_prepend(tmp_path)
-    (module := import_module("computed")).LEVEL = 5
-    sent = bytecode.dumps(frozen(module.above))
-    del sys.modules["computed"]  # As on a worker, it is imported afresh.
-    with suppress(ValueError):
-        assert not pickle.loads(sent)(3)
+def test_a_loop_over_thresholds_gives_each_object_its_own():
+    exec(CLASSES, script := {"__name__": "__main__"})
+    make, test = (eval(f"lambda x: {text}", script) for text in ("Peak(20)", "x.is_hot()"))
+    count = 0
+    for script["level"] in LEVELS:
+        count = count + SIM["x"].map(dask.delayed(make)).apply(test, shape=(), dtype=int)
+    assert list(SIM.values(count)) == [1]

@@ -23,13 +23,13 @@ from tailrace.graph.api.methods import ArrayMethods
 from tailrace.graph.dask import adapter
 from tailrace.graph.dask.numpy_calls import with_numpy_meanings
 from tailrace.graph.dask.scans import trace_scan
-from tailrace.graph.dask.tracing import trace_map
+from tailrace.graph.dask.tracing import scopes_behind, trace_map
 from tailrace.graph.ir import history, precision
 from tailrace.graph.ir.expressions import Expression
 from tailrace.graph.ir.fields import TIME, Source
 from tailrace.graph.ir.gather import Applied
 from tailrace.graph.rules import calls, foreign, indexing, labelling, trials
-from tailrace.graph.rules.freezing import frozen
+from tailrace.graph.rules.freezing import Scope, frozen
 from tailrace.graph.rules.labelling import Axis
 from tailrace.graph.rules.timeline import USE_LAG, Timeline, combine
 from tailrace.protocol.arrays.declaration import Layout
@@ -76,7 +76,8 @@ class VirtualArray(ArrayMethods, Labelled):
         # by default, since it is a claim about `f` that we can only sample. Turn it on for a function such as
         # `scipy.special.erf`. See journal/one-graph-for-all-steps.md.
         if elementwise:
-            safe = partial(guards.call_on_copies, frozen(f)) if foreign.is_foreign(f) else frozen(f)
+            copy = Scope([f], []).around(frozen(f))
+            safe = partial(guards.call_on_copies, copy) if foreign.is_foreign(f) else copy
             result = dispatch.apply_elementwise(safe, self, *others)
             return result.altered(step=trials.checked(result.expression, foreign.is_analysts(f)))
         steps, timeline = _unwrap([self, *others])
@@ -111,7 +112,8 @@ class VirtualArray(ArrayMethods, Labelled):
         steps, timeline = _unwrap([self, *others])
         skeleton, arguments = nested.split(steps, Expression)
         dtype = precision.number_type(dtype)
-        call = partial(guards.call_on_steps, frozen(f), frozen(skeleton), lengths, dtype)
+        copy = Scope([f, skeleton], scopes_behind(arguments)).around(frozen(f))
+        call = partial(guards.call_on_steps, copy, frozen(skeleton), lengths, dtype)
         return VirtualArray(Applied(call, arguments, lengths, dtype).view(), timeline)
 
     @public_call

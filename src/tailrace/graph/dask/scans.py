@@ -30,15 +30,17 @@ class State(Shaped):
     """One array or object of a scan's state, as it is before the step."""
 
     stateful = True
+    trace: Trace
+    """That of its initial value."""
     updates: Trace
 
     def __init__(self, initials: Trace, number: int, warmup: Warmup) -> None:
-        self._initials, self._number, self.warmup = initials, number, warmup
+        self.trace, self._number, self.warmup = initials, number, warmup
         self.shape_like(initials.collections[number])
 
     def build(self, graph: Graph, region: Region, lag: int) -> Task:
         position = self.locate(region)
-        first = self._initials.task(graph, self._number, position, 0)
+        first = self.trace.task(graph, self._number, position, 0)
         formula = _deferred(first, {})
         return graph.carry(
             formula or (INPUT, 0),

@@ -1,7 +1,7 @@
 """Runs an analyst's Dask code once, on stand-ins for one step, and turns its graph into tasks."""
 
 import operator
-from collections.abc import Callable, Hashable, Iterator, Sequence
+from collections.abc import Callable, Hashable, Iterable, Iterator, Sequence
 from contextlib import contextmanager
 from copy import copy
 from dataclasses import dataclass
@@ -29,9 +29,10 @@ from tailrace.graph.dask.chunks import Hinted
 from tailrace.graph.ir.expressions import Expression, Field, Region, cells, widest
 from tailrace.graph.ir.fields import Derived, summary_task
 from tailrace.graph.ir.lowering import compute
+from tailrace.graph.ir.subexpressions import inputs_of
 from tailrace.graph.ir.tasks import Graph, Task, without_collecting
 from tailrace.graph.rules import foreign
-from tailrace.graph.rules.freezing import frozen
+from tailrace.graph.rules.freezing import Scope, frozen
 
 LAZY = (da.Array, Delayed)
 MIN_AUTO_CHUNK_BYTES = 4 << 20
@@ -134,10 +135,6 @@ class _Call(NamedTuple):
     """Set if all that the call does is to slice its one input."""
     is_analysts: bool = False
 
-    @property
-    def evaluate(self) -> Callable[..., Any]:
-        return guards.evaluate_on_copies if self.foreign else evaluate
-
 
 class Trace:
     """The Dask graph behind some collections, as it is now."""
@@ -151,6 +148,10 @@ class Trace:
         self.repeats = not any(isinstance(call, _Call) and call.is_analysts for call in self._calls.values())
         """Whether its tasks are sure to give the same values if they run again."""
         self._constants: dict[Hashable, Any] = {}
+        given = [call.expression for call in self._calls.values() if isinstance(call, _StandIn)]
+        makes_objects = any(isinstance(each, Delayed) for each in self.collections)
+        self.scope = Scope(reader.analysts, scopes_behind(given), makes_objects)
+        self._evaluators = self.scope.around(evaluate), self.scope.around(guards.evaluate_on_copies)
 
     @cached_property
     def is_foreign(self) -> bool:
@@ -220,14 +221,15 @@ class Trace:
         return self._constants[key]
 
     def _add(self, graph: Graph, key: Hashable, call: _Call, inputs: list[Task]) -> Task:
+        evaluator = self._evaluators[call.foreign]
         if call.hint and call.hint.merges:
-            merge = partial(_merge, call.evaluate, call.formula[1])
+            merge = partial(_merge, evaluator, call.formula[1])
             return graph.add(CALL, (merge,), graph.narrow(merge, inputs, call.hint.nbytes), call.hint.nbytes)
         nbytes = call.hint.nbytes if call.hint else self._nbytes(key, call)
         if call.cut:
             return graph.add(CALL, (call.cut,), inputs, nbytes)
         turn = sum(n for n in key if isinstance(n, int)) if isinstance(key, tuple) else 0
-        task = graph.add(CALL, (call.evaluate, call.formula), inputs, nbytes, turn=turn)
+        task = graph.add(CALL, (evaluator, call.formula), inputs, nbytes, turn=turn)
         if call.is_analysts and not call.foreign:
             graph.uncopied.add(task)
         return task
@@ -252,6 +254,16 @@ class Trace:
         return size and prod(size[0]) * size[1]
 
 
+def scopes_behind(expressions: Iterable[Expression]) -> list[Scope]:
+    """Those of the calls that have made the Python objects among the expressions."""
+    found, stack = {}, [view.field for x in expressions for view in x.views]
+    while stack:
+        if (field := stack.pop()).opaque and field not in found:
+            found[field] = trace = getattr(field, "trace", None)
+            stack += [] if trace else inputs_of(field)
+    return [trace.scope for trace in found.values() if trace]
+
+
 def _cut_of(formula: Formula) -> tuple[slice, ...] | None:
     if formula[0] != APPLY or formula[3]:
         return None
@@ -272,6 +284,8 @@ class _Reader:
     def __init__(self) -> None:
         self._seen: dict[int, tuple[Any, bool, bool]] = {}
         self._cuts: dict[Hashable, Formula] = {}
+        self.analysts: list[Any] = []
+        """The values so far that hold code of the analyst's."""
 
     def read(self, node: GraphNode | adapter.Slicing) -> _Call | _StandIn:
         if isinstance(node, DaskTask) and isinstance(node.func, _StandIn):
@@ -317,6 +331,7 @@ class _Reader:
                 own and foreign.needs_copies(value),
                 own and foreign.is_analysts(value),
             )
+            self.analysts += [value] if self._seen[id(value)][2] else []
         kept, needs_copies, is_analysts = self._seen[id(value)]
         self._foreign |= needs_copies
         self._is_analysts |= is_analysts

@@ -10,7 +10,8 @@ import builtins
 import dis
 import io
 import pickle
-from collections.abc import Callable
+from collections.abc import Callable, Iterable, Sequence
+from contextlib import suppress
 from dataclasses import dataclass
 from functools import lru_cache
 from types import CellType, CodeType, FunctionType
@@ -19,11 +20,12 @@ from weakref import WeakKeyDictionary, WeakSet
 
 import numpy as np
 
-from tailrace.executor import namespaces
+from tailrace.executor import namespaces, scopes
 from tailrace.executor.kernels.elementwise import same
 from tailrace.graph.rules.axis_arrays import AxisArray
 from tailrace.graph.rules.foreign import sent
-from tailrace.graph.rules.settings import with_settings
+from tailrace.graph.rules.reach import Reach, travels_by_name
+from tailrace.graph.rules.settings import settings_of
 
 _EARLIER_VERSIONS: WeakKeyDictionary[type, dict[bytes, type]] = WeakKeyDictionary()
 """By their descriptions: the classes that stand for a script's class as it was."""
@@ -34,7 +36,54 @@ _BLANK_CLASSES: WeakSet[type] = WeakSet()
 def frozen(value: Any) -> Any:
     """A deep copy. One that holds a script's class is wrapped until it is pickled, and can only be called."""
     written = _Pickled(value, _shared_class)
-    return with_settings(_WithClasses(value, written) if written.classes else written.load(), value)
+    return _WithClasses(value, written) if written.classes else written.load()
+
+
+class Scope:
+    """What a call's functions need beside their copies: settings in modules, and the present classes.
+
+    The objects from earlier calls get their classes as this call sees them, so that `isinstance` holds.
+    """
+
+    def __init__(
+        self, values: Iterable[Any], earlier: Sequence["Scope"], makes_objects: bool = False
+    ) -> None:
+        """`earlier` has the scopes of the calls whose objects this one is given."""
+        reach = Reach([*values, *(kind for each in earlier for kind in each._classes)])
+        self._classes: list[type] = list(reach.classes)
+        self._settings = settings_of(reach, frozen)
+        self._versions: dict[tuple[type, bytes], Any] = {}
+        """By a class and its description: a copy of each version that the call's objects may belong to."""
+        for each in earlier:
+            self._versions |= each._versions
+        before, present = dict(self._versions), {}
+        for kind in reach.classes if makes_objects else {kind for kind, _ in before}:
+            with suppress(Exception):  # A class that cannot be pickled has no objects on the workers.
+                if not travels_by_name(kind):
+                    present[kind] = self._versions.setdefault((kind, _description(kind)), frozen(kind))
+        self._successors = [
+            (old, present[kind]) for (kind, _), old in before.items() if present.get(kind, old) is not old
+        ]
+
+    def around(self, function: Callable[..., Any]) -> Callable[..., Any]:
+        if not (self._settings or self._successors):
+            return function
+        return _InScope(function, self._settings, self._successors)
+
+
+@dataclass(eq=False)
+class _InScope:
+    """Until it is pickled it is called only for trials, at a time when the variables are as it has them."""
+
+    function: Callable[..., Any]
+    settings: list[scopes.Setting]
+    successors: list[tuple[Any, Any]]
+
+    def __call__(self, *arguments: Any) -> Any:
+        return self.function(*arguments)
+
+    def __reduce__(self) -> Any:
+        return scopes.scoped, (self.function, self.settings, self.successors)
 
 
 def is_unfinished(function: FunctionType) -> bool:

@@ -1,157 +1,236 @@
-"""Notices a setting that the analyst has changed in a module of their own, as in `settings.LEVEL = 5`.
+"""Finds what the analyst has changed in a module of their own, as in `helper.GAIN = 2`, to send it along.
 
-Such a module travels by name, so the workers would import it afresh and compute with the value in its file.
-A setting is a variable that the file gives one literal value, and that none of the file's code changes.
+Such a module travels by name, so the workers import it afresh. A setting is a variable that a call can reach,
+and whose value is not the one that an import gives it. To learn that value, another process imports the
+module. All other variables are left to the workers: tables that an import builds, locks, their host's name.
 """
 
-import ast
-import gc
+import pickle
+import subprocess
 import sys
-from collections import Counter
-from collections.abc import Iterator
-from contextlib import suppress
-from dataclasses import dataclass
-from functools import cache
-from importlib import import_module
-from pathlib import Path
-from types import CodeType, FunctionType, ModuleType
-from typing import Any
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
+from contextvars import ContextVar
+from functools import partial
+from tempfile import NamedTemporaryFile
+from types import FunctionType, ModuleType
+from typing import Any, TypeAlias
 
-import cloudpickle
+import numpy as np
 
-_CHANGING = {"add", "append", "clear", "discard", "extend", "insert", "pop", "remove", "setdefault", "update"}
-"""The methods by which a module fills a table or a memo of its own."""
+from tailrace.executor import bytecode, scopes, variables
+from tailrace.executor.kernels.elementwise import same
+from tailrace.executor.own_modules import OwnModules
+from tailrace.executor.scopes import Setting
+from tailrace.executor.variables import UNSET, Fingerprint, Path, Variable, fingerprint
+from tailrace.graph.rules.module_texts import ModuleText
+from tailrace.graph.rules.reach import Reach, is_own
 
+IMPORT_S = 60
+UNCOMPARED_BYTES = 16 << 20
+"""Where no fresh import tells which variables have changed, all up to this size are taken along."""
+_REPORT = """import sys
+_, name, file, *sys.path[:] = sys.argv
+from tailrace.executor.variables import report
+report(name, file)"""
+_STAYS_HERE = ContextVar("stays_here", default=False)
 
-def with_settings(copy: Any, value: Any) -> Any:
-    """`copy`, or a callable wrapper of it that fails to load where the settings behind `value` are others."""
-    modules, names = _reached(value)
-    changed = [
-        (module.__name__, name, repr(vars(module).get(name)))
-        for module in modules
-        for name, in_file in _settings_of(module).items()
-        if name in names and _differs(vars(module).get(name), in_file)
-    ]
-    return _WithSettings(copy, changed) if changed else copy
-
-
-def _differs(value: Any, written: str) -> bool:
-    """Compares by value, since the text of a set or of a function differs between processes."""
-    text = repr(value)
-    with suppress(ValueError, SyntaxError):
-        return bool(ast.literal_eval(text) != ast.literal_eval(written))
-    return text != written and " at 0x" not in text
+_Import: TypeAlias = dict[Variable, Fingerprint]
 
 
-@dataclass
-class _WithSettings:
-    value: Any
-    changed: list[tuple[str, str, str]]
+class _Known:
+    """What is known of a module, until it is reloaded."""
 
-    def __call__(self, *args: Any, **keywords: Any) -> Any:
-        return self.value(*args, **keywords)
-
-    def __reduce__(self) -> Any:
-        return _checked, (self.value, self.changed)
+    def __init__(self, module: ModuleType) -> None:
+        self.spec, self.text = module.__spec__, ModuleText(module)
+        self.imports: list[_Import | None] = []
+        """The variables after each fresh import, or None if that failed."""
 
 
-def _checked(value: Any, changed: list[tuple[str, str, str]]) -> Any:
-    for module, name, written in changed:
-        if _differs(here := getattr(import_module(module), name, None), written):
-            raise ValueError(
-                f"{module}.{name} was {written:.80} when the call was written, but is {here!r:.80} where it "
-                f"runs: pass it as an argument, or first call cloudpickle.register_pickle_by_value({module})"
-            )
-    return value
+_KNOWN: dict[str, _Known] = {}
 
 
-def _reached(value: Any) -> tuple[list[ModuleType], set[str]]:
-    """The analyst's modules behind a value that travel by name, and the names that their functions use."""
-    modules: dict[ModuleType, None] = {}
-    names: set[str] = set()
-    seen, stack = set(), [value]
-    while stack:
-        item = stack.pop()
-        if id(item) not in seen:
-            seen.add(id(item))
-            if not isinstance(item, ModuleType | FunctionType | type):
-                stack += [type(item), *gc.get_referents(item)]
-            elif isinstance(item, ModuleType):
-                modules |= {item: None} if _is_own(item) else {}
-            elif (home := sys.modules.get(item.__module__)) is None or _is_own(home):
-                modules |= {home: None} if home else {}
-                stack += _parts(item, names)
-        if not stack:  # Only now is it known which of the modules' variables are used.
-            used = (vars(module)[name] for module in modules for name in names & vars(module).keys())
-            stack = [each for each in used if id(each) not in seen]
-    by_value = tuple(f"{name}." for name in ("__main__", *cloudpickle.list_registry_pickle_by_value()))
-    imported = (each for each in modules if sys.modules.get(each.__name__) is each)
-    return [each for each in imported if not f"{each.__name__}.".startswith(by_value)], names
+def _known(name: str) -> _Known:
+    if name not in _KNOWN or _KNOWN[name].spec is not sys.modules[name].__spec__:
+        _KNOWN[name] = _Known(sys.modules[name])
+    return _KNOWN[name]
 
 
-def _parts(item: FunctionType | type, names: set[str]) -> list[Any]:
-    """What a function or a class refers to. The names that a function uses are added to `names`."""
-    if isinstance(item, type):
-        return [*vars(item).values(), *item.__bases__]
-    names.update(own := set(_names_in(item.__code__)))
-    variables = [item.__globals__[name] for name in own if name in item.__globals__]
-    return [*variables, item.__closure__, item.__defaults__]
-
-
-def _names_in(code: CodeType) -> Iterator[str]:
-    yield from code.co_names
-    for inner in code.co_consts:
-        if isinstance(inner, CodeType):
-            yield from _names_in(inner)
-
-
-@cache
-def _is_own(module: ModuleType) -> bool:
-    package, file = module.__name__.partition(".")[0], vars(module).get("__file__") or ""
-    if package in ("tailrace", *sys.stdlib_module_names) and package != "__main__":
-        return False
-    return package == "__main__" or (
-        file.endswith(".py") and {"site-packages", "dist-packages"}.isdisjoint(Path(file).parts)
-    )
-
-
-@cache
-def _settings_of(module: ModuleType) -> dict[str, str]:
-    """By name, the `repr` of each value in the file. An empty container is a cache, and no setting."""
+@contextmanager
+def staying_here() -> Iterator[None]:
+    """The calls of this block will run in this process, whose modules may have changed again by then."""
+    token = _STAYS_HERE.set(True)
     try:
-        tree = ast.parse(Path(module.__file__ or "").read_bytes())
-    except (OSError, SyntaxError):
-        return {}
-    nodes = list(ast.walk(tree))
-    stores = Counter(x.id for x in nodes if isinstance(x, ast.Name) and isinstance(x.ctx, ast.Store))
-    assigned = {name for x in nodes if isinstance(x, ast.Global) for name in x.names}
-    assigned.update(filter(None, map(_changed_by, nodes)))
-    settings = {}
-    for statement in tree.body:
-        match statement:
-            case ast.Assign([ast.Name(name)], given) | ast.AnnAssign(ast.Name(name), _, ast.expr() as given):
-                with suppress(ValueError, TypeError):
-                    value = ast.literal_eval(given)
-                    if stores[name] == 1 and name not in assigned and value not in ([], {}, set()):
-                        settings[name] = repr(value)
-    return settings
+        yield
+    finally:
+        _STAYS_HERE.reset(token)
 
 
-def _changed_by(node: ast.AST) -> str | None:
-    """The variable whose contents the node changes, if any."""
-    match node:
-        case ast.Subscript(value=whole, ctx=ast.Store() | ast.Del()):
-            return _holder_of(whole)
-        case ast.Attribute(value=whole, attr=method) if method in _CHANGING:
-            return _holder_of(whole)
-    return None
+def settings_of(reach: Reach, copy: Callable[[Any], Any]) -> list[Setting]:
+    """`copy` takes a value as it is now."""
+    memos = Memos(reach)
+    found = [
+        Setting(variable, fingerprint(value), partial(same, copy(value)))
+        for variable, value in installed_settings(reach).items()
+    ]
+    for variable in sorted(reach.variables):
+        value = variable.get()
+        if not is_own(sys.modules[variable.module]) or memos.cover(variable, ()):
+            continue
+        if _is_code(variable, value) or _is_a_librarys(variable, value):
+            continue
+        now = fingerprint(value)
+        if (fresh := _fresh(variable, 0)) is None:
+            with suppress(Exception):  # Pickling runs the analyst's code, which may raise anything.
+                if now.size_bytes <= UNCOMPARED_BYTES:
+                    found.append(Setting(variable, now, partial(pickle.loads, bytecode.dumps(value))))
+            continue
+        changed = {path for path in _differences(now.parts, fresh) if not memos.cover(variable, path)}
+        # What differs between two imports is nobody's setting: a start time, or a generator without a seed.
+        if changed and changed - _differences(fresh, _fresh(variable, 1, fresh) or {}):
+            found += _sent(variable, value, now, changed, copy)
+    return found
 
 
-def _holder_of(part: ast.expr) -> str | None:
-    """The variable that an expression such as `TABLE[1].get(2)` reaches into."""
-    match part:
-        case ast.Name(name):
-            return name
-        case ast.Subscript(value=whole) | ast.Attribute(value=whole) | ast.Call(func=whole):
-            return _holder_of(whole)
-    return None
+def installed_settings(reach: Reach) -> dict[Variable, Any]:
+    """A small installed package may be anybody's, so only public variables count that hold literals."""
+    found = {}
+    for variable in sorted(reach.variables):
+        if not (variable.name.startswith("_") or is_own(sys.modules[variable.module])):
+            value, written = variable.get(), _literal_of(variable)
+            if written is not UNSET and _is_data(value) and fingerprint(value) != fingerprint(written):
+                found[variable] = value
+    memos = Memos(reach) if found else None
+    return {variable: value for variable, value in found.items() if memos and not memos.cover(variable, ())}
+
+
+def _is_data(value: Any) -> bool:
+    if type(value) in (list, tuple, set, dict):
+        return all(map(_is_data, value.items() if type(value) is dict else value))
+    return _is_immutable(value) or isinstance(value, np.ndarray | np.generic)
+
+
+def _sent(
+    variable: Variable, value: Any, now: Fingerprint, changed: set[Path], copy: Callable[[Any], Any]
+) -> list[Setting]:
+    """A pool or a library's handle changes as it is used. It cannot be sent, so the workers keep theirs."""
+    try:
+        return [Setting(variable, now, partial(same, copy(value)))]
+    except Exception as error:  # Pickling runs the analyst's code, which may raise anything.
+        if (literal := _literal_of(variable)) is not UNSET:
+            return [Setting(variable, now, partial(scopes.made_here, variable, literal, str(error)))]
+    found, owner = [], f"{variable.owner}.{variable.name}".lstrip(".")
+    for step in sorted({path[0] for path in changed if path and path[0].startswith(".")}):
+        with suppress(Exception):
+            part = (inner := Variable(variable.module, owner, step[1:])).get()
+            if part is not UNSET and not step.startswith("._"):
+                found.append(Setting(inner, fingerprint(part), partial(same, copy(part))))
+    return found
+
+
+def _differences(one: dict[Path, bytes], other: dict[Path, bytes]) -> set[Path]:
+    return {path for path in one.keys() | other.keys() if one.get(path) != other.get(path)}
+
+
+def _is_code(variable: Variable, value: Any) -> bool:
+    """Whether it is a module, function, class or method under the name that it was defined with."""
+    if issubclass(type(value), ModuleType):
+        return variable.name in value.__name__.split(".")
+    if variable.name in variables.DEFAULTS:
+        return _is_immutable(tuple(value.values()) if isinstance(value, dict) else value)
+    if variable.owner and hasattr(type(value), "__get__") and type(value) is not FunctionType:
+        return True
+    return variables.is_found_by_name(value) and value.__qualname__.rpartition(".")[2] == variable.name
+
+
+def is_fixed(variable: Variable) -> bool:
+    """Whether its value can only be replaced, and not be changed in place."""
+    return _is_immutable(value := variable.get()) or _is_code(variable, value)
+
+
+def _is_immutable(value: Any) -> bool:
+    plain = (type(None), bool, int, float, complex, str, bytes)
+    return type(value) in plain or (type(value) is tuple and all(map(_is_immutable, value)))
+
+
+def _literal_of(variable: Variable) -> Any:
+    return UNSET if variable.owner else _known(variable.module).text.literals.get(variable.name, UNSET)
+
+
+def _is_a_librarys(variable: Variable, value: Any) -> bool:
+    """Whether it is what a line such as `from os import environ` has put there."""
+    source, name = _known(variable.module).text.imported.get(variable.name, ("", ""))
+    library = sys.modules.get(source)
+    if not library or is_own(library):
+        return False
+    return (getattr(library, name, UNSET) if name else library) is value
+
+
+class Memos:
+    """What the reached functions keep for themselves. The workers' functions fill their own."""
+
+    def __init__(self, reach: Reach) -> None:
+        self._paths: set[Path] = set()
+        self._attributes = {f".{name}" for name in reach.cached}
+        for function in reach.functions if reach.variables else ():
+            module, name = function.__globals__.get("__name__"), function.__code__.co_name
+            is_called = "." not in function.__qualname__ or name in reach.names or name == "__call__"
+            if is_called and name != "__init__" and module != "__main__" and module in sys.modules:
+                for root, *steps in _known(module).text.memos[name]:
+                    if root in ("self", "cls"):
+                        self._attributes.add(steps[0])
+                    elif steps and isinstance(other := function.__globals__.get(root), ModuleType):
+                        self._paths.add((other.__name__, steps[0][1:], *steps[1:]))
+                    else:
+                        self._paths.add((module, root, *steps))
+
+    def cover(self, variable: Variable, inner: Path) -> bool:
+        module, owner, name = variable
+        path = (module, owner, f".{name}", *inner) if owner else (module, name, *inner)
+        return any(path[: len(each)] == each for each in self._paths) or not self._attributes.isdisjoint(path)
+
+
+def _fresh(
+    variable: Variable, number: int, otherwise: dict[Path, bytes] | None = None
+) -> dict[Path, bytes] | None:
+    """The variable's fingerprint after its module's fresh import of that number."""
+    if _STAYS_HERE.get() or variables.is_importing_afresh:
+        return None
+    if _is_immutable(literal := _literal_of(variable)):  # So a module of constants needs no other process.
+        return fingerprint(literal).parts
+    if len(imports := _known(variable.module).imports) == number:
+        for name, found in _import_afresh(variable.module).items():
+            if name in sys.modules and len(_known(name).imports) == number:
+                _known(name).imports.append(found)
+    if (found := imports[number]) is None:
+        return otherwise
+    return found[variable].parts if variable in found else {}
+
+
+def _import_afresh(name: str) -> dict[str, _Import | None]:
+    texts = [each for each in reversed(sys.meta_path) if isinstance(each, OwnModules)]
+    with NamedTemporaryFile() as file, suppress(OSError, EOFError, subprocess.SubprocessError):
+        subprocess.run(
+            [sys.executable, "-P", "-c", _REPORT, name, file.name, *sys.path],
+            input=pickle.dumps((sys.argv, texts)),
+            stdout=subprocess.DEVNULL,
+            stderr=subprocess.DEVNULL,
+            timeout=IMPORT_S,
+            check=True,
+        )
+        return dict(pickle.load(file))
+    return {name: None}
+
+
+def note_as_imported(name: str, settings: list[Variable]) -> None:
+    """A module that this process has just imported needs no other.
+
+    The `settings` count as changed though they may be in place, as when another module's import makes them.
+    """
+    found = variables.fingerprints_of(sys.modules[name])
+    _known(name).imports = [{key: each for key, each in found.items() if key not in settings}] * 2
+
+
+def is_as_imported(name: str) -> bool:
+    """False also if that is not known."""
+    return name in sys.modules and variables.fingerprints_of(sys.modules[name]) in _known(name).imports

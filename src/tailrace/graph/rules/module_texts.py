@@ -1,0 +1,111 @@
+"""What the text of a module tells about its variables: which are plain numbers, and which are memos."""
+
+import ast
+import inspect
+from collections import Counter, defaultdict
+from collections.abc import Iterator
+from contextlib import suppress
+from types import ModuleType
+from typing import Any
+
+from tailrace.executor.variables import Path
+
+_GROWING = {"add", "append", "appendleft", "extend", "insert", "pop", "popitem", "remove", "setdefault"}
+"""The methods whose outcome depends on what a container held before."""
+_CHANGING = {*_GROWING, "clear", "discard", "update"}
+
+
+class ModuleText:
+    def __init__(self, module: ModuleType) -> None:
+        self._tree = ast.Module([], [])
+        with suppress(OSError, SyntaxError, TypeError, ValueError):
+            self._tree = ast.parse(inspect.getsource(module))
+        self.literals = dict(self._literals())
+        """The variables that importing the module assigns just once, and with a literal."""
+        self.imported = dict(self._imported())
+        """The variables that imports make, each with its module, and its name there if it has one."""
+        self.memos: dict[str, set[Path]] = defaultdict(set)
+        """By a function's name: what it keeps for itself. A path starts at a global variable or `self`."""
+        for node in ast.walk(self._tree):
+            if isinstance(node, ast.FunctionDef):
+                self.memos[node.name] |= _memos_of(node)
+
+    def _imported(self) -> Iterator[tuple[str, tuple[str, str]]]:
+        for node in ast.walk(self._tree):
+            match node:
+                case ast.Import(names):
+                    yield from ((each.asname, (each.name, "")) for each in names if each.asname)
+                case ast.ImportFrom(str(module), names, 0):
+                    yield from ((each.asname or each.name, (module, each.name)) for each in names)
+
+    def _literals(self) -> Iterator[tuple[str, Any]]:
+        stores: Counter[str] = Counter()
+        for node in ast.walk(self._tree):
+            match node:
+                case ast.Name(name, ast.Store()) | ast.alias(name, None) | ast.alias(_, str(name)):
+                    stores[name] += 1
+        for statement in self._tree.body:
+            match statement:
+                case ast.Assign([ast.Name(name)], given) | ast.AnnAssign(
+                    ast.Name(name), _, ast.expr() as given
+                ):
+                    with suppress(ValueError, TypeError):
+                        if stores[name] == 1 and not stores["*"]:
+                            yield name, ast.literal_eval(given)
+
+
+def _memos_of(function: ast.FunctionDef) -> set[Path]:
+    """All that a function writes, unless it only stores what it is given, as `configure(gain)` does."""
+    nodes = list(ast.walk(function))
+    parameters = {each.arg for each in nodes if isinstance(each, ast.arg)}
+    declared = {name for each in nodes if isinstance(each, ast.Global) for name in each.names}
+    assigned = {each.id for each in nodes if isinstance(each, ast.Name) and isinstance(each.ctx, ast.Store)}
+    local = (assigned | parameters) - declared - {"self", "cls"}
+    writes = [
+        (path, target, grows)
+        for target, grows in _writes(nodes)
+        if (path := _path_of(target)) and path[0] not in local
+    ]
+    in_targets = {each for _, target, _ in writes for each in ast.walk(target)}
+    reads = [
+        (path, each.lineno)
+        for each in nodes
+        if isinstance(each, ast.expr) and each not in in_targets and (path := _path_of(each))
+    ]
+
+    def is_read_first(written: Path, line: int) -> bool:
+        variable = written[: 2 if written[0] in ("self", "cls") else 1]
+        return any(path == variable and at <= line for path, at in reads)
+
+    keeps_state = not parameters - {"self", "cls"} or any(
+        grows or is_read_first(path, target.lineno) for path, target, grows in writes
+    )
+    return {path for path, _, _ in writes if keeps_state and path not in (("self",), ("cls",))}
+
+
+def _writes(nodes: list[ast.AST]) -> Iterator[tuple[ast.expr, bool]]:
+    """Each expression that is changed, and whether its new value builds on the old."""
+    for node in nodes:
+        match node:
+            case ast.AugAssign(target):
+                yield target, True
+            case ast.Name(ctx=ast.Store()) | ast.Attribute(ctx=ast.Store()) | ast.Subscript(ctx=ast.Store()):
+                yield node, False
+            case ast.Call(ast.Attribute(_, "setdefault"), [ast.Constant(str()), *_]):
+                pass  # It gives an option its default, which the analyst may have set.
+            case ast.Call(ast.Attribute(whole, method)) if method in _CHANGING:
+                yield whole, method in _GROWING
+
+
+def _path_of(part: ast.expr) -> Path:
+    """How far the text tells where an expression such as `TABLES["hann"][n]` leads. Empty for a copy."""
+    match part:
+        case ast.Name(name):
+            return (name,)
+        case ast.Attribute(whole, name):
+            return (*path, f".{name}") if (path := _path_of(whole)) else ()
+        case ast.Subscript(whole, ast.Constant(str(key))):
+            return (*path, f"[{key}") if (path := _path_of(whole)) else ()
+        case ast.Subscript(whole) | ast.Call(ast.Attribute(whole, "get" | "setdefault")):
+            return _path_of(whole)
+    return ()
