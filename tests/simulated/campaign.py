@@ -77,6 +77,16 @@ def expected(name, weights, edition):
     return total * int((PLACES**2).sum()) * (edition.gain if name == "changed" else 1)
 
 
+def expected_across(gaps, name, weights, edition):
+    """As `expected`, for weights by step. No lag reaches back over one of the `gaps`."""
+    edges = [0, *(gaps if name == "lagged" else ()), sys.maxsize]
+    parts = [
+        [each for step, each in weights.items() if start <= step < stop] for start, stop in pairwise(edges)
+    ]
+    *earlier, last = (expected(name, part, edition) for part in parts)
+    return None if last is None else last + sum(filter(None, earlier))
+
+
 class HelperProcess(Machine):
     """The production helper process, taking a while over each answer."""
 
@@ -230,6 +240,10 @@ class Campaign:
         self.cluster = Cluster(self.world, rng.randint(2, 4))
         self.counted = {name: {} for name in NAMES}
         """By analysis and step of the history that has survived: the weights that the state then holds."""
+        self.unheard = set()
+        """The steps of that history that were put just before a kill, and never reached the cluster."""
+        self.gaps = set()
+        """The steps at which a run went on after such a step. It says so, and its lags warm up again."""
         self.editions = {}
         """By recipe, oldest first."""
         self.directory, self.path = SimulatedDirectory(self.cluster), None
@@ -337,6 +351,11 @@ class Campaign:
         errors = [attempt.error for each in self.placement.campaigns for attempt in each.attempts]
         assert not any(errors), errors
         jobs = [job for job in self.placement.jobs if job.run == self.placement.run]
+        if counted is self.counted:
+            self.unheard = {step for step in self.unheard if step < first_step}
+            self.gaps = {step for step in self.gaps if step < first_step}
+            self.gaps |= {first_step} if first_step - 1 in self.unheard else set()
+        gaps = sorted(self.gaps) if counted is self.counted else []
         for name, states in counted.items():
             for step in [step for step in states if step >= first_step]:
                 del states[step]
@@ -352,21 +371,24 @@ class Campaign:
                     assert got.status in ("ok", "warmup", "skipped") or "rank" in got.reason, (name, got)
                     if got.status in ("ok", "warmup"):
                         note = job.by_name()[name].past.note
-                        weights = self._held_before(name, got, states, note) | {
+                        weights = self._held_before(name, got, states, note, gaps) | {
                             got.step: run.weights[got.step]
                         }
                         states[got.step] = weights
-                        value = expected(name, [*weights.values()], self.editions[job.campaign])
+                        value = expected_across(gaps, name, weights, self.editions[job.campaign])
                         assert got.value == value, (name, got, note)
                         assert reader.since[got.step] == min(weights), (name, got, note)
+        if counted is self.counted:  # The last analysis asks for every step.
+            self.unheard.update(range(steps[-1] + 1, run.position))
 
-    def _held_before(self, name, got, states, note):
+    def _held_before(self, name, got, states, note, gaps):
         """The weights in the state that a step starts from. Only an edit may drop some, and must say so."""
         is_first_value = name == "lagged" and len(states) == LAG  # It remarks on how its warm-up began.
-        if not got.reason or is_first_value:
+        is_after_gap = any(f"none after step {gap - 1}:" in got.reason for gap in gaps)
+        if not got.reason or is_first_value or (is_after_gap and name not in ("sliced", "changed")):
             return states[max(states)] if states else {}
         was_edited = name in ("sliced", "changed") and len(set(self.editions.values())) > 1
-        assert was_edited or not states, (name, got, note)
+        assert was_edited or not states or is_after_gap, (name, got, note)
         state_version = re.search(r"state after step (\d+), since", got.reason)
         return states[int(state_version[1])] if state_version else {}
 

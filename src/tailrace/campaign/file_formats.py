@@ -40,6 +40,7 @@ class _Run(Struct):
     times: tuple[tuple[int, float], ...] = ()
     arrays: str = ""
     unserved: bool = False
+    launch: str = ""
 
 
 class _Identity(Struct):
@@ -115,7 +116,17 @@ class _Parts(Struct):
 def encode_history(history: History) -> bytes:
     """Folders are stored by their names alone, so that the directory can be moved."""
     runs = [
-        _Run(s.run, s.first_step, s.end, s.follows, s.clock.checkpoints, s.clock.times, s.arrays, s.unserved)
+        _Run(
+            s.run,
+            s.first_step,
+            s.end,
+            s.follows,
+            s.clock.checkpoints,
+            s.clock.times,
+            s.arrays,
+            s.unserved,
+            s.launch,
+        )
         for s in history.segments
     ]
     states = [
@@ -151,6 +162,7 @@ def decode_history(text: bytes, path: Path, read_parts: Callable[[Path], Parts])
             clock=Clock(each.checkpoints, tuple(map(Moment._make, each.times))),
             arrays=each.arrays,
             unserved=each.unserved,
+            launch=each.launch,
         )
         for each in manifest.history.segments
     ]

@@ -20,7 +20,8 @@ def to_keep(history: History, lines: Set[int], room_bytes: int | None) -> list[S
 
     A run that counted from 0 may have forgotten its first step, so the states from before it neither count
     nor go. The states of such a run itself do, once a restart has passed it over. Of the states that were
-    rolled back, only those of `lines` go.
+    rolled back, only those of `lines` go. A state that a run with a wrong first step should have gone on from
+    stays too. Only the run's times show that, so nothing that it supersedes goes until they are known.
     """
     states, stops = _without_passed_ends(history.snapshots), snapshots.surviving(history.segments)
     earlier = {segment.run for segment in lineage.before_latest_start(history.segments)}
@@ -30,8 +31,12 @@ def to_keep(history: History, lines: Set[int], room_bytes: int | None) -> list[S
     def survives(state: Snapshot) -> bool:
         return state.state_version < stops.get(state.run, 0)
 
+    spared = lineage.true_origins(history)
+    for latest in history.segments[-1:]:
+        if not latest.clock.times and all(each.run != latest.run for each in states):
+            spared.update(each for each in states if each.run in stops and not survives(each))
     places: dict[_Place, list[Snapshot]] = defaultdict(list)
-    for state in sorted(states, key=lambda each: each.step):
+    for state in sorted((each for each in states if each not in spared), key=lambda each: each.step):
         if survives(state) or (state.line in lines and state.run not in earlier) or state.run in undone:
             places[state.step, state.run].append(state)
     fixed = _latest(filter(survives, states))

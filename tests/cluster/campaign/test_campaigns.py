@@ -307,6 +307,41 @@ def test_a_simulation_that_outlives_its_cluster_is_not_taken_for_a_rollback(tmp_
             assert notes(client, "edge")["pod"] == "goes on from its state after step 6"
 
 
+def test_a_rollback_counts_though_its_first_cluster_is_replaced_before_it_is_noted(tmp_path):
+    arrays = {"x": tailrace.Block((1,), (0,), (1,), "float64")}
+
+    def mean(arrays):
+        return {"mean": tailrace.time_average(arrays["x"])[:, 0]}
+
+    def put(bridge, value):
+        assert bridge.wait_for_analysis(60)
+        assert bridge.put({"x": np.full(1, value)}, checkpoint=True).wait(60) == "accepted"
+
+    with tailrace.LocalCluster(workers=1) as cluster, tailrace.Client(cluster.address) as client:
+        job = client.submit(mean, "edge")
+        with tailrace.Bridge(cluster.address, rank=0, size=1, arrays=arrays) as bridge:
+            put(bridge, 1.0)
+            put(bridge, np.nan)
+        assert len(list(job.runs()[0].results("mean", timeout=60))) == 2
+        job.save(tmp_path)
+    with (
+        tailrace.LocalCluster(workers=1) as cluster,
+        tailrace.Bridge(cluster.address, rank=0, size=1, arrays=arrays, first_step=1) as bridge,
+    ):
+        with tailrace.Client(cluster.address) as client:
+            client.submit({"x": client.array("x")})
+            put(bridge, 1.0)
+            put(bridge, 1.0)
+        cluster.workers[0].kill()
+        cluster.restart_scheduler()
+        cluster.add_worker()
+        with tailrace.Client(cluster.address) as client:
+            job = client.submit(mean, "edge", resume=tmp_path)
+            put(bridge, 1.0)
+            result = next(each for each in job.results("mean", timeout=60) if each.status == "ok")
+    assert (result.value, result.since) == (1, 0) and "left out" in result.reason
+
+
 @pytest.mark.parametrize("fault", ["none", "worker"])
 def test_an_average_begins_afresh_when_a_restart_has_a_new_clock(fault):
     """A step's value is its number. Step 2 has a stray time, and the new clock passes the old one."""

@@ -9,6 +9,7 @@ from pathlib import Path
 import dask.array as da
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 import tailrace
 from tailrace.campaign import files, recipes, retention
@@ -207,6 +208,30 @@ def test_a_run_that_forgot_its_first_step_thins_only_its_own_states():
     assert retention.to_keep(again, {3}, 3000) == kept
     undone = History([Segment("a", 0, 30), Segment("b", 0, 50), Segment("c", 30, 35, "a")], kept)
     assert retention.to_keep(undone, {1}, 3000) == old
+
+
+def timed_states(run, steps, shift=0):
+    return [replace(saved(run, step), times=snapshots.Times(0, step - 1 + shift)) for step in steps]
+
+
+@pytest.mark.parametrize(
+    ("first_step", "first_time", "is_spared"),
+    [(20, 30, True), (29, 30, True), (300, 30, True), (20, 20, False)],
+)
+@pytest.mark.parametrize("is_followed", [False, True])
+def test_a_wrong_first_step_does_not_thin_out_the_true_state(first_step, first_time, is_spared, is_followed):
+    kept = timed_states("a", (20, 30))
+    true, segments = kept[-1], [Segment("a", 0, 30), Segment("b", first_step, first_step, "a")]
+    kept = retention.to_keep(History(segments, kept), {1}, 1)
+    assert true in kept
+    shift, steps = first_time - first_step, [first_step + 5, first_step + 10, first_step + 15]
+    clock = snapshots.Clock(
+        (), tuple(snapshots.Moment(each, each + shift) for each in (first_step, steps[-1]))
+    )
+    segments[-1] = replace(segments[-1], clock=clock)
+    segments += [Segment("c", steps[-1], steps[-1], "b", snapshots.Clock((), clock.times[1:]))] * is_followed
+    kept = retention.to_keep(History(segments, kept + timed_states("b", steps, shift)), {1}, 1)
+    assert [each for each in kept if each.run == "a"] == [true] * is_spared
 
 
 def test_what_a_rollback_superseded_makes_way_first_and_a_runs_end_stays_for_one_more_run():

@@ -13,7 +13,7 @@ restart's own first time has the last word.
 import hashlib
 from collections.abc import Iterator, Mapping, Sequence
 from math import inf
-from operator import attrgetter
+from operator import attrgetter, itemgetter
 
 from msgspec.structs import replace
 
@@ -27,6 +27,7 @@ from tailrace.protocol.state.snapshots import (
     Snapshot,
     furthest,
     surviving,
+    surviving_in,
     usable,
 )
 
@@ -35,11 +36,18 @@ TIME_STEP_SLACK = 4
 """How many times longer than its average a time step may be, where one run's clock goes on from another's."""
 
 
-def new_segment(run: str, first_step: int, layouts: Mapping[str, Layout]) -> Segment:
+def new_segment(run: str, first_step: int, layouts: Mapping[str, Layout], launch: str) -> Segment:
     """A run as it forms."""
     arrays = sorted((name, layout.shape, layout.dtype) for name, layout in layouts.items())
     digest = hashlib.sha256(repr(arrays).encode()).hexdigest()[:16]
-    return Segment(run, first_step, first_step, arrays=digest, unserved=True)
+    return Segment(run, first_step, first_step, arrays=digest, unserved=True, launch=launch)
+
+
+def lacks_restart(segments: Sequence[Segment], launch: str, first_step: int) -> bool:
+    """Whether there are earlier runs, but none that notes where this launch of the simulation began."""
+    own = [each for each in segments if each.launch == launch]
+    is_noted = any(not each.unserved or each.first_step == first_step for each in own)
+    return len(own) < len(segments) and not is_noted
 
 
 def with_run(history: History, new: Segment) -> History:
@@ -162,6 +170,32 @@ def worth_keeping(history: History, analysis: str, checkpoints: int) -> list[Sna
         or _should_have_begun_at(history, history.segments[-1], each.step)
     ]
     return furthest(spare, checkpoints) + kept
+
+
+def true_origins(history: History) -> set[Snapshot]:
+    """The states that runs of the latest's ancestry should have gone on from, to judge by their clocks.
+
+    Such a state is the last checkpoint before the run's first time, and is for another step than its first.
+    It counts if the clock goes straight on from it, and for the latest run in any case.
+    """
+    stops, found = surviving(history.segments), set()
+    for segment in (each for each in history.segments if each.run in stops and each.follows):
+        if not (own := _moments(history, segment)):
+            continue
+        pace = _time_step(own)
+        began = own[0].time - pace * (own[0].step - segment.first_step)
+        earlier = surviving_in(history.segments, segment.follows)
+        nearest: dict[str, tuple[float, int, Snapshot]] = {}
+        for state in (each for each in history.snapshots if each.is_checkpoint):
+            time = state.times.last
+            if time is not None and time <= began and state.state_version < earlier.get(state.run, 0):
+                new = (time, state.step, state)
+                nearest[state.analysis] = max(nearest.get(state.analysis, new), new, key=itemgetter(0, 1))
+        for time, step, state in nearest.values():
+            goes_on = began - time <= TIME_STEP_SLACK * pace * (step - state.state_version)
+            if not state.is_exact_for(segment.first_step) and (goes_on or segment is history.segments[-1]):
+                found.add(state)
+    return found
 
 
 def _merged(older: Segment, newer: Segment) -> Segment:

@@ -97,6 +97,8 @@ class Segment(Struct, frozen=True):
     """A digest of the names, shapes and types of its arrays."""
     unserved: bool = False
     """The recipe has had no job in it, because it was refused or is not yet compiled."""
+    launch: str = ""
+    """Names rank 0's bridge, which stays the same if the simulation outlives its cluster."""
     rivals: tuple[str, ...] = ()
     """The runs that it may follow instead, until its first time has told. Directories do not keep this."""
 

@@ -50,6 +50,11 @@ class Run(Struct, frozen=True):
     def size(self) -> int:
         return len(self.instances)
 
+    @property
+    def launch(self) -> str:
+        """The part of rank 0's name that it keeps from run to run."""
+        return self.instances[0][:16]
+
 
 class Form(NamedTuple):
     """All of a `Read` but its box. Only the boxes of one form can be joined or taken from each other."""

@@ -249,7 +249,8 @@ class Campaigns:
         ]:
             if all(segment.run != run.id for segment in campaign.history.segments):
                 history = lineage.with_run(
-                    self._with_live_states(campaign, 0), lineage.new_segment(run.id, first_step, run.layouts)
+                    self._with_live_states(campaign, 0),
+                    lineage.new_segment(run.id, first_step, run.layouts, run.launch),
                 )
                 history = History(lineage.recent(history.segments), campaign.history.snapshots)
                 self._table.put_campaign(replace(campaign, history=history))
@@ -493,7 +494,13 @@ class Campaigns:
         assert run
         assert first_step is not None
         known = restore_sources.with_saved(self._with_live_states(campaign, 0), offer.compiled.saved)
-        history = lineage.with_run(known, lineage.new_segment(run.id, first_step, run.layouts))
+        # A simulation may outlive a cluster on which nobody noted that it had rolled back.
+        began = (
+            run.first_step
+            if lineage.lacks_restart(known.segments, run.launch, run.first_step)
+            else first_step
+        )
+        history = lineage.with_run(known, lineage.new_segment(run.id, began, run.layouts, run.launch))
         # Compiling again may give another program, which a worker that was away must not take for the first.
         digest = hashlib.sha256(f"{campaign.id} {placement.epoch} {self._table.revision}".encode()).digest()
         job_id, kept = (int.from_bytes(digest[:8]) >> 4) + 1, campaign.history.snapshots
@@ -553,7 +560,7 @@ class Campaigns:
             and not pipeline.draining
             and pipeline.id not in admission.hung
         }
-        schedule, first_step = admission.run_state.schedule, segment.first_step
+        schedule, first_step = admission.run_state.schedule, self._first_step() or segment.first_step
         if any(map(self._registry.has_started, self._registry.running(campaign.name))):
             first_step = schedule.after_promised
         elif campaign.joined == segment.run:
