@@ -22,3 +22,6 @@ None. Register the handler after `tailrace_open`.
 
 Registering the library's handler before `main` made it run last. A rank that used the bridge from its own handler then died of SIGSEGV.
 By then the libraries that Python loaded have run their exit handlers, and the likely one is OpenSSL's, which the handshake needs. Every rank that exits without `close` would have run that risk.
+
+Running the program's remaining handlers from the library's own, with `__cxa_finalize`, was rejected on paper. In a program that is not position-independent it runs OpenSSL's too.
+And any fix has to close the bridge after the earlier handlers. One of those that calls `_exit`, or waits in `MPI_Finalize` for a rank that has died, would then cost the pending steps, which are delivered today.

@@ -179,7 +179,7 @@ def true_origins(history: History) -> set[Snapshot]:
     It counts if the clock goes straight on from it, and for the latest run in any case.
     """
     stops, found = surviving(history.segments), set()
-    for segment in (each for each in history.segments if each.run in stops and each.follows):
+    for segment in (s for s in history.segments[-RECENT_SEGMENTS:] if s.run in stops and s.follows):
         if not (own := _moments(history, segment)):
             continue
         pace = _time_step(own)
