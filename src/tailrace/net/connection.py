@@ -17,6 +17,7 @@ from typing import Protocol, cast
 from tailrace.errors import ClusterError
 from tailrace.net import _sender, contact, frames, handshake, sockets
 from tailrace.net.filling import Filled, Fillers
+from tailrace.net.signing import Signing
 from tailrace.net.system import hosts, pages
 from tailrace.protocol.state_machine import TICK_S, Ending, Message, Payload, Use
 
@@ -78,6 +79,7 @@ class Connection(asyncio.BufferedProtocol):
         self._allocate = allocate
         self._transport: asyncio.Transport | None = None
         self._reader: frames.FrameReader | None = None
+        self._signing: Signing | None = None
         self._backed_up = False
         self._queue: list[Payload] = []
         self._latest: dict[type[Message], Message] = {}
@@ -136,6 +138,8 @@ class Connection(asyncio.BufferedProtocol):
             count = max(1, bisect_right(totals, WRITE_BYTES))
             batch, self._queue = self._queue[:count], self._queue[count:]
             self.traffic.bytes_out += totals[count - 1]
+            if self._signing:
+                batch = [*self._signing.sign(batch)]
             if max(map(len, batch)) <= JOIN_BYTES:
                 transport.write(b"".join(batch))
             else:
@@ -288,7 +292,9 @@ class Connection(asyncio.BufferedProtocol):
             sockets.tune(self._socket)
             self._await_handshake(round(HANDSHAKE_TIMEOUT_S / CHECK_S))
             names = self.names or [contact.join(*self._socket.getsockname()[:2])]
-            yield from handshake.shake(self.token.encode(), transport.write, names, dialled=self._dialled)
+            self._signing = yield from handshake.shake(
+                self.token.encode(), transport.write, names, dialled=self._dialled
+            )
             self._cancel_timer()
         if self._use is Use.CONTROL_LINK:
             sockets.make_control_link(self._socket)
@@ -298,7 +304,8 @@ class Connection(asyncio.BufferedProtocol):
         self._start_writing()
         if self._listener:
             self._listener.opened()
-        yield from frames.parse(self._deliver, self._allocate, borrowing=self._borrowing)
+        parser = frames.parse(self._deliver, self._allocate, borrowing=self._borrowing)
+        yield from self._signing.check(parser) if self._signing else parser
 
     def _borrowing(self, is_return: bool) -> None:
         if is_return:

@@ -3,17 +3,19 @@
 The proofs are blocks of fixed size, and nothing else is parsed until they have been checked.
 
 The dialler's proof names the peer that it means to reach. Whoever has taken a dead process' port therefore
-cannot pass that proof on to a living one.
+cannot pass that proof on to a living one. A `tcp://` address may be a tunnel's, so its dialler names only
+"the scheduler". That proof can be passed on, and so the traffic after it is signed.
 """
 
 import hmac
 import secrets
 import struct
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Generator, Sequence
 
 from tailrace import __version__
 from tailrace.errors import ClusterError
-from tailrace.net.frames import Parser
+from tailrace.net.signing import Signing
+from tailrace.protocol.state_machine import SCHEDULER, Payload
 
 GREETING = struct.Struct("<8s24s16s")
 MAGIC = b"tailrace"
@@ -21,10 +23,13 @@ PROOF_BYTES = 32
 OTHER_VERSION = "the peer runs Tailrace"
 
 
-def shake(token: bytes, write: Callable[[bytes], None], names: Sequence[str], *, dialled: bool) -> Parser:
+def shake(
+    token: bytes, write: Callable[[bytes], None], names: Sequence[str], *, dialled: bool
+) -> Generator[int, Payload, Signing | None]:
     """Ends once the peer has proved the token, and raises ClusterError if it does not.
 
     A dialler gives one name, that of the peer. The other end gives all the names that it goes by.
+    Returns what signs the link's traffic, if that has to be signed.
     """
     mine = GREETING.pack(MAGIC, __version__.encode(), secrets.token_bytes(16))
     write(mine)
@@ -46,6 +51,9 @@ def shake(token: bytes, write: Callable[[bytes], None], names: Sequence[str], *,
         raise ClusterError("the peer has another token, so it belongs to another cluster")
     if not dialled:
         write(_proof(token, own, meant))
+    if meant != SCHEDULER:
+        return None
+    return Signing(_proof(token, b"sign" + own, meant), _proof(token, b"sign" + expected, meant))
 
 
 def _proof(token: bytes, greetings: bytes, name: str) -> bytes:
