@@ -17,19 +17,31 @@ In the second, every worker that the old ones know of is leaving.
 ## Fix
 
 For the first: a silent peer is abandoned only if the scheduler had stopped counting on it, or was changing the epoch when it ended (`worker/cluster/departure.py`).
-So the state is still lost if the taker falls silent before the scheduler is stopped, and stays so for 10 s. The old workers then say so, and exit with code 1.
 
-The second is open. Start new workers, see them in the status, and only then retire the old ones.
+For the second: a new worker that finds no scheduler leaves a note beside the contact file, and removes it once it is placed (`worker/cluster/notes.py`).
+A leaving worker without a scheduler looks for notes for 3 s, and asks their writers as it asks its peers. The next scheduler lets nobody leave with the only copies in its first 3 s, in which the new worker finds it.
+
+**What remains** are two forms that the old workers cannot tell from the stop of a whole cluster:
+
+- The new worker was given `tcp://`, or cannot write to the contact file's folder. It then shares nothing with the old ones but the address of a dead process, so they see exactly what they would if it had never started.
+- The taker fell silent, the scheduler missed it and then ended, and the silence lasts for 10 s more. A batch job that has lost a node, and stops, gives the same events in the same order.
+  Only the future differs. This form takes two faults, and the old workers say what they did, and exit with code 1.
+
+Waiting in either would hang every script that stops a cluster that way, until the job's time limit.
 
 ## Test
 
-`test_it_waits_for_a_taker_that_is_paused_while_the_scheduler_restarts` in `tests/simulated/recovery/test_leaving.py`. The test after it is expected to fail, and shows the second case.
+`test_it_waits_for_a_taker_that_is_paused_while_the_scheduler_restarts` and the test after it in `tests/simulated/recovery/test_leaving.py`, and
+`test_workers_wait_for_a_new_one_that_no_scheduler_has_seen` in `tests/cluster/worker/test_leaving.py`. Both of the tester's cases pass.
+`test_it_waits_for_a_new_worker_that_has_started_while_the_scheduler_is_away` has a worker that leaves no note, and is expected to fail.
 
 ## Cost
 
 If a machine falls silent just as the whole cluster is stopped, before the scheduler has missed it, the other workers wait for a second signal.
+Workers whose scheduler ended long ago now take 3 s to stop. A new worker that is killed while it waits leaves its note behind.
 
 ## What did not work
 
-No rule was found for the second case. A new worker knows only the scheduler's address, so the old ones see just what they see when the scheduler and all workers are stopped.
-Waiting there would hang every script that stops a cluster that way.
+The first attempt found no rule for the second case, because it looked only at what comes over the network.
+
+Waiting whenever the scheduler has crashed, and not been stopped, was not built. It would hang a script that cleans up after that crash, and still lose the state during a planned restart.

@@ -473,7 +473,9 @@ class Scheduler(Machine):
     def _is_closing(self) -> bool:
         """Whether every worker wants to leave, and no silent or new one might come for what they hold."""
         has_data = self.registry.jobs or self.registry.table.campaigns
-        may_find_taker = bool(has_data and (self.absences.absent or self._applicants))
+        # A worker that has started while no scheduler ran is in no placement, and may still be on its way.
+        is_early = self.predecessor is not Predecessor.NONE and self.ticks < TIMEOUTS.failover
+        may_find_taker = bool(has_data and (self.absences.absent or self._applicants or is_early))
         return self._are_all_leaving and not may_find_taker
 
     @property

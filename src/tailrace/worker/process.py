@@ -44,6 +44,7 @@ from tailrace.protocol.wire.messages import (
     Wait,
     WorkerStats,
 )
+from tailrace.worker.cluster.notes import Notes
 from tailrace.worker.execution import cpu_shares, executors, memory_shares, starting
 from tailrace.worker.execution.batches import Batches
 from tailrace.worker.execution.executors import Executor
@@ -110,12 +111,16 @@ def serve(
             shell.accept, sock=listener, backlog=loops.BACKLOG
         )
         logger.info("listening at %s", own)
+        notes = Notes(scheduler, member)
+        noting = asyncio.create_task(shell.exchange_notes(notes))
         stopping: asyncio.Future[bool] = asyncio.create_task(stop.wait())
         await asyncio.wait([stopping, shell.cluster_ended], return_when=asyncio.FIRST_COMPLETED)
         stopping.cancel()
         failure = await shell.hand_over(stop) if stop.is_set() else ""
         server.close()
         shell.stop()
+        noting.cancel()
+        await notes.withdraw()
         if error := shell.machine.refusal or failure:
             raise ClusterError(error)
 
@@ -174,6 +179,19 @@ class _StoreShell(Shell[Store]):
     def _arena_room_bytes(self) -> int:
         """Idle buffers are given back above this, so that they never take memory that executors are using."""
         return min(self._shares.data_bytes, self._shares.common_bytes - self._executor_bytes)
+
+    async def exchange_notes(self, notes: Notes) -> None:
+        """While the scheduler is away, a new worker leaves a note, and a leaving one looks for such notes."""
+        store = self.machine
+        while "://" not in self._scheduler:
+            await asyncio.sleep(TIMEOUTS.beat * TICK_S)
+            if store.view.epoch:
+                await notes.withdraw()
+            if (known := self._locator.known) and store.departure.lacks_scheduler:
+                if not store.view.epoch:
+                    await notes.post(known.epoch)
+                elif store.leaving:
+                    store.departure.hear_of(await notes.read(known.epoch))
 
     async def hand_over(self, stop: asyncio.Event) -> str:
         """Waits until the store may leave, or `stop` is set again. Returns what went wrong, if anything."""

@@ -107,7 +107,7 @@ class Store(Machine):
         return bool(self.refusal) or self.departure.may_go(self.view, self.is_drained)
 
     def leave(self) -> None:
-        self.departure.is_wanted = True
+        self.departure.begin()
         self._scheduler_link.tell_once(self._registration())
 
     def _registration(self) -> m.Register:
@@ -395,7 +395,7 @@ class Store(Machine):
         self._timestamps.clear(new_run=placement.run != before.placement.run)
         self._peers.install(view, before)
         self._reconnection.install(view)
-        self.departure.is_released = False
+        self.departure.install()
         self._relay = Relay(self, self._peers, view) if view.serving else None
         self._replicas.install(view, fencing.rule(before, view))
         self._results.install(view)

@@ -2,6 +2,7 @@
 
 import os
 import signal
+import subprocess
 from contextlib import ExitStack
 from types import SimpleNamespace
 
@@ -27,7 +28,7 @@ def cluster(tmp_path):
             job = client.submit({"peak": client.array("phi").max(axis=(1, 2))})
             step = put(7.0)
         eventually(lambda: client.status().jobs[0].state == "finished")
-        yield SimpleNamespace(scheduler=scheduler, workers=workers, job=job, step=step)
+        yield SimpleNamespace(scheduler=scheduler, workers=workers, job=job, step=step, contact=contact)
 
 
 def test_a_worker_waits_for_a_paused_peer_and_leaves_once_that_has_its_data(cluster):
@@ -48,6 +49,40 @@ def test_one_that_is_forced_out_by_a_second_signal_says_so_and_fails(cluster):
     leaving.process.terminate()
     assert leaving.wait() == 1
     assert "may have held the only copies" in "".join(leaving.err)
+
+
+def notes(cluster):
+    return list(cluster.contact.parent.glob("*.waiting.*"))
+
+
+@pytest.fixture
+def newcomer(cluster):
+    """A worker that has started after the scheduler's crash."""
+    cluster.scheduler.process.kill()
+    cluster.scheduler.wait()
+    with Command("worker", cluster.contact) as worker:
+        eventually(lambda: notes(cluster))
+        yield worker
+
+
+def test_workers_wait_for_a_new_one_that_no_scheduler_has_seen(cluster, newcomer):
+    for worker in cluster.workers:
+        worker.process.terminate()
+    for worker in cluster.workers:
+        worker.line(WAITING)
+    with pytest.raises(subprocess.TimeoutExpired):  # Without a taker they go just after that line.
+        cluster.workers[0].process.wait(2)
+    with Command("scheduler", "--contact-file", cluster.contact):
+        assert [worker.wait() for worker in cluster.workers] == [0, 0]
+        assert {each.step: each.value for each in cluster.job.results("peak")}[cluster.step] == 7.0
+        eventually(lambda: not notes(cluster))
+
+
+def test_the_note_of_a_new_worker_that_has_died_holds_nobody_up(cluster, newcomer):
+    os.killpg(newcomer.process.pid, signal.SIGKILL)
+    for worker in cluster.workers:
+        worker.process.terminate()
+    assert [worker.wait() for worker in cluster.workers] == [0, 0]
 
 
 def test_a_whole_cluster_stops_without_an_error(cluster):

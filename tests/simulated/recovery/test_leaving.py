@@ -78,8 +78,28 @@ def test_it_waits_for_a_taker_that_is_paused_while_the_scheduler_restarts():
     assert_results_kept(story)
 
 
+def test_the_next_scheduler_does_not_let_all_go_before_a_new_worker_has_found_it():
+    story = Story(workers=2)
+    end_the_run(story)
+    story.world.kill(story.cluster.scheduler)
+    story.cluster.add_worker()
+    story.world.run(5)
+    *leaving, taker = story.cluster.workers
+    have_left = retire(story, leaving)
+    for node in leaving:
+        node.machine.departure.hear_of([taker.machine.member])
+    assert not story.world.run(LONG_S, have_left)
+    taker.paused = True  # It reads the contact file a little later than the others.
+    story.cluster.restart_scheduler()
+    story.world.run(2)
+    story.world.resume(taker)
+    assert story.world.run(10, have_left)
+    assert_results_kept(story)
+
+
 @pytest.mark.xfail(strict=True, reason="bug 1045")
 def test_it_waits_for_a_new_worker_that_has_started_while_the_scheduler_is_away():
+    """The worker leaves no note, like one that was given `tcp://`."""
     story = Story(workers=2)
     end_the_run(story)
     leaving = list(story.cluster.workers)

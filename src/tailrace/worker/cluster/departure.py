@@ -21,6 +21,8 @@ class Departure:
         self._probes: dict[Link, str] = {}
         self._ruled_out: set[str] = set()
         """The peers that are dead or leaving. Neither is ever taken back."""
+        self._newcomers: dict[str, Member] = {}
+        """The workers that have waited for a scheduler since the last placement, and so are not in it."""
         self._stayer = ""
         """The peer that last answered that it stays."""
         self._unanswered_ticks = 0
@@ -30,6 +32,22 @@ class Departure:
         self._lonely_ticks = 0
         """For how long the worker has asked its peers, and none has answered that it stays."""
         self._has_scheduler_ended = False
+
+    @property
+    def lacks_scheduler(self) -> bool:
+        return self._unanswered_ticks > TIMEOUTS.retry
+
+    def begin(self) -> None:
+        """The wait for a scheduler begins anew, which leaves time to hear of one, or of new workers."""
+        self.is_wanted, self._unanswered_ticks = True, min(self._unanswered_ticks, 1)
+
+    def install(self) -> None:
+        self.is_released, self._newcomers = False, {}
+
+    def hear_of(self, newcomers: list[Member]) -> None:
+        for member in newcomers:
+            if member.id not in self._newcomers:
+                self._newcomers[member.id], self._lonely_ticks = member, 0
 
     def has_takers(self, view: View) -> bool:
         """Whether the cluster may need this worker's data, and a known worker may be there to take it."""
@@ -90,7 +108,8 @@ class Departure:
     def _takers(self, view: View) -> list[Member]:
         """The other workers that may be alive and staying. Silence is no evidence against that."""
         others = [each for place, each in enumerate(view.workers) if place != view.me]
-        return [each for each in others + view.placement.absent if each.id not in self._ruled_out]
+        others += [*view.placement.absent, *self._newcomers.values()]
+        return [each for each in others if each.id not in self._ruled_out]
 
     def _ask(self, takers: list[Member]) -> None:
         """One peer that stays is reason enough to wait, so the others are asked only without one."""
