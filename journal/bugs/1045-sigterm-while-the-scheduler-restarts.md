@@ -44,4 +44,7 @@ Workers whose scheduler ended long ago now take 3 s to stop. A new worker that i
 
 The first attempt found no rule for the second case, because it looked only at what comes over the network.
 
+With the notes alone, 3 of 10 runs of the real test still lost the data on a busy machine. A worker noticed only on its next tick that a scheduler was back.
+A placement that came before that tick made it forget the new worker, and it left. It now notices with the first message.
+
 Waiting whenever the scheduler has crashed, and not been stopped, was not built. It would hang a script that cleans up after that crash, and still lose the state during a planned restart.

@@ -218,6 +218,7 @@ class Store(Machine):
 
     def _from_scheduler(self, message: Message, payload: Payload) -> None:
         self._scheduler_link.heard()
+        self.departure.scheduler_heard()
         match message:
             case RunState() if self._relay:
                 self._follow(message)

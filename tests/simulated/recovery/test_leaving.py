@@ -91,7 +91,9 @@ def test_the_next_scheduler_does_not_let_all_go_before_a_new_worker_has_found_it
     assert not story.world.run(LONG_S, have_left)
     taker.paused = True  # It reads the contact file a little later than the others.
     story.cluster.restart_scheduler()
-    story.world.run(2)
+    for _ in range(2000):  # The workers' clocks have not ticked yet when the placement has just come.
+        story.world.run(0.001)
+        assert not any(node.machine.may_leave for node in leaving)
     story.world.resume(taker)
     assert story.world.run(10, have_left)
     assert_results_kept(story)

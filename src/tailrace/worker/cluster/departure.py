@@ -64,14 +64,16 @@ class Departure:
             return False
         return self._is_abandoned(view) or not self.has_takers(view)
 
+    def scheduler_heard(self) -> None:
+        self._unanswered_ticks = self._lonely_ticks = 0
+        self._has_scheduler_ended = False
+
     def scheduler_closed(self, ending: Ending) -> None:
         self._has_scheduler_ended = self._has_scheduler_ended or ending is not Ending.UNKNOWN
 
     def watch(self, view: View, *, has_scheduler: bool, is_empty: bool) -> None:
         self._empty_ticks = self._empty_ticks + 1 if is_empty else 0
         if has_scheduler:
-            self._unanswered_ticks = self._lonely_ticks = 0
-            self._has_scheduler_ended = False
             return
         self._unanswered_ticks += 1
         if not self.is_wanted:
