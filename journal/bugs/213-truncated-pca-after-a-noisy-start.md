@@ -1,6 +1,6 @@
 # 213: The truncated PCA is short after a noisy start
 
-State: partly fixed. Harm: wrong. Found by the work on the PCA, whose journal admitted it; the answers' tester wrote the case.
+State: no fix possible for what remains. Harm: wrong. Found by the work on the PCA, whose journal admitted it; the answers' tester wrote the case.
 
 ## How it showed
 
@@ -12,7 +12,13 @@ The second is [bug 201](201-pca-error-depends-on-the-processor.md). In the first
 
 ## Fix
 
-`error` is now right: 10.4% for a true 10.7%, and from 0.37 to 1.5 times the truth on the slow spectra. The variances are as short as before. A larger `spare` is the remedy, as the manual says.
+`error` is now right: 10.4% for a true 10.7%, and from 0.37 to 1.5 times the truth on the slow spectra. The variances are as short as before. A `spare` of about as many as the noisy steps is the remedy: with 32 for 40 steps they were still 9% short.
+
+No method of bounded memory can have the true variances of every run. Let a run begin with n orthogonal steps of scatter 1 each, and
+then add a scatter of 1 along some direction. The leading scatter is 2 if that direction lies in the span of the first n steps, and 1 if it
+is orthogonal to them. To be within a few percent in both cases, the state must answer that for every direction, and so must describe the
+span. That takes about n fields, whatever n is. With fewer, two beginnings have the same state, and the same later step needs different
+answers. So the method must either keep the whole run or publish an estimate with its error, as it does.
 
 ## Test
 
@@ -38,4 +44,14 @@ Thirty rules were tried in a float64 model, each on 10 fields of seven kinds. Th
 
 I first took the loss for unavoidable, since nothing tells the modes from the noise at step 40. That was wrong: a method that kept 24 rows there and everything afterwards would be only 1 to 3% short. But no rule in the same rows came near that.
 The last row passes the case, for 16 more bytes a feature and a migration of the sketch's points. It was left out because it moves the limit and does not remove it: a method of bounded memory must drop a direction that is weaker than all it keeps, and
-cannot know that the direction will lead later. I expect the loss to be back with more modes than trials, but did not measure that.
+cannot know that the direction will lead later. The real code confirmed that, on two fields each:
+
+| Noisy steps, modes | 4 trials (kept) | 12 trials in 8 more rows |
+|---|---|---|
+| 40, 4 | 11 to 13% | 3% |
+| 80, 4 | 10 to 13% | 6 to 7% |
+| 160, 4 | 9 to 10% | 8 to 9% |
+| 80, 16 | 15 to 19% | 14 to 17% |
+
+Adding the estimated shortfall to the variances was rejected. On those fields the estimate was from 0.5 to 1.6 times the truth, so about half of the
+error would stay, with an unknown sign and no estimate of its own.

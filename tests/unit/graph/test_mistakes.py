@@ -199,3 +199,41 @@ def test_copies_and_masks_of_the_coordinates_never_meet_a_flipped_array_by_posit
     assert np.isfinite(SIM.values(f(X, X.coords["r"]))[0]).all()
     with pytest.raises(ValueError, match="coordinates"):
         f(np.flip(X, "r"), X.coords["r"])
+
+
+@pytest.mark.parametrize("shift", [np.fft.fftshift, np.fft.ifftshift])
+def test_shifted_coordinates_stay_on_their_axis(shift):
+    found = SIM.values(shift(X, 1) * shift(X.coords["r"]))[0]
+    np.testing.assert_allclose(found, shift(DATA[0] * R[:, None], 0))
+
+
+def test_points_whose_indices_have_different_coordinates_are_refused():
+    r, z = (xr.DataArray([4, 1], {"p": names}) for names in (["a", "b"], ["b", "a"]))
+    assert list(X.isel(r=r, z=r).coords["p"]) == ["a", "b"]
+    with pytest.raises(IndexError, match="do not pair up"):
+        X.isel(r=r, z=z)
+
+
+@pytest.mark.parametrize("r", [xr.DataArray([5, 4, 3, 2, 1, 0], dims="r"), slice(None, None, -1)])
+def test_points_along_one_of_the_arrays_own_axes_keep_its_coordinates(r):
+    keys = {"r": r, "z": xr.DataArray([0, 1, 2, 0, 1, 2], dims="r")}
+    ridge, true = X.isel(keys), xr.DataArray(DATA[0], {"r": R, "z": Z}).isel(keys)
+    np.testing.assert_array_equal(ridge.coords["r"], true.r)
+    np.testing.assert_array_equal(SIM.values(ridge)[0], true)
+    with pytest.raises(ValueError, match="coordinates"):
+        ridge * X.coords["r"]
+
+
+def first(step, _):
+    return step
+
+
+@pytest.mark.parametrize("z", [X.coords["z"], 2 * X.coords["z"], xr.DataArray(Z, {"z": Z}), X[:, 0]])
+@pytest.mark.parametrize(
+    "call",
+    [lambda x, z: x.map(first, z), lambda x, z: x.apply(first, z, shape=(6, 6), dtype=float)],
+)
+def test_a_function_is_not_given_a_flipped_array_beside_a_line_that_is_not(call, z):
+    assert SIM.values(call(X, z)) and SIM.values(call(np.roll(X, 1, 2), z))
+    with pytest.raises(ValueError, match="coordinates"):
+        call(np.flip(X, "z"), z)

@@ -6,7 +6,7 @@ as in NumPy, and are refused if their labels say that they do not belong togethe
 
 from collections.abc import Hashable, Sequence
 from dataclasses import dataclass, replace
-from itertools import combinations
+from itertools import combinations, product
 from typing import Any
 
 import numpy as np
@@ -16,6 +16,7 @@ from tailrace.graph.api.base import ArrayBase
 from tailrace.graph.ir.expressions import with_axis
 from tailrace.graph.ir.fields import Constant
 from tailrace.graph.rules import labelling, selecting
+from tailrace.graph.rules.axis_arrays import AxisArray
 from tailrace.graph.rules.calls import constant
 from tailrace.graph.rules.labelling import Axis
 from tailrace.graph.rules.timeline import Timeline
@@ -116,7 +117,8 @@ def check_arguments(given: Any, broadcasts: bool = False) -> None:
     """The arguments of an analyst's own function are never rearranged, since only it knows how they meet.
 
     Two of one shape and with the same names could be paired by position unnoticed, so they must agree.
-    So must all virtual arrays, if the caller `broadcasts` them.
+    So must all virtual arrays, if the caller `broadcasts` them. Whatever their shapes, no two may have an
+    axis' coordinates in different orders.
     """
     operands = [_operand(x) for x in nested.split(given, object)[1] if _is_labelled_step(x)]
     # They count as virtual arrays, since a constant would be looked up.
@@ -125,12 +127,23 @@ def check_arguments(given: Any, broadcasts: bool = False) -> None:
             broadcasts and all(isinstance(x.values, ArrayBase) for x in (a, b))
         ):
             _paired([a, b], [range(-len(x.axes), 0) for x in (a, b)])
+        for one, other in product(a.axes, b.axes):
+            _require_one_order(one.made_from or one, other.made_from or other)
+
+
+def _require_one_order(a: Axis, b: Axis) -> None:
+    if a.name != b.name or a.coords is None or b.coords is None:
+        return
+    if labelling.same_coordinates(np.sort(a.coords), np.sort(b.coords)):
+        _on_coordinates(_Operand(None, [b], is_constant=False), 0, a)
 
 
 def _is_labelled_step(x: Any) -> bool:
     """A constant that has a time axis is a table for the function to look into."""
     if isinstance(x, ArrayBase):
         return any(axis.name for axis in x.axes)
+    if isinstance(x, AxisArray):
+        return bool(x.dims)
     return hasattr(type(x), "variable") and TIME_DIM not in x.dims and x.dtype.kind in "biufc"
 
 

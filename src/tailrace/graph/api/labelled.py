@@ -130,16 +130,30 @@ class Labelled(ArrayBase):
                 raise IndexError(
                     f"the indices for {first!r} lie along {dim!r}, which is another axis: rename it"
                 )
-            axis = x._axis_number(first)
+            if others and isinstance(key := chosen.get(dim), slice):
+                chosen[dim] = np.arange(x.shape[x._axis_number(dim)])[key]
+            axis, labels = x._axis_number(first), _of_points(x, dim, chosen, given)
             if others:
                 x = x.transpose(*range(axis + 1), *others, ...)
             x = x[(*[slice(None)] * axis, *chosen.values())]
             if others or dim != first:
-                points = next(given[name] for name in chosen if _is_data_array(given[name]))
-                x = x.altered(
-                    axes=with_axis(x.axes, axis - (not x.static), labelling.of_constant(points, dim))
-                )
+                x = x.altered(axes=with_axis(x.axes, axis - (not x.static), labels))
         return cast(Self, x)
+
+
+def _of_points(x: Labelled, dim: str, keys: Mapping[str, Any], given: Mapping[str, Any]) -> Axis:
+    """The labels of the dimension along which these indices lie. One of `x` keeps its own coordinates."""
+    if list(keys) == [dim]:
+        return Axis(dim)
+    first, *others = (labelling.of_constant(given[name], dim) for name in keys if _is_data_array(given[name]))
+    located = [each for each in (first, *others) if each.coords is not None]
+    if not all(labelling.same_coordinates(each.coords, located[0].coords) for each in located):
+        raise IndexError(
+            f"the indices for {list(keys)} have different coordinates along {dim!r}, so their points do not "
+            "pair up: align them first, as with xarray.align"
+        )
+    own = x.axes[x._spatial_number(dim)].take(keys[dim]) if dim in keys else Axis()
+    return own if own.coords is not None and own.coords.size > 1 else [*located, first][0]
 
 
 def _is_data_array(value: Any) -> bool:

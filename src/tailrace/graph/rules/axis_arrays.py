@@ -24,7 +24,8 @@ _OF_THE_FIRST = (
     np.sinc,
 )
 """These treat each place on the axis by itself, but are not ufuncs, and return plain arrays."""
-_ALONG_THE_FIRST = (np.diff, np.ediff1d, np.append, np.insert, np.delete, np.pad, np.convolve)
+_SHIFTS = (np.fft.fftshift, np.fft.ifftshift)
+_ALONG_THE_FIRST = (np.diff, np.ediff1d, np.append, np.insert, np.delete, np.pad, np.convolve, *_SHIFTS)
 """Their results lie along the same axis, at other places."""
 
 
