@@ -97,6 +97,15 @@ def test_the_times_of_the_runs_tell_a_wrong_first_step_without_any_state(first_s
     assert restarted(History([true, second]), 10).segments[-1].follows == follows
 
 
+@pytest.mark.parametrize(
+    ("own_time", "next_time", "follows"), [(9.5, 11, "b"), (10, 12, "b"), (10, 10, "a"), (10.5, 10.5, "a")]
+)
+def test_the_restarts_time_tells_one_repeated_longer_step_from_a_mistake(own_time, next_time, follows):
+    runs = [timed("a", 0, range(10), checkpoints=(10,)), timed("b", 9, [own_time], (10,), follows="a")]
+    history = restarted(History(runs), 10)
+    assert lineage.predecessor_by_time(history, snapshots.Moment(10, next_time)) == follows
+
+
 def test_a_clock_that_stands_still_shows_no_mistake():
     runs = [timed("a", 0, [0] * 12, checkpoints=(5, 10)), timed("b", 5, [0] * 3, follows="a")]
     assert restarted(History(runs), 10).segments[-1].follows == "b"

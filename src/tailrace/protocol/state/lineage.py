@@ -72,13 +72,19 @@ def predecessor_by_time(history: History, first: Moment) -> str:
     """Of the runs that the latest may follow, the one whose clock leads nearest to its first known time."""
     latest = history.segments[-1]
 
+    def moments_of(run: str) -> list[Moment]:
+        return [each for s in history.segments if s.run == run for each in _moments(history, s)]
+
     def error(run: str) -> float:
-        moments = [each for s in history.segments if s.run == run for each in _moments(history, s)]
+        moments = moments_of(run)
         if not (before := [each for each in moments if each.step < latest.first_step][-1:]):
             return inf
         # Between two known moments, the clock is taken to have run evenly.
         after = [each for each in moments if each.step >= latest.first_step][:1]
         pace = _time_step(before + after if after else moments)
+        if len(moments) == 1:  # One time shows no pace, so the others' stands in.
+            others = filter(None, map(moments_of, (latest.follows, *latest.rivals)))
+            pace = max(map(_time_step, others))
         return abs(before[0].time + pace * (first.step - before[0].step) - first.time)
 
     return latest.follows if error(latest.follows) == inf else min(latest.follows, *latest.rivals, key=error)
