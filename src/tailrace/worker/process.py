@@ -334,9 +334,11 @@ class _StoreShell(Shell[Store]):
                 self._report_death(link, self._executors.pop(link).death())
         while self._unstarted:
             self._report_death(*self._unstarted.popitem())
-        is_check_due = self.machine.ticks % executors.CHECK_TICKS == 0
-        if is_check_due and any(executor.is_starting for executor in self._executors.values()):
-            starting.wake_fork_server()
+        if self.machine.ticks % executors.CHECK_TICKS == 0:
+            if any(executor.is_starting for executor in self._executors.values()):
+                starting.wake_fork_server()
+            else:  # A start reaps too, in another thread, and only one of the two could read an exit status.
+                starting.reap()
         self._share_cpu()
         self._report_stuck()
         if self.machine.ticks % MEMORY_CHECK_TICKS == 0:

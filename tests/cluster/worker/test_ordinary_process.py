@@ -273,3 +273,12 @@ def test_the_memory_of_children_that_have_lost_their_parent_counts(cluster):
 
     (result,) = results_of(cluster, spreads, steps=1)
     assert "ran out of memory" in result.reason
+
+
+def test_a_cancelled_job_leaves_no_files_open():
+    with tailrace.LocalCluster(workers=1) as cluster, applying(cluster, abs):
+        store = psutil.Process(cluster.workers[0].pids[0])
+        before = store.num_fds()
+        with tailrace.Client(cluster.address) as client:
+            client.submit({f"copy{number}": client.array("x")[:, 0] for number in range(12)}).cancel()
+        eventually(lambda: store.num_fds() < before + 10)

@@ -46,6 +46,11 @@ def start(process: BaseProcess) -> None:
     process.start()
 
 
+def reap() -> None:
+    """Closes the pipes to the processes that have ended, which else stay open until the next start."""
+    multiprocessing.active_children()
+
+
 def wake_fork_server() -> None:
     """Resumes the fork server in case a signal has stopped it, since no executor can start without it."""
     for child in psutil.Process().children():
