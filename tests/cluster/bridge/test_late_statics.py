@@ -10,7 +10,6 @@ import tailrace
 LENGTH, JOBS, FIRST_STEP = 1_000_000, 8, 14
 
 
-@pytest.mark.xfail(strict=True, reason="bug 1162")
 @pytest.mark.usefixtures("patient_bridges")
 def test_jobs_that_begin_late_skip_no_step_while_the_solver_holds_the_gil(cluster, client):
     field = np.ones(LENGTH)

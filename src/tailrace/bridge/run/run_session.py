@@ -63,7 +63,7 @@ class RunSession:
         The rank offers them in each epoch, so that a job survives the loss of both workers that hold them.
         """
         self._static_due: set[int] = set()
-        """The static steps of the jobs that have been offered a step. The others may have no room yet."""
+        """The static steps of the jobs that the workers are known to have room for."""
         self._offered_on: tuple[int, Link | None] = (0, None)
         """The epoch and the bulk link for which the primary knows what the outbox holds."""
         self._told: m.RankStatus | None = None
@@ -305,14 +305,17 @@ class RunSession:
         return sum({id(view.obj): len(view) for view in views}.values())
 
     def _note_static_due(self) -> None:
+        """Beside the jobs of earlier runs, only the offer of a step shows that a job has room."""
         schedule = self.schedule
-        self._static_due.update(
-            term.static_step
-            for term in self.buffers.terms
-            if term.static_step not in self._static_due
-            for step in (*schedule.offers, *schedule.admitted)
-            if step in term.steps and term.pipeline not in schedule.withheld.get(step, ())
-        )
+        for term in self.buffers.terms:
+            if term.static_step not in self._static_due and (
+                schedule.statics_fit
+                or any(
+                    step in term.steps and term.pipeline not in schedule.withheld.get(step, ())
+                    for step in (*schedule.offers, *schedule.admitted)
+                )
+            ):
+                self._static_due.add(term.static_step)
 
     def _is_static_wanted(self, step: int) -> bool:
         entry = self._outbox.entries.get(step)
