@@ -118,14 +118,17 @@ with tailrace.Bridge(sys.argv[1], rank=rank, size=2, arrays={"x": block}) as bri
     ("ending", "cause"),
     [("1 / 0", "ZeroDivisionError"), ("sys.exit(3)", "status 3"), ("bridge.close(failure='NaN')", "NaN")],
 )
-def test_a_failing_exit_aborts_the_run_and_names_the_first_rank(cluster, stack, ending, cause):
+def test_a_failing_exit_aborts_the_run_and_names_the_first_rank(cluster, stack, tmp_path, ending, cause):
+    has_put = tmp_path / "has put"
+    lingering = f"import time; os.mkdir({str(has_put)!r}); time.sleep(600)"
     second, first = (
         stack.enter_context(Python("-c", FAILING, cluster.address, rank, last_words))
-        for rank, last_words in enumerate(["import time; time.sleep(600)", ending])
+        for rank, last_words in enumerate([lingering, ending])
     )
     client = stack.enter_context(tailrace.Client(cluster.address))
     job = client.submit({"sum": client.array("x", timeout=PATIENCE_S).sum(axis=1)})
     first.wait()
+    eventually(has_put.exists, "the other rank's put")
     second.process.send_signal(signal.SIGINT)
     assert [result.value for result in job.results("sum", timeout=PATIENCE_S)] == [2]
     run = client.status().run
