@@ -397,6 +397,15 @@ def test_the_metrics_drop_an_alert_that_has_ended_though_its_replacement_has_no_
     assert "\ntailrace_alert_fired{" not in generate_latest(SnapshotCollector(room.snapshot)).decode()
 
 
+@pytest.mark.parametrize(("peak", "expected"), [(1, "nan"), (11, "1.0")])
+def test_the_metric_of_an_alert_that_has_ended_keeps_a_firing_and_never_says_quiet(peak, expected):
+    room = Room()
+    room.put(alert(peak))
+    room.panel.finished_run = "run"
+    assert room.snapshot.panels[0].condition.state == "ended"
+    assert str(room.metric("alert_fired")) == expected
+
+
 def test_a_refused_replacement_leaves_the_banner_to_the_job_that_goes_on():
     room = Room()
     new = replace(room.job, id=1, state="refused", first_step=None, analyses=[], reason="it raises")

@@ -57,5 +57,6 @@ def _observations(snapshot: BoardSnapshot) -> Iterator[tuple[str, Row]]:
 
 
 def _fired(panel: PanelView) -> float:
-    """An alert that has ended keeps its last answer, so that a scrape still sees what stopped a run."""
-    return panel.fired if panel.condition.state in ("firing", "quiet", "ended") else math.nan
+    """An alert that has ended keeps a firing, so that a scrape still sees what stopped a run."""
+    state = panel.condition.state
+    return panel.fired if state in ("firing", "quiet") or (state == "ended" and panel.fired) else math.nan
