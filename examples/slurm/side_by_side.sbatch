@@ -28,6 +28,8 @@ shift 2
 : "${RANKS_PER_NODE:=4}" "${CHECKPOINT_S:=60}" "${FINISH_S:=120}" "${KEEP:=}" "${LINKS:=1}"
 
 say() { echo "$(date '+%F %T') job $SLURM_JOB_ID: $*" >&2; }
+# Slurm's controller may be away for minutes, and its commands give up much sooner.
+squeue() { until command squeue "$@"; do sleep 2; done; }
 about_job() { squeue --noheader --states=all --jobs="$SLURM_JOB_ID" --format="$1"; }
 commas() { (IFS=, && echo "$*"); }
 # Each step has --overlap, or on a shared node it would wait for the other to end.
@@ -104,7 +106,7 @@ rm -f "$contact" "$warned" # A job that was requeued may have left them.
 # The steps are stopped through Slurm, because srun answers a SIGTERM by killing its tasks outright. The script
 # stays until they have ended, which at the time limit leaves the ranks time for a last checkpoint.
 stop_steps() {
-    scancel --signal=TERM "$SLURM_JOB_ID" 2>/dev/null || true
+    until scancel --signal=TERM "$SLURM_JOB_ID" 2>/dev/null || [[ $(about_job %T) != RUNNING ]]; do sleep 2; done
     until wait; do :; done
     rm -f "$contact" "$PWD/.${contact##*/}".* "$warned"
 }
@@ -153,7 +155,7 @@ listen_for_warning() {
         xargs -r scancel --signal=TERM
 }
 step --mpi=none --job-name=warning --nodelist="${nodes[0]}" --nodes=1 --ntasks=1 \
-    bash -c "$(declare -f listen_for_warning); listen_for_warning $CHECKPOINT_S" &
+    bash -c "$(declare -f squeue listen_for_warning); listen_for_warning $CHECKPOINT_S" &
 
 # With --no-kill, Slurm 22.05 keeps the job even if it loses this script's node. Another node then has it requeued.
 requeue_without() {
@@ -164,7 +166,7 @@ requeue_without() {
         if has_lost "$1"; then scontrol requeue "$SLURM_JOB_ID" || scancel "$SLURM_JOB_ID"; fi
     done
 }
-on_analysis_node watchdog bash -c "$(declare -f about_job has_lost requeue_without); requeue_without ${nodes[0]}" &
+on_analysis_node watchdog bash -c "$(declare -f squeue about_job has_lost requeue_without); requeue_without ${nodes[0]}" &
 
 # The roles wait for each other. This script waits too, only so that a wrong INTERFACE ends the job now.
 on_analysis_node scheduler tailrace scheduler --interface "$INTERFACE" --contact-file "$contact" &

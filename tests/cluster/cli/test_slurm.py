@@ -1,5 +1,6 @@
 """The example's batch script under a real Slurm."""
 
+import os
 import shutil
 import tempfile
 from pathlib import Path
@@ -9,7 +10,7 @@ import pytest
 
 import tailrace
 from tests.cluster.slurm import Slurm
-from tests.system import ROOT, eventually
+from tests.system import BIN, ROOT, eventually
 
 LOCAL = {"INTERFACE": "lo"}
 """The one setting that the script needs here. All others stay at their defaults."""
@@ -23,6 +24,11 @@ os._exit(7)
 SAVES_AT_THE_END = """import sys, tailrace
 with tailrace.Client(sys.argv[1]) as client:
     print(client.submit({"top": client.array("x").max(axis=1)}).results("top").to_pandas().value[0])
+"""
+FAILS_AT_FIRST = """#!/bin/sh
+seen=$(dirname "$0")/$(echo "$0 $*" | md5sum | cut -c -32)
+mkdir "$seen" 2>/dev/null && exit 1
+exec {command} "$@"
 """
 
 
@@ -121,6 +127,14 @@ def test_the_results_of_a_simulation_that_fails_are_kept_and_one_that_finishes_e
     assert "ExitCode=7:0" in slurm.run("scontrol", "show", "job", failing)
     assert (folder / f"analysis-{failing}.out").read_text() == "inf\n"
     assert not list(folder.glob("tailrace-*"))
+
+
+@pytest.mark.parametrize("command", ["scancel", "squeue"])
+def test_a_job_ends_although_slurms_controller_is_away_at_first(slurm, folder, tmp_path, command):
+    (stand_in := tmp_path / command).write_text(FAILS_AT_FIRST.format(command=shutil.which(command)))
+    stand_in.chmod(0o755)
+    start_chain(slurm, folder, steps=5, LINKS="1", PATH=f"{tmp_path}:{BIN}:{os.environ['PATH']}")
+    slurm.wait_for("COMPLETED")
 
 
 def test_of_two_jobs_that_start_together_one_carries_the_campaign_on(slurm, folder):
