@@ -1,6 +1,6 @@
 # 1162: Jobs that begin late skip steps while their static arrays are sent
 
-State: open. Harm: promise. Found by the tester of static arrays. The fix of [1103](1103-static-arrays-overfill-beside-draining-jobs.md) caused it.
+State: fixed. Harm: promise. Found by the tester of static arrays. The fix of [1103](1103-static-arrays-overfill-beside-draining-jobs.md) caused it.
 
 ## How it showed
 
@@ -15,11 +15,17 @@ So the last job waits several steps for its mesh, and the rank's buffers fill me
 
 ## Fix
 
-None. It was found too late. The scheduler could tell the ranks when a job has room, however far off its first step is.
+Admission finds room for a job's static arrays, unless jobs of earlier runs still hold memory. So the schedule says whether there are none (`statics_fit`), and the ranks then send the arrays at once, as 0.5.0 did. Only beside such jobs do they wait for an offer.
+
+The case skipped no step in three runs of three, and that of 1103 peaked at 343 MB of 400. One earlier run of the case, at a load of about 100 on 32 cores, skipped the last two steps, long after the meshes had come.
 
 ## Test
 
-`test_jobs_that_begin_late_skip_no_step_while_the_solver_holds_the_gil` in `tests/cluster/bridge/test_late_statics.py` is expected to fail. It passes on the code before that fix.
+`test_jobs_that_begin_late_skip_no_step_while_the_solver_holds_the_gil` in `tests/cluster/bridge/test_late_statics.py` failed each time without the fix.
+
+## Cost
+
+One flag in the schedule. Beside a job of an earlier run, late jobs still get their static arrays late, since the workers' memory comes before the skips.
 
 ## What did not work
 
