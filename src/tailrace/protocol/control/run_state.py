@@ -106,7 +106,7 @@ class Schedule(Message):
     A rank without a free slot cannot vote. So on slow links, elements are then offered only for free slots.
     """
     statics_fit: bool = False
-    """No job of an earlier run holds memory, so each job has the room for its static arrays from the start."""
+    """No job of an earlier run holds memory, so each job has room for its static arrays from the start."""
     recalled: list[int] = []
     """The future steps that were promised for a cancelled job alone, until they may be offered again."""
 
