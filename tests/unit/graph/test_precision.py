@@ -223,3 +223,11 @@ def test_a_recipes_window_carries_the_operands_only_if_it_is_too_large_for_a_che
     )
     assert any("float64[2, 2048" in slot.array for slot in small.states.history)
     assert sum(large.state_bytes.values()) == pytest.approx(9 * 8 << 20, rel=0.01)
+
+
+def test_a_window_that_carries_its_operands_serves_a_second_analysis():
+    window = (X[:, 1:] * X[:, :-1, :1]).window(4)
+    true = PLAIN[:, 1:].astype(float) * PLAIN[:, :-1, :1]
+    assert SIM.compile(window.mean(1)).reads == SIM.compile(window.std(1)).reads
+    for reduction in np.mean, np.std:
+        np.testing.assert_allclose(SIM.values(reduction(window, 1))[0], reduction(true, 0))

@@ -89,6 +89,7 @@ class Window(Passing):
     def of_operand(self, x: Expression) -> "Window":
         """A window on the same steps, which carries a part of this one's expression."""
         other = copy(self)
+        vars(other).pop("cutters", None)  # They belong to this one's grid.
         other.arguments, other._argument, other.holds_operand, other.original = [x], x, True, None
         other.edges, other.dtype, other.rounds_as_original = (self.edges[0], *x.edges), x.dtype, False
         return other
