@@ -16,14 +16,19 @@ Both coordinators also keep each pipeline's latest result whatever its size.
 - An executor counts what it emits beyond the estimates: results, and values for other workers. While uncommitted steps have emitted over 4 MiB of that, later steps wait. The first case now peaks at 327 MB.
 - The plan charges results of a known size to their coordinators, twice each. The second case is refused, with the figures.
 
-**What remains.** Six delayed functions that each made 18 MB at the same moment still took a worker to 772 MB. It was 764 MB before the fix.
-Memory is looked at once a second, and each pipeline keeps its latest result whatever its size. The job that stopped last also keeps its latest results outside the plan.
+- Freed memory goes back. Six delayed functions that each made 18 MB still took a worker to 755 MB, and nearly all of that stayed at rest. Each idle executor had 68 MB: `malloc` kept what it had freed, and the loop kept its last message.
+  An executor that has emitted beyond the plan now maps large blocks one by one, and the store does so for results and values from 8 MiB. Three runs peaked at 406, 420 and 473 MB.
+
+**What remains.** Enough results of no declared size still take a worker past its limit, since each pipeline keeps its latest result on two workers. The job that stopped last also keeps its latest results outside the plan.
+No plan can prevent that. Before its first step, a function that returns 60 MB looks just like one that returns a number. Once a dozen have returned, their steps are accepted, and the worker can only hold the results, or lose them.
 
 ## Test
 
 The two tests of `later_steps_wait` in `tests/unit/executor/test_runner.py`, and `test_large_results_are_charged_to_the_workers_that_may_come_to_hold_them` in `tests/unit/scheduler/test_budget.py`.
 
-For what remains, `test_a_worker_stays_within_its_limit_beside_several_results_of_no_declared_size` in `tests/cluster/worker/test_large_results.py` is expected to fail.
+`test_a_worker_keeps_no_memory_that_results_of_no_declared_size_have_freed` in `tests/cluster/worker/test_large_results.py` has the six functions.
+
+For what remains, `test_a_worker_stays_within_its_limit_beside_many_results_of_no_declared_size` in `tests/cluster/worker/test_large_results.py` is expected to fail.
 The peak is sampled and can be missed, so the mark is not strict.
 
 ## Cost
@@ -31,8 +36,11 @@ The peak is sampled and can be missed, so the mark is not strict.
 With large results of no declared size, a step begins only once the last one is known to be committed. So those steps no longer overlap. [1107](1107-large-results-skip.md) has the limit.
 They go on while the scheduler is away, since the root then announces the commits: see [971](971-results-pile-up-without-scheduler.md).
 
+Such an executor faults its large temporaries in afresh for each task, and a store its large results and values. That was not timed.
+
 ## What did not work
 
+- `malloc_trim` after each batch mended the memory at rest, but left peaks of 493 to 695 MB. Within a step, a freed value is just too small for its own pickle, so an executor had three copies where it needs two.
 - Counting results alone changed nothing: 2,373 MB. The function ran on a rank's worker, and its value piled up on the way to the coordinator.
 - Fitting the number of steps under way to the sizes seen so far was not built. One large result after small ones would defeat it.
 - Failing a step whose result of unknown size had no room brought the six delayed functions down to 681 MB. It lost accepted steps after a crash, and was undone: see [1101](1101-crash-fails-large-results.md).

@@ -1,5 +1,6 @@
 """An executor's process: runs one analysis' tasks on the store's shared memory."""
 
+import ctypes
 import gc
 import mmap
 import os
@@ -18,7 +19,7 @@ import numpy as np
 import psutil
 
 from tailrace.executor import children, failures
-from tailrace.executor.runner import Runner
+from tailrace.executor.runner import UNPLANNED_BYTES, Runner
 from tailrace.net import frames
 from tailrace.net.activity import IDLE, LOADING, SPOILED_STATUS, Activity
 from tailrace.protocol.state_machine import Message, Payload
@@ -40,6 +41,8 @@ NICENESS = 2
 """Executors run at a lower priority than their store, since a silent store is taken for a failed one."""
 BATCH_S = 0.05
 """No more tasks join a batch after this long, so a batch that lasts much longer is one long task."""
+M_MMAP_THRESHOLD = -3
+"""The option of `mallopt` for the size from which a block has its own mapping."""
 INBOX_BYTES = 256 << 10
 JOIN_BYTES = 64 << 10
 """Payloads up to this size are copied into one write with their neighbours."""
@@ -128,24 +131,43 @@ def _run_tasks(
     while not activity.is_promoted():
         if idle := runner.next_step() is None:
             activity.mark(IDLE)
-        for message, payload in inbox.take(wait=idle):
-            limit.follow()
-            if type(message) is tasks.Load:
-                activity.mark(LOADING)
-            runner.receive(message, payload)
+        _pass_on(inbox.take(wait=idle), runner, activity, limit)
         if outputs := runner.take():
             send_frame(store, outputs)
         if (step := runner.next_step()) is not None and not activity.is_promoted():
             activity.mark(step)
             if outputs := runner.work(_timer(BATCH_S)):
                 send_frame(store, outputs)
-                if type(outputs[-1][0]) is tasks.Finished:
+                has_finished = type(outputs[-1][0]) is tasks.Finished
+                outputs.clear()
+                if runner.is_overdrawn:
+                    _stop_keeping_freed_memory()
+                if has_finished:
                     before, cpu_ns = cpu_ns, time.process_time_ns()
                     activity.charge(cpu_ns - before)
                     if limit.calls_for_a_new_process():
                         activity.mark(IDLE)
                         os._exit(SPOILED_STATUS)
     activity.step_down()
+
+
+def _pass_on(
+    inputs: list[tuple[tasks.Input, Payload]], runner: Runner, activity: Activity, limit: MemoryLimit
+) -> None:
+    """Its return lets go of the payloads, which an idle executor would otherwise keep."""
+    for message, payload in inputs:
+        limit.follow()
+        if type(message) is tasks.Load:
+            activity.mark(LOADING)
+        runner.receive(message, payload)
+
+
+def _stop_keeping_freed_memory() -> None:
+    """An executor keeps what it frees for its next task, which no plan allows for beside large values."""
+    libc = ctypes.CDLL(None)
+    with suppress(AttributeError):  # Only glibc keeps it.
+        libc.mallopt(M_MMAP_THRESHOLD, UNPLANNED_BYTES)
+        libc.malloc_trim(0)
 
 
 def _timer(seconds: float) -> Callable[[], bool]:

@@ -154,11 +154,15 @@ class Runner:
         emitted, self._emitted = self._emitted, []
         return emitted
 
+    @property
+    def is_overdrawn(self) -> bool:
+        """Whether uncommitted steps have emitted more than any plan has made room for."""
+        return self._unplanned_bytes > max(UNPLANNED_BYTES, self._load.spare_bytes)
+
     def next_step(self) -> int | None:
         """The step that `work` would run tasks of."""
         step = min(self._runnable, default=None)
-        is_full = self._unplanned_bytes > max(UNPLANNED_BYTES, self._load.spare_bytes)
-        if step is not None and is_full and step > min(self._unplanned):
+        if step is not None and self.is_overdrawn and step > min(self._unplanned):
             return None
         return step
 

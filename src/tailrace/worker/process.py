@@ -3,6 +3,7 @@
 import asyncio
 import gc
 import logging
+import mmap
 import os
 import secrets
 import signal
@@ -64,6 +65,8 @@ A batch system signals a worker and its parent, which passes the signal on. So t
 FILES_NEEDED = 256
 MEMORY_CHECK_TICKS = 10
 REUSED_STATE_BYTES = 1 << 20
+MAPPED_BYTES = 8 << 20
+"""A result or an intermediate value of this size gets its own mapping, since `malloc` keeps what is freed."""
 
 
 def serve(
@@ -228,6 +231,8 @@ class _StoreShell(Shell[Store]):
             message, tasks.Carried | tasks.ShardMade | StateCopy | ShardCopy
         ):
             return self._take_buffer(link, size_bytes)
+        if size_bytes >= MAPPED_BYTES:
+            return memoryview(mmap.mmap(-1, size_bytes, mmap.MAP_PRIVATE))
         return super().allocate(link, message, size_bytes)
 
     def received(self, link: Link, message: Message, payload: Payload) -> None:

@@ -10,6 +10,7 @@ import pytest
 
 import tailrace
 from tests.cluster.playing import run
+from tests.system import eventually
 
 LIMIT_BYTES = 500_000_000
 
@@ -22,8 +23,28 @@ def memory_bytes(worker):
     return total_bytes
 
 
+def outer_products(client, count):
+    """Each result takes 18 MB."""
+    x = client.array("x")
+    return {f"a{n}": x.map(dask.delayed(lambda x, n=n: np.outer(x, x + n))) for n in range(count)}
+
+
+def test_a_worker_keeps_no_memory_that_results_of_no_declared_size_have_freed():
+    with (
+        tailrace.LocalCluster(2, memory_limit=LIMIT_BYTES) as cluster,
+        tailrace.Client(cluster.address) as client,
+        run(cluster, {"x": np.ones((3, 1500))}, {"x": (1,)}) as ranks,
+    ):
+        job = client.submit(analyses := outer_products(client, 6))
+        readers = [job.results(name, timeout=120) for name in analyses]
+        for _ in range(3):
+            ranks.put()
+            assert [next(reader).status for reader in readers] == ["ok"] * 6
+        eventually(lambda: max(map(memory_bytes, cluster.workers)) <= LIMIT_BYTES, "the memory to go back")
+
+
 @pytest.mark.xfail(strict=False, reason="bug 406")
-def test_a_worker_stays_within_its_limit_beside_several_results_of_no_declared_size():
+def test_a_worker_stays_within_its_limit_beside_many_results_of_no_declared_size():
     """The peak is brief, so a sample can miss it."""
     samples, done = [], threading.Event()
 
@@ -36,8 +57,7 @@ def test_a_worker_stays_within_its_limit_beside_several_results_of_no_declared_s
         tailrace.Client(cluster.address) as client,
         run(cluster, {"x": np.ones((6, 1500))}, {"x": (1,)}) as ranks,
     ):
-        x = client.array("x")
-        client.submit({f"a{n}": x.map(dask.delayed(lambda x, n=n: np.outer(x, x + n))) for n in range(6)})
+        client.submit(outer_products(client, 12))
         threading.Thread(target=sample, daemon=True).start()
         try:
             ranks.put(6)
