@@ -10,6 +10,6 @@ def test_the_promises_hold(number):
     assert crowds.run(crowds.FIRST_SEED + number) == []
 
 
-@pytest.mark.xfail(strict=True, reason="bug 1051")
-def test_a_step_that_no_job_gets_has_each_jobs_own_reason():
-    assert crowds.run(2_007_044) == []
+@pytest.mark.parametrize("seed", [2_007_044, 2_007_050, 2_030_237])
+def test_a_step_that_no_job_gets_has_each_jobs_own_reason(seed):
+    assert crowds.run(seed) == []

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from tailrace.protocol.arrays.declaration import name_ranks
 from tailrace.protocol.control.jobs import FOREVER
-from tailrace.protocol.control.placement import JobEntry, Member, Placement
+from tailrace.protocol.control.placement import JobEntry, Member, Pipeline, Placement
 from tailrace.protocol.control.progress_report import ProgressReport, RankSummary
 from tailrace.protocol.control.run_state import LATE_OFFER, GivenUp, RunState, Skip
 from tailrace.protocol.control.steering import Numbers
@@ -91,6 +91,10 @@ class Admission:
         self._refusal: Refusal | None = None
         self._refused_before = 0
         """The end of the latest steps that could be offered to no pipeline. `_refusal` says why."""
+        self._refused_priority: int | None = None
+        """The priority that had no room for it, or None if only suspended or unready pipelines asked."""
+        self._own_refusals: dict[int, tuple[int, Refusal]] = {}
+        """By pipeline: the latest such step that it asked for, and why it was refused that."""
         self._first_disconnected = frozenset[int]()
         """The ranks whose control links closed first, which are blamed if the run is aborted."""
         self._inherited_offers: set[int] = set()
@@ -256,15 +260,15 @@ class Admission:
             vacated=before.vacated or not ranks.active,
         )
         if accepted < len(passed):
-            self._note_skip(Skip(passed.start, passed.stop, self._why_skipped(passed, progress)))
+            self._note_skip(passed, progress)
         if (
             reached > max(old.reached, passed.stop)
             and reached - 1 not in schedule.offers + schedule.admitted
             and self.run_state.cursors
         ):
             # An earlier step still lacks a vote, so this one has yet to be counted, but it is skipped.
-            skip = Skip(old.reached, reached, self._why_skipped(range(old.reached, reached), progress))
-            self._run_state = replace(self.run_state, latest_skip=skip)
+            reason = self._why_skipped(range(old.reached, reached), progress, self._refusal)
+            self._run_state = replace(self.run_state, latest_skip=Skip(old.reached, reached, reason))
         if reached > old.reached:
             self._pace.passed(reached, now)
         self._pace.voted(admitted=len(won), late=bool(late) and self.progress is not None)
@@ -466,8 +470,15 @@ class Admission:
         run_state, schedule = self.run_state, self.run_state.schedule
         if not grant.is_offered:
             self._refusal = min(grant.withheld.values(), key=lambda each: each.cause is Cause.SUSPENDED)
-            self._refused_before = step + 1
+            self._refused_before, self._refused_priority = step + 1, grant.refused
+            self._own_refusals |= {pipeline: (step, refusal) for pipeline, refusal in grant.withheld.items()}
             return False
+        self._own_refusals = {
+            pipeline: own
+            for pipeline, own in self._own_refusals.items()
+            if pipeline in run_state.cursors
+            if pipeline not in grant.pipelines or own[0] >= min(schedule.reached, schedule.decided)
+        }
         schedule = replace(schedule, offers=sorted([*schedule.offers, step]))
         if self.budget.is_lean:
             schedule = replace(schedule, unreplicated=[*schedule.unreplicated, step])
@@ -508,17 +519,37 @@ class Admission:
         if any(not cursors[pipeline].suspended for pipeline in cursors.keys() & hung):
             # The coming steps are offered afresh, so their skips are no longer these pipelines' doing.
             self._refused_before = min(self._refused_before, self.run_state.schedule.reached)
+            self._own_refusals.clear()
         self._run_state = leases.suspend(self.run_state, hung, self._running, self.budget)
 
-    def _note_skip(self, skip: Skip) -> None:
-        skips = leases.with_skip(self.run_state.skips, skip, MAX_REASONS)
+    def _note_skip(self, steps: range, progress: ProgressReport) -> None:
+        """Records why some of these steps went to nobody: for the run, and for each higher priority."""
+        skip = Skip(steps.start, steps.stop, self._why_skipped(steps, progress, self._refusal))
+        skips, cursors = (
+            leases.with_skip(self.run_state.skips, skip, MAX_REASONS),
+            dict(self.run_state.cursors),
+        )
+        level = self._refused_priority
+        above = (job for job in self._running if level is None or job.priority > level)
+        for pipeline in (each for job in above for each in job.pipelines):
+            _, refusal = self._own_refusals.get(pipeline.id, (0, None))
+            own = skip._replace(reason=self._why_skipped(steps, progress, refusal))
+            if own != skip and any(self._was_kept_from(pipeline, step) for step in steps):
+                its_skips = leases.with_skip(cursors[pipeline.id].skips, own, MAX_PIPELINE_REASONS)
+                cursors[pipeline.id] = replace(cursors[pipeline.id], skips=its_skips)
         refused, latest = self.run_state.cursors and self._running, self.run_state.latest_skip
         # A slow rank may decide an old step long after the fastest one has skipped later steps.
         if latest is None or not skip.stop < latest.stop <= self.run_state.schedule.reached:
             latest = skip
-        self._run_state = replace(self.run_state, skips=skips, latest_skip=latest if refused else None)
+        self._run_state = replace(
+            self.run_state, cursors=cursors, skips=skips, latest_skip=latest if refused else None
+        )
 
-    def _why_skipped(self, steps: range, progress: ProgressReport) -> str:
+    def _was_kept_from(self, pipeline: Pipeline, step: int) -> bool:
+        """Whether the pipeline asked for a step that nobody got."""
+        return self.run_state.asks(pipeline, step) and step not in self.run_state.schedule.admitted
+
+    def _why_skipped(self, steps: range, progress: ProgressReport, refusal: Refusal | None) -> str:
         if progress.ranks.left or self.run_state.schedule.aborted:
             return f"the run is ending: {self.run_state.schedule.aborted or 'a rank has closed'}"
         if self.awaited:
@@ -532,9 +563,9 @@ class Admission:
         refused = self._is_flooded or (
             steps.start < self._refused_before and steps.stop <= self._refused_before + self.budget.ahead
         )
-        if self._refusal is None or not refused:
+        if refusal is None or not refused:
             return f"overload: {self.bottleneck}" if self.bottleneck else LATE_OFFER
-        cause, reason = self._refusal
+        cause, reason = refusal
         return (
             f"{reason}, because {self.bottleneck}"
             if self.bottleneck and cause is Cause.SLOW_ANALYSIS
