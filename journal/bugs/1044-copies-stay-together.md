@@ -21,7 +21,7 @@ While a run is open, each change of the jobs asks whether copies that share a ma
 
 ## Cost
 
-One more epoch when such a job ends. If the run ends with it, the copies stay together, `degraded`, until the next run or change of workers.
+One more epoch when such a job ends. If the run ended with it, the copies stayed together: see [1203](1203-copies-stay-together-between-runs.md).
 
 ## What did not work
 

@@ -3,9 +3,12 @@
 import pytest
 
 from tailrace.protocol.wire.messages import Kind
+from tests.simulated import users
+from tests.simulated.invariants import Invariants
 from tests.simulated.jobs.test_jobs import STUCK_S, statuses, sums_are_right, used
-from tests.simulated.jobs.test_memory import PIECE_BYTES, close_beside_a_hang, tight_story
-from tests.simulated.story import SIZE
+from tests.simulated.jobs.test_memory import PIECE_BYTES, STEP_BYTES, close_beside_a_hang, tight_story
+from tests.simulated.jobs.test_neighbours import data_room
+from tests.simulated.story import SIZE, Story
 from tests.simulated.users import Simulation
 from tests.simulated.world import both_ways
 
@@ -118,3 +121,17 @@ def test_an_only_copy_is_waited_for_on_a_worker_that_reaches_the_scheduler_and_n
         world.heal(cuts)
         assert world.run(120, story.cluster.is_repaired)
         assert_all_are_analysed(story)
+
+
+@pytest.mark.xfail(strict=True, reason="bug 1301")
+def test_no_worker_overfills_if_ranks_move_while_the_next_run_goes_without_cover():
+    with users.rows_by_rank(PIECE_BYTES // 8), data_room(6.3 * STEP_BYTES):
+        story = Story(3, "tail", period_s=1.0, buffer_bytes=4 * PIECE_BYTES + 100)
+        invariants = Invariants(story.cluster, story.simulation, storm=False)
+        close_beside_a_hang(story)
+        start_next_run(story, "climb")
+        (worker := story.primary(0)).paused = True
+        story.world.run(5)
+        story.world.resume(worker)
+        story.world.run(10)
+    assert invariants.violations == []

@@ -105,10 +105,9 @@ class Live(Struct, frozen=True, tag=True, array_like=True):
 class Backlog(NamedTuple):
     """What a pipeline holds once its ranks have left."""
 
-    piece_bytes: int = 0
-    """The size of its largest piece."""
-    step_bytes: int = 0
-    """The size of all its pieces of one step."""
+    pieces: tuple[tuple[int, int], ...] = ((0, 1),)
+    """The sizes of one step's pieces in the order of the ranks, each with how many ranks in a row have it."""
+    steps: int = 0
     state_bytes: int = 0
     """The size of one copy of its states and static arrays."""
     single: tuple[int, ...] = ()
@@ -390,18 +389,23 @@ class Placement(Struct, frozen=True):
         return [each for each in (*origins, *kept) if each.held]
 
     def holders(self, partition: int, pipeline: Pipeline | None = None) -> list[int]:
-        """The one or two workers that hold a partition's data, the primary first.
+        """The one or two workers that hold a partition's data, the primary first."""
+        if partition == COORDINATOR:
+            assert pipeline is not None
+            return pipeline.coordinators
+        primaries = self.primaries_in_turn(pipeline.ranks if pipeline else None)
+        return self.pair(primaries[partition % len(primaries)])
+
+    def primaries_in_turn(self, ranks: int | None) -> list[int]:
+        """The workers that the ranks of a run of this size are dealt out to. None is the present run.
 
         A pipeline's steps, states and captures may outlive its run. Under a run of another size they are
         spread evenly, since that run's first ranks may all be on a few workers.
         """
-        if partition == COORDINATOR:
-            assert pipeline is not None
-            return pipeline.coordinators
-        if pipeline is None or pipeline.ranks in (None, len(self.primaries)):
-            return self.pair(self.primaries[partition % len(self.primaries)])
+        if ranks in (None, len(self.primaries)):
+            return self.primaries
         working = [worker for worker, weight in enumerate(self.weights) if weight > 0]
-        return self.pair(working[partition % len(working)] if working else partition % len(self.members))
+        return working or list(range(len(self.members)))
 
     def pair(self, worker: int) -> list[int]:
         return list(dict.fromkeys((worker, self.standbys[worker])))

@@ -316,8 +316,11 @@ class JobRegistry:
 
     def _can_separate_copies(self, placement: Placement) -> bool:
         """Whether second copies that share a machine with the first would now fit on another."""
-        is_cancelling = any(job.state == "cancelling" for job in self.jobs.values())  # It still holds steps.
-        if is_cancelling or not (self.open_run and assignment.keeps_copies_together(placement)):
+        # Such jobs still hold steps or states, which no plan counts.
+        is_ending = any(
+            job.state == "cancelling" or (job.is_over and job.holds_states) for job in self.jobs.values()
+        )
+        if is_ending or not (self.run and assignment.keeps_copies_together(placement)):
             return False
         better, budget = self.preview(placement)
         return budget.fits and not assignment.keeps_copies_together(better)
@@ -383,7 +386,7 @@ class JobRegistry:
         demand = self._demand() if self.run else None
         if demand:
             reserved = demand.reserved + self._waiting_state_bytes() / demand.run.size
-            demand = demand.with_reserved(reserved, demand.draining_bytes)
+            demand = demand.with_reserved(reserved, demand.draining_bytes, demand.backlogs)
         return assignment.arrange(before, members, demand, self._barred)
 
     def _waiting_state_bytes(self) -> int:
@@ -537,4 +540,6 @@ class JobRegistry:
         if latest is None or latest.run is not self.run or not latest.is_of(claims):
             latest = self._latest_demand = Demand(self.run, claims, latest)
         captures = self._quotas.reserved(self.run, self.jobs.values(), self.documents)
-        return latest.with_reserved(captures, drain.held_bytes(self.unfinished()))
+        jobs = self.unfinished()
+        backlogs = [each.draining.backlog for job in jobs for each in job.pipelines if each.draining]
+        return latest.with_reserved(captures, drain.held_bytes(jobs), backlogs)

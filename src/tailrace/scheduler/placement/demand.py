@@ -12,6 +12,7 @@ from numpy.typing import NDArray
 from tailrace.protocol.arrays import boxes
 from tailrace.protocol.arrays.boxes import Box
 from tailrace.protocol.control.jobs import COORDINATOR, AnalysisSpec, Read, Steps
+from tailrace.protocol.control.placement import Backlog
 from tailrace.protocol.wire import documents, pushdown, tiles
 from tailrace.protocol.wire.documents import Run
 
@@ -33,6 +34,8 @@ class Demand:
         """By rank: the room that is set aside for captures."""
         self.draining_bytes: Mapping[int, int] = {}
         """What the jobs of earlier runs still hold, by the number of ranks that it came from."""
+        self.backlogs: Sequence[Backlog] = ()
+        """The same by pipeline and rank."""
         known = earlier._kinds if earlier and earlier.run is run else {}
         self._kinds: dict[int, list[int]] = {
             id(spec): known.get(id(spec)) or _kinds_of_rank(spec, run) for _, _, spec, _ in claims
@@ -89,9 +92,14 @@ class Demand:
         higher = (self._read[claim.pipeline] for claim in self.claims if claim.priority >= priority)
         return np.minimum(self.piece, sum(higher))
 
-    def with_reserved(self, reserved: Bytes, draining_bytes: Mapping[int, int] | None = None) -> Self:
+    def with_reserved(
+        self,
+        reserved: Bytes,
+        draining_bytes: Mapping[int, int] | None = None,
+        backlogs: Sequence[Backlog] = (),
+    ) -> Self:
         other = copy(self)
-        other.reserved, other.draining_bytes = reserved, draining_bytes or {}
+        other.reserved, other.draining_bytes, other.backlogs = reserved, draining_bytes or {}, backlogs
         return other
 
     def is_of(self, claims: Sequence[Claim]) -> bool:

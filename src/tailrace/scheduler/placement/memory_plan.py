@@ -18,7 +18,7 @@ import numpy as np
 
 from tailrace.protocol.control import clocks, memory
 from tailrace.protocol.control.jobs import COORDINATOR, AnalysisSpec
-from tailrace.protocol.control.placement import Member, Placement
+from tailrace.protocol.control.placement import Backlog, Member, Placement
 from tailrace.protocol.wire import documents
 from tailrace.protocol.wire.documents import (
     COPY_BYTES_PER_S,
@@ -143,12 +143,24 @@ def _undivided_bytes(demand: Demand, most_share: float, result_shares: Bytes) ->
     return 2 * document_bytes + np.maximum(0, 2 * result_bytes - result_shares)
 
 
+def backlog_loads(placement: Placement, backlog: Backlog) -> tuple[Bytes, Bytes]:
+    """By worker: all that it holds of a backlog, and its part of the second copy of one step."""
+    pieces, count = np.repeat(*np.array(backlog.pieces).T), len(placement.members)
+    primaries = np.resize(placement.primaries_in_turn(len(pieces)), len(pieces))
+    standbys = np.array(placement.standbys)[primaries]
+    is_apart = standbys != primaries
+    first, second = np.bincount(primaries, pieces, count), np.bincount(standbys, pieces * is_apart, count)
+    ranks = np.bincount(primaries, minlength=count) + np.bincount(standbys, is_apart, count)
+    steps = backlog.steps * (first + second) - len(backlog.single) * second
+    return steps + backlog.state_bytes * ranks / len(pieces), second.astype(np.float64)
+
+
 class _Loads:
     """Turns bytes by partition into bytes by worker."""
 
     def __init__(self, placement: Placement, demand: Demand, *, with_cover: bool = True) -> None:
         self.with_cover, self._count = with_cover, len(placement.members)
-        self._demand, count = demand, self._count
+        self._placement, self._demand, count = placement, demand, self._count
         self._primaries = np.array(placement.primaries)
         self._standbys = np.array(placement.standbys)[self._primaries]
         self._weights = np.array(placement.weights or [1.0] * count)
@@ -184,7 +196,7 @@ class _Loads:
         return loads
 
     def draining(self) -> Bytes:
-        """What the jobs of earlier runs hold. `Placement.holders` says where that lies."""
+        """What the jobs of earlier runs hold: an even share with its cover, or more where it really is."""
         loads, workers = np.zeros(self._count), int((self._weights > 0).sum())
         for ranks, size_bytes in self._demand.draining_bytes.items():
             if ranks == self._demand.run.size:
@@ -192,7 +204,8 @@ class _Loads:
             else:
                 share = self._after_loss[1].max() if self.with_cover else 2 / workers
                 loads += min(ranks, 2 * ceil(round(ranks * share / 2, 6))) * size_bytes / ranks
-        return loads
+        held = sum(backlog_loads(self._placement, backlog)[0] for backlog in self._demand.backlogs)
+        return np.maximum(loads, held)
 
     def renewed(self, spec: AnalysisSpec, copies: int) -> Bytes:
         """The state that one step replaces.

@@ -5,6 +5,7 @@ while it is unused. Nobody is told that they are safe, so the room can be taken 
 """
 
 from functools import cached_property
+from itertools import groupby
 
 import numpy as np
 
@@ -16,9 +17,10 @@ from tailrace.scheduler.placement.demand import Bytes, Demand
 
 def backlog_of(pipeline: Pipeline, run_state: RunState, demand: Demand, state_bytes: int = 0) -> Backlog:
     """What a pipeline of the present run holds once its ranks have left."""
-    single = set(run_state.schedule.unreplicated).intersection(run_state.cursors[pipeline.id].leased)
-    pieces = demand.pinned[pipeline.id]
-    return Backlog(int(pieces.max()), int(pieces.sum()), state_bytes, tuple(sorted(single)))
+    leased = [step for step in run_state.cursors[pipeline.id].leased if step < run_state.end]
+    pieces = tuple((int(size), len([*alike])) for size, alike in groupby(demand.pinned[pipeline.id].tolist()))
+    single = tuple(step for step in leased if step in run_state.schedule.unreplicated)
+    return Backlog(pieces, len(leased), state_bytes, single)
 
 
 class SpareRoom:
@@ -26,7 +28,6 @@ class SpareRoom:
 
     def __init__(self, placement: Placement, demand: Demand) -> None:
         self._placement, self._demand = placement, demand
-        self._counts: dict[int | None, tuple[Bytes, Bytes]] = {}
 
     def single_steps(self, run_state: RunState, steps: float, copy_cost: float) -> dict[int, list[int]]:
         """By pipeline whose ranks have left: the leased steps that have no room for a second copy.
@@ -44,14 +45,11 @@ class SpareRoom:
         single: dict[int, list[int]] = {}
         second_copies: dict[int, Bytes] = {}
         for pipeline, backlog in backlogs:
-            firsts, seconds = self._ranks_held(pipeline)
-            first = np.minimum(backlog.step_bytes, backlog.piece_bytes * firsts)
-            both = np.minimum(backlog.step_bytes, backlog.piece_bytes * (firsts + seconds))
             leased = run_state.cursors[pipeline.id].leased
             own = single[pipeline.id] = [step for step in backlog.single if step in leased]
-            free = free - len(own) * first - (len(leased) - len(own)) * both
-            free = free - backlog.state_bytes * (firsts + seconds) / firsts.sum()
-            second_copies[pipeline.id] = both - first
+            left = backlog._replace(steps=len(leased), single=tuple(own))
+            held, second_copies[pipeline.id] = memory_plan.backlog_loads(self._placement, left)
+            free = free - held
         for number, copy in second_copies.items():
             while single[number] and (copy <= free)[copy > 0].all():
                 free = free - copy
@@ -71,14 +69,3 @@ class SpareRoom:
             for each in job.pipelines
             if each.id in run_state.cursors and (each.draining or run_state.vacated)
         ]
-
-    def _ranks_held(self, pipeline: Pipeline) -> tuple[Bytes, Bytes]:
-        """By worker: for how many of the pipeline's ranks it is the primary, and for how many the standby."""
-        if pipeline.ranks not in self._counts:
-            placement = self._placement
-            counts = np.zeros((2, len(placement.members)))
-            for rank in range(pipeline.ranks or len(placement.primaries)):
-                for copy, worker in enumerate(placement.holders(rank, pipeline)):
-                    counts[copy, worker] += 1
-            self._counts[pipeline.ranks] = counts[0], counts[1]
-        return self._counts[pipeline.ranks]
