@@ -33,6 +33,7 @@ from tailrace.campaign.sources import SourceFile
 from tailrace.executor.namespaces import closure_of, nested_code
 from tailrace.graph.rules import freezing
 from tailrace.graph.rules.libraries import is_library
+from tailrace.protocol import pythons
 from tailrace.protocol.arrays.labels import Labels
 
 COMPUTED_BYTES = 256 << 20
@@ -172,6 +173,7 @@ class Digests:
         variables |= _imported(function, instructions)
         names = frozenset(name for inner in codes for name in inner.co_names)
         self.words.names |= names
+        self.words.note_uses(codes, variables)
         self.words.constants |= {each for inner in codes for each in _strings_in(inner.co_consts)}
         self.words.modules |= _import_names(function, instructions)
         # What a function does with a module that it hands on, rather than looks a name up in, cannot be told.
@@ -197,11 +199,7 @@ class Digests:
     def _text_of(self, code: CodeType) -> Any:
         if text := self._look_up(code):
             return text
-        self.doubt = f"the function {code.co_name!r} has no source text"
-        return [
-            (each.co_code, each.co_names, [c for c in each.co_consts if not isinstance(c, CodeType)])
-            for each in nested_code(code)
-        ]
+        return pythons.VERSION, [*map(_parts_of_bytecode, nested_code(code))]
 
     def _look_up(self, code: CodeType) -> str | None:
         if code not in self.texts and (text := self._file(code.co_filename).digest_of(code)):
@@ -246,6 +244,14 @@ class Digests:
             own = {key: item for key, item in state.items() if not isinstance(item, np.random.RandomState)}
             return "distribution", type(value), own
         return "object", *reduced[:3], *(list(items or ()) for items in reduced[3:5])
+
+
+def _parts_of_bytecode(code: CodeType) -> Iterable[Any]:
+    """All that decides what it does, for a function that has no source text. Its lines' numbers do not."""
+    constants = [("code", each.co_name) if isinstance(each, CodeType) else each for each in code.co_consts]
+    arguments = code.co_argcount, code.co_posonlyargcount, code.co_kwonlyargcount, code.co_flags
+    names = code.co_names, code.co_varnames, code.co_cellvars, code.co_freevars
+    return code.co_code, code.co_exceptiontable, constants, arguments, names
 
 
 def _parts_of_array(value: Any) -> Iterable[Any]:

@@ -4,18 +4,22 @@ A function says what it reads only as it runs, so this goes by the words in all 
 call can reach. It errs towards counting too much.
 """
 
+import dis
 import hashlib
 import os
 import re
 import sys
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator, Mapping, Set
 from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import cache
+from glob import escape, iglob
 from importlib.metadata import packages_distributions, version
 from importlib.util import find_spec
-from itertools import islice, product
-from pathlib import Path
+from itertools import chain, islice, product, takewhile
+from pathlib import Path, PurePath
+from types import CodeType, FunctionType
+from typing import Any
 
 from tailrace.campaign.sources import SourceFile
 from tailrace.graph.rules.libraries import files_of_small_package, is_library
@@ -31,7 +35,10 @@ _READING = re.compile(
 )
 """The functions of Python and the usual libraries that are given a file's name, and read it."""
 _WRITING = ("write", "save", "dump", "tofile", "to_csv", "to_netcdf", "to_zarr", "to_hdf", "FileHandler")
-_WRITING_MODES = {"a", "ab", "at", "a+", "w", "wb", "wt", "w+", "r+", "rb+", "r+b"}
+_OPENING = {"open", "File", "Dataset", "memmap"}
+_WRITING_MODE = re.compile(r"[aw][bt]?\+?[bt]?|r[bt]?\+[bt]?")
+_CALLS = "CALL", "CALL_KW"
+_VARIABLES = "LOAD_GLOBAL", "LOAD_DEREF"
 
 
 @dataclass
@@ -45,6 +52,22 @@ class Words:
     """The variables and attributes that those functions use."""
     modules: set[str] = field(default_factory=set)
     """The modules of all functions and classes, and those that are used as such."""
+
+    read_from: set[str] = field(default_factory=set)
+    """The strings that those functions hand straight to a call that reads a file."""
+    otherwise_used: set[str] = field(default_factory=set)
+    """The strings that they use in any other place."""
+
+    def note_uses(self, codes: Iterable[CodeType], variables: Mapping[str, Any]) -> None:
+        for code in codes:
+            instructions = list(dis.get_instructions(code))
+            reads = any(map(_READING.fullmatch, code.co_names))
+            calls = (_within(each, instructions) for each in instructions if reads and each.opname in _CALLS)
+            readers = {each.offset for call in calls if _only_reads(call, variables) for each in call}
+            for each in instructions:
+                value = variables.get(each.argval) if each.opname in _VARIABLES else each.argval
+                if each.opname in ("LOAD_CONST", *_VARIABLES) and isinstance(value, str | PurePath):
+                    (self.read_from if each.offset in readers else self.otherwise_used).add(str(value))
 
     def inputs(self) -> frozenset[str]:
         """A line for each variable of the environment, and for each file, that may be read."""
@@ -63,18 +86,79 @@ class Words:
             yield from (f"${name}={os.environ[name]}" for name in named)
 
     def _files(self) -> Iterator[str]:
-        """Code that also writes files is passed over, or a log that it appends to would reset its state."""
-        reads = any(map(_READING.fullmatch, self.names))
-        writes = any(name.startswith(_WRITING) for name in self.names)
-        if not reads or writes or (self.names & {"open", "File"} and self.constants & _WRITING_MODES):
+        """A file that the code may write must not count, or a log or a cache would reset its state."""
+        if not any(map(_READING.fullmatch, self.names)):
             return
-        words = sorted(map(os.path.expanduser, (w for w in self.strings | self.constants if "\0" not in w)))
-        joined = (f"{folder}/{name}" for folder, name in product(filter(os.path.isdir, words), words))
-        for path in filter(os.path.isfile, [*words, *islice(joined, MOST_PATHS)]):
+        words = self.strings | self.constants
+        folders = self._folders(_as_paths(words))
+        names = _as_paths(
+            self.read_from - self.otherwise_used if _writes(self.names, self.constants) else words
+        )
+        joined = (f"{folder}/{name}" for folder, name in product(folders, names))
+        for path in filter(
+            os.path.isfile, [*names, *islice(chain(joined, self._matches(folders, names)), MOST_PATHS)]
+        ):
             # Code counts by its own rules, and `__file__` names the recipe itself.
             is_data = not (path.endswith(".py") or Path(path).resolve().is_relative_to("/proc"))
             if is_data and os.access(path, os.R_OK):
                 yield _content(path)
+
+    def _folders(self, words: list[str]) -> list[str]:
+        """Those that the words name, alone or two in a row, and that of `__file__` if the code asks."""
+        found = [*filter(os.path.isdir, words)]
+        if "__file__" in self.names and self.names & {"dirname", "parent", "parents", "with_name"}:
+            found += [os.path.dirname(word) for word in words if word.endswith(".py")]
+        inner = (f"{folder}/{name}" for folder, name in product(_proper(found), _proper(words)))
+        return [*found, *filter(os.path.isdir, islice(inner, MOST_PATHS))]
+
+    def _matches(self, folders: list[str], names: list[str]) -> Iterator[str]:
+        """What `glob` finds. A pattern serves the innermost folders, or the current one if none is named."""
+        if self.names & {"glob", "iglob", "rglob"}:
+            named = [Path(each) for each in _proper(folders)]
+            outer = {parent for each in named for parent in each.parents}
+            depth = "**/" if "rglob" in self.names else ""
+            for pattern in (name for name in names if "*" in name or "?" in name):
+                is_whole = os.path.isdir(os.path.dirname(pattern)) and _proper([os.path.dirname(pattern)])
+                places = [f"{escape(str(each))}/{depth}" for each in named if each not in outer]
+                for place in [""] if is_whole or not places else places:
+                    yield from iglob(place + pattern, recursive=True)
+
+
+def _as_paths(words: Iterable[str]) -> list[str]:
+    return sorted(os.path.expanduser(word) for word in words if "\0" not in word)
+
+
+def _proper(words: Iterable[str]) -> list[str]:
+    """Without the slashes and dots that an f-string puts between names."""
+    return [word for word in words if word.strip("./")]
+
+
+def _writes(names: Set[str], constants: Set[str]) -> bool:
+    opens = names & {"open", "File"} and any(map(_WRITING_MODE.fullmatch, constants))
+    return bool(opens) or any(name.startswith(_WRITING) for name in names)
+
+
+def _within(call: dis.Instruction, instructions: list[dis.Instruction]) -> list[dis.Instruction]:
+    """The instructions that make up a call, which is the last of them."""
+    start, end = _span(call)
+    before = takewhile(lambda each: each.offset <= call.offset, instructions)
+    return [each for each in before if start <= _span(each)[0] <= _span(each)[1] <= end]
+
+
+def _span(instruction: dis.Instruction) -> tuple[tuple[int, int], tuple[int, int]]:
+    line, end_line, column, end_column = (each or 0 for each in instruction.positions or (0,) * 4)
+    return (line, column), (end_line, end_column)
+
+
+def _only_reads(call: list[dis.Instruction], variables: Mapping[str, Any]) -> bool:
+    """`open` and its like can also write, so they count only without a mode, or with one that reads."""
+    words = {each.argval for each in call if isinstance(each.argval, str)}
+    functions = [each for each in map(variables.get, words) if isinstance(each, FunctionType)]
+    if not all(is_library(each.__code__.co_filename) for each in functions):  # It may make the file first.
+        return False
+    is_plain = call[-1].arg == 1 or not words.isdisjoint({"r", "rb", "rt"})
+    reads = any(_READING.fullmatch(word) and (is_plain or word not in _OPENING) for word in words)
+    return reads and not (_writes(words, words) or any(map(_WRITING_MODE.fullmatch, words)))
 
 
 def _is_made_of(words: set[str], name: str) -> bool:

@@ -204,11 +204,11 @@ def typed_in(text, cluster, version=None):
     )
 
 
-def test_a_function_without_source_needs_a_version_on_another_cluster():
+def test_a_function_without_source_goes_on_until_it_changes():
     add, subtract = (f"def f(old, new): return (old {sign} new,) * 2" for sign in "+-")
     assert restart(typed_in(add, 1), typed_in(add, 1)).origin
     assert not restart(typed_in(add, 1), typed_in(subtract, 1)).origin
-    assert "'f' has no source text" in restart(typed_in(add, 1), typed_in(add, 2)).note
+    assert restart(typed_in(add, 1), typed_in(add, 2)).origin
     assert restart(typed_in(add, 1, "v"), typed_in(subtract, 2, "v")).origin
     assert not restart(typed_in(add, 1, "v"), typed_in(add, 1, "w")).origin
 
@@ -500,7 +500,6 @@ def test_a_state_of_0_5_0_goes_on_though_its_digest_is_made_in_another_way_now()
     assert restore_sources.restore_source_of(2, job.analyses[0], saved, None, 5).origin
 
 
-@pytest.mark.xfail(strict=True, reason="bug 318")
 def test_a_file_counts_though_its_function_also_writes_a_log(tmp_path):
     gain, log = str(tmp_path / "gain"), str(tmp_path / "log")
     head = f"def f(x): return open({log!r}, 'a').write('') + float(open({gain!r}).read())"
@@ -539,7 +538,71 @@ def test_a_large_file_counts_by_its_content_and_not_by_its_date(tmp_path, monkey
     assert not restart(old, version("new", "54321")).origin
 
 
-@pytest.mark.xfail(strict=True, reason="bug 307")
-def test_an_unchanged_function_without_source_goes_on_on_another_cluster():
-    add = "def f(old, new): return (old + new,) * 2"
-    assert restart(typed_in(add, 1), typed_in(add, 2)).origin
+@pytest.mark.parametrize(
+    ("one", "other"),
+    [
+        ("def f(old, new): return (old + 1,) * 2", "def f(old, new): return (old + 1.0,) * 2"),
+        ("def f(old, new): return (old - new,) * 2", "def f(new, old): return (old - new,) * 2"),
+        ("def f(a, b): return ((lambda: a + b)(),) * 2", "def f(a, b): return ((lambda: a - b)(),) * 2"),
+        ("def f(a, b): return (a + G * b,) * 2\nG = 1", "def f(a, b): return (a + G * b,) * 2\nG = 2"),
+    ],
+)
+def test_a_function_without_source_counts_by_its_bytecode(one, other):
+    assert restart(typed_in(one, 1), typed_in(f"\n\n{one}", 2)).origin
+    assert not restart(typed_in(one, 1), typed_in(other, 2)).origin
+
+
+@pytest.mark.parametrize(
+    "body",
+    [
+        "np.loadtxt(Path(__file__).parent / 'gain.txt')",
+        "np.loadtxt(Path(__file__).parent / 'tables' / 'inner.txt')",
+        "sum(np.loadtxt(each) for each in Path(__file__).parent.joinpath('tables').glob('*.txt'))",
+        "sum(np.loadtxt(each) for each in glob.glob(f'{FOLDER}/tables/*.txt'))",
+        "sum(np.loadtxt(each) for each in glob.glob(FOLDER + '/gain.*'))",
+        "print(np.loadtxt(f'{FOLDER}/gain.txt'), file=open(f'{FOLDER}/log.txt', 'a'))",
+    ],
+)
+def test_a_file_counts_whose_path_is_worked_out(tmp_path, body):
+    (tmp_path / "tables").mkdir()
+    head = f"import glob\nfrom pathlib import Path\nFOLDER = {str(tmp_path)!r}\ndef f(x): return {body}"
+    (path := tmp_path / "recipe.py").write_text(RECIPE.format(head))
+
+    def version(gain, log):
+        for name, text in ("gain.txt", gain), ("tables/inner.txt", gain), ("log.txt", log):
+            (tmp_path / name).write_text(text)
+        return analysis_of(recipes.pack(runpy.run_path(str(path))["analyses"]))
+
+    old = version("1", "one")
+    assert restart(old, version("1", "another")).origin
+    assert not restart(old, version("2", "one")).origin
+
+
+@pytest.mark.parametrize(
+    "body",
+    [
+        "np.save(CACHE, np.load(CACHE) + x)",
+        "path = CACHE; np.save(path, x); return np.load(CACHE)",
+        "return np.load(made(CACHE))\ndef made(path): np.save(path, 1); return path",
+        "with open(CACHE, 'a') as file: file.write('1')",
+        "mode = 'a'; file = open(CACHE, mode); file.write('1')",
+        "file = open(CACHE, 'ab+'); file.write(b'1')",
+        "table = np.memmap(CACHE, mode='r+'); table[0] = 1; np.save('other', x)",
+    ],
+)
+def test_a_file_that_a_function_writes_does_not_count_though_it_opens_it(tmp_path, body):
+    def version(name):
+        (tmp_path / "cache").write_text(name)
+        return submitted(tmp_path / name, f"CACHE = {str(tmp_path / 'cache')!r}\ndef f(x):\n    {body}")
+
+    assert restart(version("old"), version("new")).origin
+
+
+@pytest.mark.xfail(strict=True, reason="bug 318")
+def test_a_file_counts_that_is_found_by_listing_its_folder(tmp_path):
+    (folder := tmp_path / "tables").mkdir()
+    head = f"import os\ndef f(x): return sum(np.loadtxt(each) for each in os.scandir({str(folder)!r}))"
+    (folder / "gain").write_text("1")
+    old = submitted(tmp_path / "old", head)
+    (folder / "gain").write_text("2")
+    assert not restart(old, submitted(tmp_path / "new", head)).origin
