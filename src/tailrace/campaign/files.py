@@ -115,7 +115,7 @@ def write_slot(archive: zipfile.ZipFile, number: int, value: Any, is_object: boo
         if is_array:
             np.save(member, np.asarray(value), allow_pickle=False)
         else:
-            member.write(bytecode.dumps(value))
+            bytecode.Pickler(member, 5).dump(value)
 
 
 def read_slots(path: Path, numbers: Iterable[int]) -> dict[int, Any]:

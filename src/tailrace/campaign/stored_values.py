@@ -9,6 +9,7 @@ import io
 import pickle
 from collections.abc import Mapping, Sequence
 from copy import copy
+from math import prod
 from typing import Any
 
 import numpy as np
@@ -17,6 +18,9 @@ from tailrace.executor import bytecode
 from tailrace.executor.kernels.histories import LagState, WindowState
 from tailrace.executor.program import ABSENT
 from tailrace.protocol.control.jobs import StateMap, StateSlot
+
+LARGEST_RECORD_BYTES = (1 << 31) - (1 << 20)
+"""NumPy's records are limited to 2 GiB, so a larger lag or window is a dict with the same keys."""
 
 
 def is_plain(value: Any) -> bool:
@@ -78,7 +82,7 @@ def widened(value: Any, slot: StateSlot, dtype: str) -> Any:
     if slot.kind == "value":
         return value.astype(dtype)
     record = _record(slot, dtype, value["last"], value["length"], value["present"])
-    record["values"] = value["values"]
+    record["values"][...] = value["values"]
     return record
 
 
@@ -96,7 +100,11 @@ def copy_elements(
 def _record(slot: StateSlot, dtype: Any, last: int, length: int, present: Any) -> Any:
     steps = slot.length
     arrays = [("present", "?", (steps,)), ("values", dtype, (steps, *slot.shape))]
-    record = np.zeros((), [("last", "<i8"), ("length", "<i8"), *arrays])
+    record: Any
+    if steps * prod(slot.shape) * np.dtype(dtype).itemsize > LARGEST_RECORD_BYTES:
+        record = {name: np.zeros(shape, kind) for name, kind, shape in arrays}
+    else:
+        record = np.zeros((), [("last", "<i8"), ("length", "<i8"), *arrays])
     record["last"], record["length"] = last, length
     record["present"][: len(present)] = present[:steps]
     return record

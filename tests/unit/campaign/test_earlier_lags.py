@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 from tailrace import alert, derivative, scan, time_average
-from tailrace.campaign import file_formats, stored_values
+from tailrace.campaign import file_formats, files, stored_values
 from tailrace.campaign.rechunk import WITHOUT_LAGS, Rechunk
 from tailrace.executor import packing
 from tailrace.graph import compile_job
@@ -105,6 +105,23 @@ def test_a_scan_misses_no_step_at_a_restart(monkeypatch, name, small_bytes):
     monkeypatch.setattr(history, "SMALL_BYTES", small_bytes)
     analysis = UNCHANGED[name]
     assert_as_if_never_stopped(monkeypatch, restarted(monkeypatch, analysis, analysis), analysis)
+
+
+@pytest.mark.parametrize("name", UNCHANGED)
+def test_a_past_that_is_too_large_for_a_record_goes_on_too(monkeypatch, tmp_path, name):
+    def through_a_file(slots):
+        with files.writing(path := tmp_path / "state.zip") as archive:
+            for number, value in slots.items():
+                files.write_slot(archive, number, value)
+        slots = files.read_slots(path, slots)
+        path.unlink()
+        return slots
+
+    monkeypatch.setattr(stored_values, "LARGEST_RECORD_BYTES", 0)
+    _, states, stored = run(monkeypatch, analysis := UNCHANGED[name], (2,), range(RESTART))
+    assert any(type(value) is dict for slots in stored.values() for value in slots.values())
+    stored = {partition: through_a_file(slots) for partition, slots in stored.items()}
+    assert_as_if_never_stopped(monkeypatch, resumed(monkeypatch, states, stored, analysis, True), analysis)
 
 
 def rate(x):

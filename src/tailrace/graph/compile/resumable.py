@@ -23,8 +23,6 @@ from tailrace.protocol.control.jobs import IN_RANGE, NO_ROLE, StateMap, StateSlo
 
 MOST_BYTES = 64 << 20
 """An analysis whose lags and windows hold more than this, and feed no scan, warms up again in each run."""
-LARGEST_RECORD_BYTES = (1 << 31) - (1 << 20)
-"""A chunk of a lag or a window is saved as one NumPy record, and those are limited to 2 GiB."""
 
 
 def make_resumable(graph: Graph, expressions: Sequence[Expression]) -> None:
@@ -68,7 +66,6 @@ def with_history(
     if (
         any(task.details[-1] for task in needed if task.kind in (PIECE, TIMESTAMP))
         or (sum(sizes) > MOST_BYTES and not states.lags_feed_scans)
-        or max(sizes, default=0) > LARGEST_RECORD_BYTES
         or len(fields) < len(with_past)
     ):
         return states
