@@ -16,11 +16,15 @@ None of the three was in the state's signature.
 (b) The signature has the version and a digest of each installed package of up to 100 files that is used. Another text under the same version is a change, and a new version is not, as promised.
 (c) It has a digest of the blocks. When those differ, the recipe is also run for a single block. A state whose shape then changes depends on the blocks.
 
-What remains of (a): a function that also writes files, or works its path out in another way, such as by `glob`.
+For (a), the folder of `__file__`, one folder below a named one, and what a pattern of `glob` finds count too.
+In code that also writes files, a name counts if it stands in a call that only reads, and nowhere else.
+
+What remains of (a): a path that no string spells, as from a folder's listing or `f"table_{n}.npy"`. In code that also writes, so does one that goes through a local variable or an object.
+In general only running the function tells which files it reads, and that may depend on the step's data.
 
 ## Test
 
-`test_what_a_function_reads_from_outside_counts`, `test_a_log_that_a_function_appends_to_does_not_count`, `test_an_installed_helper_counts_by_its_text_until_its_version_changes` and `test_a_state_with_a_value_for_each_block_does_not_serve_other_blocks` in `tests/unit/campaign/test_identity.py`. `test_a_file_counts_though_its_function_also_writes_a_log` is expected to fail.
+`test_what_a_function_reads_from_outside_counts`, `test_a_log_that_a_function_appends_to_does_not_count`, `test_an_installed_helper_counts_by_its_text_until_its_version_changes` and `test_a_state_with_a_value_for_each_block_does_not_serve_other_blocks` in `tests/unit/campaign/test_identity.py`. The later forms have `test_a_file_counts_though_its_function_also_writes_a_log`, `test_a_file_counts_whose_path_is_worked_out` and `test_a_file_that_a_function_writes_does_not_count_though_it_opens_it`. `test_a_file_counts_that_is_found_by_listing_its_folder` is expected to fail.
 
 ## Cost
 
@@ -29,4 +33,5 @@ A recipe's function runs twice more in a run whose blocks differ from an earlier
 ## What did not work
 
 Counting every named file would reset the state of any function that appends to a log, in each batch job, and strings do not say which file is read and which is written.
+Counting all files of a named folder would take in the simulation's output and the logs. Having the executors report what they open would be exact, but needs a new part of every saved state, and was not tried.
 For (b), `direct_url.json` does not tell one's own package from a library, since Spack builds everything that way. For (c), looking for chunks of equal size takes `x[:, ::7]` on two blocks for a value for each block.

@@ -59,6 +59,8 @@ def test_each_call_has_the_setting_that_it_was_written_with(module, callable_, f
         "MEMO = {0: {}}\ndef f(): return MEMO[0].setdefault(1, 2)",
         "MEMO = {0: {}}\ndef f():\n    MEMO[0][1] = 2\n    return MEMO[0][1]",
         "MEMO = {0: {}}\ndef f(): return MEMO.get(0).setdefault(1, 2)",
+        "OPTIONS = {}\ndef f(): return OPTIONS.setdefault('n', 2)",
+        "MEMO = {}\ndef f(): return MEMO.setdefault('n', abs(-2))",
         "import functools\nclass A:\n    @functools.cached_property\n    def n(self): return 2\n"
         "ONE = A()\ndef f(): return ONE.n",
         "import numpy as np\nTABLE = np.full(1 << 20, 2)\ndef f(): return TABLE[0]",

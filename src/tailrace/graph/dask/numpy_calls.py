@@ -5,7 +5,6 @@ differently, have other defaults, or approximate. So the call is bound to NumPy'
 on by name, and the functions that would still differ are replaced.
 """
 
-import pickle
 import warnings
 from collections.abc import Callable, Sequence
 from functools import partial, wraps
@@ -19,7 +18,7 @@ from dask.delayed import delayed
 from numpy.lib.array_utils import normalize_axis_tuple
 
 from tailrace.executor import nested
-from tailrace.graph.dask import adapter, numpy_indexing
+from tailrace.graph.dask import noise, numpy_indexing
 from tailrace.graph.rules.calls import (
     USE_APPLY,
     WITHOUT_EFFECT,
@@ -45,7 +44,7 @@ def with_numpy_meanings(f: Callable[..., Any]) -> Callable[..., Any]:
     @wraps(f)
     def traced(*args: Any) -> Any:
         array_class: Any = da.Array
-        thread, draws = get_ident(), _global_draws()
+        thread = get_ident()
         own: dict[str, Any] = {
             "__array_function__": _dispatch,
             "__array_ufunc__": _dispatch_ufunc,
@@ -61,25 +60,13 @@ def with_numpy_meanings(f: Callable[..., Any]) -> Callable[..., Any]:
         for name in before:
             setattr(array_class, name, on_this_thread(name))
         try:
-            returned = f(*args)
+            with noise.refusing_draws(f):
+                return f(*args)
         finally:
             for name, method in before.items():
                 setattr(array_class, name, method)
-        # Another thread may have drawn the number, so the function must also mention `random`.
-        if "random" in getattr(getattr(f, "__code__", None), "co_names", ()) and _global_draws() != draws:
-            raise ValueError(
-                "this function is called only once, so its random numbers would be the same on every step: "
-                "for fresh noise draw them in x.map_blocks(f), and for fixed numbers use a generator with a "
-                "seed, such as np.random.default_rng(0)"
-            )
-        return returned
 
     return traced
-
-
-def _global_draws() -> bytes:
-    """The state of the generators behind `np.random.normal`, `da.random.normal` and their kin."""
-    return pickle.dumps((np.random.get_state(legacy=False), adapter.global_generators()))
 
 
 def _dispatch_ufunc(array: da.Array, ufunc: np.ufunc, method: str, *inputs: Any, **options: Any) -> Any:

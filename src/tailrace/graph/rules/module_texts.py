@@ -26,9 +26,14 @@ class ModuleText:
         """The variables that imports make, each with its module, and its name there if it has one."""
         self.memos: dict[str, set[Path]] = defaultdict(set)
         """By a function's name: what it keeps for itself. A path starts at a global variable or `self`."""
+        self.defaults: dict[Path, Any] = {}
+        """The constants that `setdefault` gives to options."""
         for node in ast.walk(self._tree):
-            if isinstance(node, ast.FunctionDef):
-                self.memos[node.name] |= _memos_of(node)
+            match node:
+                case ast.FunctionDef(name):
+                    self.memos[name] |= _memos_of(node)
+                case ast.Call(ast.Attribute(whole, "setdefault"), [ast.Constant(key), ast.Constant(default)]):
+                    self.defaults[(*_path_of(whole), f"[{key!s}")] = default
 
     def _imported(self) -> Iterator[tuple[str, tuple[str, str]]]:
         for node in ast.walk(self._tree):
@@ -91,8 +96,10 @@ def _writes(nodes: list[ast.AST]) -> Iterator[tuple[ast.expr, bool]]:
                 yield target, True
             case ast.Name(ctx=ast.Store()) | ast.Attribute(ctx=ast.Store()) | ast.Subscript(ctx=ast.Store()):
                 yield node, False
-            case ast.Call(ast.Attribute(_, "setdefault"), [ast.Constant(str()), *_]):
+            case ast.Call(ast.Attribute(_, "setdefault"), [ast.Constant(str()), ast.Constant()]):
                 pass  # It gives an option its default, which the analyst may have set.
+            case ast.Call(ast.Attribute(whole, "setdefault"), [ast.Constant(str()) as key, *_]):
+                yield ast.copy_location(ast.Subscript(whole, key), node), True
             case ast.Call(ast.Attribute(whole, method)) if method in _CHANGING:
                 yield whole, method in _GROWING
 

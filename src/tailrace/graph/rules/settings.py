@@ -86,6 +86,7 @@ def settings_of(reach: Reach, copy: Callable[[Any], Any]) -> list[Setting]:
                     found.append(Setting(variable, now, partial(pickle.loads, bytecode.dumps(value))))
             continue
         changed = {path for path in _differences(now.parts, fresh) if not memos.cover(variable, path)}
+        changed -= _at_their_defaults(variable, now) - fresh.keys()
         # What differs between two imports is nobody's setting: a start time, or a generator without a seed.
         if changed and changed - _differences(fresh, _fresh(variable, 1, fresh) or {}):
             found += _sent(variable, value, now, changed, copy)
@@ -126,6 +127,15 @@ def _sent(
             if part is not UNSET and not step.startswith("._"):
                 found.append(Setting(inner, fingerprint(part), partial(same, copy(part))))
     return found
+
+
+def _at_their_defaults(variable: Variable, now: Fingerprint) -> set[Path]:
+    """The options in it that hold just what the module's own `setdefault` gives them."""
+    return {
+        path[1:]
+        for path, default in _known(variable.module).text.defaults.items()
+        if path[0] == variable.name and now.parts.get(path[1:]) == fingerprint(default).parts[()]
+    }
 
 
 def _differences(one: dict[Path, bytes], other: dict[Path, bytes]) -> set[Path]:

@@ -1,0 +1,98 @@
+"""Refuses a function of `map` or `scan` that draws from a global generator, since it is called only once."""
+
+import dis
+import pickle
+import random
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
+from functools import partial
+from itertools import takewhile
+from operator import attrgetter
+from types import CodeType, FunctionType
+from typing import Any
+
+import dask.array as da
+import numpy as np
+
+from tailrace.executor.namespaces import closure_of
+from tailrace.graph.dask import adapter
+from tailrace.graph.rules.libraries import is_library
+
+_ATTRIBUTES = "LOAD_ATTR", "LOAD_METHOD"
+
+
+@contextmanager
+def refusing_draws(f: Callable[..., Any]) -> Iterator[None]:
+    """The function must also call for a random number itself.
+
+    Another thread may have drawn it, or Dask's trial of a function that is passed to `map_blocks`.
+    """
+    numpys, pythons = _numpys_states(), random.getstate()
+    yield
+    has_numpy, has_python = _numpys_states() != numpys, random.getstate() != pythons
+    for name, callee in _calls(f, set()) if has_numpy or has_python else ():
+        is_pythons = any(callee is getattr(random, each) for each in random.__all__ if each.islower())
+        if (has_python and is_pythons) or (has_numpy and _draws_from_numpy(name, callee)):
+            raise ValueError(
+                "this function is called only once, so its random numbers would be the same on every step: "
+                "for fresh noise draw them in x.map_blocks(f), and for fixed numbers use a generator with a "
+                "seed, such as np.random.default_rng(0)"
+            )
+
+
+def _draws_from_numpy(name: str, callee: Any) -> bool:
+    """`default_rng` and the classes make generators of their own."""
+    last = name.rpartition(".")[2]
+    if last == "default_rng" or isinstance(callee, type):
+        return False
+    is_bound = isinstance(getattr(callee, "__self__", None), np.random.RandomState)
+    is_dasks = callee is not None and callee is getattr(da.random, getattr(callee, "__name__", ""), None)
+    return is_bound or is_dasks or last == "rvs" or "random" in name.split(".")[1:-1] or callee is np.random
+
+
+def _numpys_states() -> bytes:
+    """The state of the generators behind `np.random.normal`, `da.random.normal` and their kin."""
+    return pickle.dumps((np.random.get_state(legacy=False), adapter.global_generators()))
+
+
+def _calls(f: Any, seen: set[FunctionType]) -> Iterator[tuple[str, Any]]:
+    """What the analyst's code calls when `f` runs, each by its spelling, and as itself if that is known."""
+    f = f.func if isinstance(f, partial) else f
+    if callable(f) and isinstance(type(f).__call__, FunctionType):
+        f = f.__call__
+    owner, f = getattr(f, "__self__", None), getattr(f, "__func__", f)
+    if not isinstance(f, FunctionType) or f in seen or is_library(f.__code__.co_filename):
+        return
+    seen.add(f)
+    variables = {"self": owner, **closure_of(f)}
+    for name in _called_names(f.__code__):
+        first, _, rest = name.partition(".")
+        callee = None
+        with suppress(Exception):  # It is a local variable, or a property has raised.
+            callee = variables[first] if first in variables else f.__globals__[first]
+            callee = attrgetter(rest)(callee) if rest else callee
+        yield name, callee
+        yield from _calls(callee, seen)
+
+
+def _called_names(code: CodeType) -> set[str]:
+    """Dotted names that the code calls, also in its comprehensions and the local functions that it calls."""
+    instructions = [each for each in dis.get_instructions(code) if each.opname != "EXTENDED_ARG"]
+    starts = {_start(each) for each in instructions if each.opname.startswith("CALL")}
+    names = set()
+    for place, each in enumerate(instructions):
+        if each.opname.startswith("LOAD_") and each.opname != "LOAD_CONST" and isinstance(each.argval, str):
+            after = takewhile(lambda x: x.opname in _ATTRIBUTES, instructions[place + 1 :])
+            chain = [each, *after]
+            name = "." * (each.opname in _ATTRIBUTES) + ".".join(part.argval for part in chain)
+            is_kept = "random" in name and instructions[place + len(chain)].opname.startswith("STORE_")
+            if is_kept or not starts.isdisjoint(map(_start, chain)):  # `rng = np.random` counts as a call.
+                names.add(name)
+    for inner in (each for each in code.co_consts if isinstance(each, CodeType)):
+        if inner.co_name in names or inner.co_name.endswith(("comp>", "<genexpr>")):
+            names |= _called_names(inner)
+    return names
+
+
+def _start(instruction: dis.Instruction) -> tuple[int | None, int | None] | None:
+    return instruction.positions and (instruction.positions.lineno, instruction.positions.col_offset)
