@@ -208,7 +208,8 @@ class Scheduler(Machine):
                 self._campaigns.note_compiled(compiled, payload, name, self.placement.epoch)
             case campaign_messages.Unreadable(pipeline, error), Running():
                 self._campaigns.note_unreadable(pipeline, error)
-            case m.Accuse(self._epoch, suspects), Running():
+            case m.Accuse(self._epoch, suspects, is_heard), Running():
+                self.membership.has_bad_link |= is_heard
                 self.membership.accuse(name, suspects)
                 self.seal()
             case m.Unreachable(self._epoch, primary, machines), Running():

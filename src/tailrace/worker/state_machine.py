@@ -198,7 +198,9 @@ class Store(Machine):
             if not self._scheduler_link.is_answered and (watermarks := self._unannounced_commits()):
                 self._commit(m.Committed(self.view.committed | watermarks))
         if self._relay and (suspects := self.suspects):
-            self._scheduler_link.tell_once(m.Accuse(self.view.epoch, suspects))
+            self._scheduler_link.tell_once(
+                m.Accuse(self.view.epoch, suspects, self._peers.hears_any(suspects))
+            )
         elif self.leaving and self.suspects:
             self._scheduler_link.tell_once(m.Stalled(self.view.epoch))
         for unfit in self.pipelines.unfit() if self.running else ():  # A sealing scheduler would ignore it.

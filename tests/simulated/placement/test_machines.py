@@ -40,6 +40,29 @@ def test_a_benched_machine_degrades_the_cluster_and_returns_as_soon_as_its_cut_h
     assert story.finish() == []
 
 
+@pytest.mark.parametrize(("workers", "machines"), [(2, 2), (4, 2), (2, 1)])
+@pytest.mark.parametrize("pause_s", [1.7, 2.5])
+@pytest.mark.parametrize("is_cut", [False, True])
+def test_workers_that_the_second_copies_need_return_soon_after_each_of_many_pauses(
+    workers, machines, pause_s, is_cut
+):
+    story = Story(workers=workers, machines=machines)
+    world, paused = story.world, story.cluster.workers[1::2]
+    cuts = both_ways(paused, set(world.nodes.values()).difference(paused)) if is_cut else set()
+    for _ in range(3):
+        world.cuts |= cuts
+        for node in paused:
+            node.paused = not is_cut
+        world.run(pause_s)
+        world.heal(cuts)
+        for node in paused:
+            world.resume(node)
+        world.run(1)
+        assert world.run(4, story.cluster.is_repaired)
+        world.run(2)
+    assert story.finish() == []
+
+
 def test_the_cluster_is_recovering_until_the_second_copies_are_made_again():
     story = Story(workers=3, waits=True)
     story.world.hung.add(100)

@@ -527,6 +527,8 @@ class Accuse(Message):
 
     epoch: int
     suspects: list[str]
+    is_heard: bool = False
+    """Whether a suspect is still heard, so that only one of its links is at fault."""
 
 
 class Unreachable(Message):

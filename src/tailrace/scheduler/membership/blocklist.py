@@ -38,6 +38,12 @@ class Blocklist:
     def bench(self, worker: str, ticks: int) -> None:
         self._impose(_Entry(worker, None), ticks)
 
+    def shorten(self, worker: str, ticks: int) -> None:
+        """Cuts a term that has just begun to that of a first one, or to what the unfinished work needs."""
+        entry = _Entry(worker, None)
+        length_ticks = min(self._terms[entry].length_ticks, max(TIMEOUTS.first_term, self.backlog_age_ticks))
+        self._terms[entry] = _Term(ticks + length_ticks, length_ticks)
+
     def release(self, worker: str, ticks: int) -> None:
         """Ends a worker's term on the bench now, if it has one."""
         if worker in self.avoided(ticks):

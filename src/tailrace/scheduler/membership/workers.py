@@ -55,6 +55,10 @@ class Membership:
         """Evictions in words, for the shell to log and clear."""
         self._fitness, self._backlog_age = Fitness(), BacklogAge()
         self._accusations: set[Dispute] = set()
+        self.has_worked = False
+        """Whether all copies have reached their places in this epoch, so that its links did work."""
+        self.has_bad_link = False
+        """Whether an accusation is of a single link that has broken or stalled, and not of silence."""
         self._history: dict[Dispute, int] = {}
         self._serving: list[str] = []
         self._newcomers: set[str] = set()
@@ -76,9 +80,11 @@ class Membership:
         return any(accuser in reported and suspect in names for accuser, suspect in self._accusations)
 
     def drop_charges(self) -> None:
+        self.has_bad_link = False
         self._accusations.clear()
 
     def watch(self, run_state: RunState, ticks: int) -> None:
+        self.has_worked = run_state.complete
         age_ticks = self._backlog_age.watch(run_state, ticks)
         self.blocklist.backlog_age_ticks = self._fitness.terms.backlog_age_ticks = age_ticks
 
@@ -132,18 +138,26 @@ class Membership:
         self._history = {pair: at for pair, at in self._history.items() if ticks - at < DISPUTE_TICKS}
         disputes = sorted(pair for pair in self._accusations if pair[0] in here and pair[1] in here)
         self._history |= dict.fromkeys(disputes, ticks)
+        silenced: set[str] = set()
         if disputes and len(here) > 1:
             self.timeout_factor.evicted(ticks)
-            self._settle(disputes, here, pairs, ticks)
+            blamed = self._settle(disputes, here, pairs, ticks)
+            silenced = blamed if self.has_worked and not self.has_bad_link else silenced
         for name in self._serving:
             if name not in here and name not in self.departed:
                 self._evict(name, ticks, "it did not answer the scheduler")
+                silenced.add(name)
         serving = self._fit(list(here.values()), ticks, priorities)
+        # A silence may be over at any moment, and the data is not safe until such a worker serves again.
+        for name in sorted(silenced):
+            if _is_needed_for_copies(self.find(name), serving):
+                self.blocklist.shorten(name, ticks)
         names = [worker.member.id for worker in serving]
         chosen = set(names)
         self._fitness.install(chosen, priorities.keys(), ticks)
         self._newcomers, self._serving = chosen - set(self._serving), names
-        self._accusations.clear()
+        self.has_worked = False
+        self.drop_charges()
         self.departed.clear()
         return serving, [worker for name, worker in here.items() if name not in chosen]
 
@@ -161,15 +175,17 @@ class Membership:
 
     def _settle(
         self, disputes: list[Dispute], here: dict[str, Worker], pairs: Iterable[tuple[str, str]], ticks: int
-    ) -> None:
+    ) -> set[str]:
+        """Evicts those who are to blame, and returns them."""
         machines = {name: worker.member.machine for name, worker in here.items()}
         blame = Blame(disputes, self._history, machines, set(self._serving), self._newcomers, pairs)
         for name in filter(blame.clears, sorted(self.blocklist.avoided(ticks))):
             self.blocklist.release(name, ticks)
         others = name_workers([here[other].member for other in blame.against])
         self._evict(blame.culprit, ticks, f"it lost touch with {others}")
-        for name in sorted(blame.accomplices() - self.blocklist.avoided(ticks)):
+        for name in sorted(accomplices := blame.accomplices() - self.blocklist.avoided(ticks)):
             self._evict(name, ticks, "its machine lost touch with others")
+        return {blame.culprit, *accomplices}
 
     def _evict(self, name: str, ticks: int, reason: str) -> None:
         self.blocklist.bench(name, ticks)
@@ -178,3 +194,10 @@ class Membership:
         self.news.append(
             f"evicted the worker at {worker.member.address if worker else 'a lost link'}: {reason}"
         )
+
+
+def _is_needed_for_copies(worker: Worker | None, serving: Sequence[Worker]) -> bool:
+    """Whether one fault would take both copies of the data, unless this worker serves too."""
+    machines = {each.member.machine for each in serving}
+    is_elsewhere = worker is None or worker.member.machine not in machines
+    return len(serving) < 2 or (len(machines) < 2 and is_elsewhere)

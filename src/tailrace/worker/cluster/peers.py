@@ -121,6 +121,10 @@ class Peers:
         found |= self._broken if broken else set()
         return [self._name(worker) for worker in sorted(found) if self._serves(worker)]
 
+    def hears_any(self, names: list[str]) -> bool:
+        """Whether one of these members is still heard on some link."""
+        return any(self._unheard.get(name, 0) < TIMEOUTS.uneasy for name in names)
+
     def _grace_ticks(self, name: str) -> int:
         return TIMEOUTS.uneasy if name in self._dialling else 0
 
