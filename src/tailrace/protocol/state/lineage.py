@@ -121,6 +121,16 @@ def recent(segments: Sequence[Segment]) -> list[Segment]:
     return [*older, *segments[-RECENT_SEGMENTS:]]
 
 
+def back_to_served(segments: Sequence[Segment]) -> dict[str, int]:
+    """As `surviving`, for the runs before the latest, as far back as the first that a job has served."""
+    unserved, stops = {each.run for each in segments if each.unserved}, {}
+    for run, stop in list(surviving(segments).items())[1:]:
+        stops[run] = stop
+        if run not in unserved:
+            break
+    return stops
+
+
 def without_strangers(segments: Sequence[Segment], arrays: str = "") -> list[Segment]:
     """Leaves out the last runs that the recipe did not serve, if they are of another simulation.
 

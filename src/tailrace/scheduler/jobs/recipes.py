@@ -566,12 +566,13 @@ class Campaigns:
         elif campaign.joined == segment.run:
             first_step = schedule.reached
         # A replacement does not wait for what hangs, since it may be the analyst's way out of the hang.
+        stops = lineage.back_to_served(history.segments)
         late = {
             pipeline.name: pipeline
             for job in self._registry.jobs.values()
-            if job.holds_states and (job.campaign, job.run) == (campaign.id, segment.follows)
+            if job.holds_states and job.campaign == campaign.id and job.run in stops
             for pipeline in job.pipelines
-            if self._owes_state(job, pipeline, first_step)
+            if self._owes_state(job, pipeline, min(first_step, stops[job.run]))
         }
         pasts = [
             restore_sources.restore_source_of(

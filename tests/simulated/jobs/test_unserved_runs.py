@@ -1,0 +1,39 @@
+"""Runs that come and go before a recipe has a job for them."""
+
+import pytest
+
+from tests.simulated.campaign import Campaign, Run, expected
+from tests.simulated.jobs.test_campaigns import chunked_values
+
+
+@pytest.mark.parametrize("has_short_run", [False, True])
+def test_the_steps_of_a_hung_analysis_enter_its_state_after_a_run_without_a_job(has_short_run):
+    campaign = Campaign(0)
+    world, campaign.world.task_s = campaign.world, 0.001
+    campaign.propose()
+    first = Run(world, "first", 0, 1.0)
+    assert world.run(20, first.is_admitted)
+    first.stop = 8
+    first.put()
+    world.run(3.9)
+    world.hung.add(campaign.placement.jobs[0].by_name()["chunked"].id)
+    world.run(4)
+    first.end(killed=False)
+    if has_short_run:
+        short = Run(world, "short", 8, 1.0)
+        world.run(2)
+        short.put()
+        world.run(3.5)
+        short.end(killed=False)
+    last = Run(world, "last", 12, 1.0)
+    assert world.run(40, last.is_admitted)
+    last.put()
+    world.run(2.5)
+    world.hung.clear()
+    world.run(10)
+    last.end(killed=False)
+    assert world.run(60, lambda: all(job.is_over for job in campaign.placement.jobs))
+    values, (edition,) = chunked_values(campaign), campaign.editions.values()
+    weights = first.weights | last.weights
+    assert {*range(8), last.position - 1} <= values.keys()
+    assert values[max(values)] == expected("chunked", [weights[step] for step in sorted(values)], edition)
