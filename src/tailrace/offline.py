@@ -69,6 +69,7 @@ class _Recording:
         self.arrays: dict[str, Any] = {
             str(name): x if hasattr(x, "dtype") else np.asarray(x) for name, x in arrays.items()
         }
+        self._dtypes: dict[str, np.dtype[Any]] = {}
         self.static = {static} if isinstance(static, str) else set(static)
         if unknown := self.static - self.arrays.keys():
             raise KeyError(f"`static` names {sorted(unknown)}, but the arrays are {list(self.arrays)}")
@@ -132,8 +133,12 @@ class _Recording:
             yield tasks.Arrived(step, 0, [part], tile, len(reads)), payload
 
     def _dtype(self, name: str) -> np.dtype[Any]:
-        dtype: np.dtype[Any] = np.dtype(self.arrays[name].dtype).newbyteorder("=")
-        return dtype
+        """That of the values which are read. A packed netCDF variable declares the type that it stores."""
+        if name not in self._dtypes:
+            x = self.arrays[name]
+            corner = x if hasattr(x, "dims") else np.asanyarray(x[*[slice(1)] * len(x.shape), ...])
+            self._dtypes[name] = np.dtype(corner.dtype).newbyteorder("=")
+        return self._dtypes[name]
 
 
 def _times(given: Any, steps: int) -> NDArray[np.float64]:
@@ -224,9 +229,9 @@ def _results(spec: AnalysisSpec, recording: _Recording) -> Iterator[Result]:
         if outcome.status == "ok":
             watermark, reason = watermark.after_value(reason)
         published = pickle.loads(value) if value else None
-        if held and outcome.status == "ok":
+        if held and outcome.numbers:  # A step has shards only if its outcome has numbers.
             shards = [(each, bytes(load)) for each, load in emitted if isinstance(each, tasks.ShardMade)]
-            published = held.add(step, bool(published), shards)
+            published = held.add(step, bool(published) if outcome.status == "ok" else None, shards)
         covers = watermark.since if outcome.status == "ok" and spec.states.slots else None
         yield Result(step, time, outcome.status, published, reason, since=covers)
         earlier = [step, *earlier][: spec.depth]

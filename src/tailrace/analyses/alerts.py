@@ -64,7 +64,7 @@ class _Locator:
     def __init__(self, x: VirtualArray) -> None:
         self._origin, self._labels = x.origin, x.labels
         self._places = [
-            (place and place.indices) if rolled is None else rolled
+            place.sources if place and rolled is None else rolled
             for place, rolled in zip(x.places, x.rolled_places, strict=True)
         ]
         self._order = _in_global_order(x)

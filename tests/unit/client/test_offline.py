@@ -81,3 +81,23 @@ def test_xarray_labels_reach_the_recipe():
 
     values = [result.value for result in tailrace.evaluate(edge, {"phi": phi})["it"]]
     np.testing.assert_array_equal(values, phi.sel(r=slice(0.7, 1)).max("zeta"))
+
+
+def test_a_capture_has_the_steps_on_which_its_condition_is_warming_up():
+    def recipe(arrays):
+        level = arrays["x"].max(axis=1).window(4, hop=4).max(axis=1)
+        return {"event": tailrace.capture(arrays["x"], when=level > 10, before=2, after=2)}
+
+    results = tailrace.evaluate(recipe, {"x": np.arange(24.0)[:, None]})["event"]
+    assert [each.value.read()[:, 0].tolist() for each in results if each.value] == [[9, 10, 11, 12, 13]]
+
+
+def test_a_packed_variable_has_the_type_of_the_values_that_it_gives():
+    class Packed:
+        dtype, shape = np.dtype("int16"), (2, 3)
+
+        def __getitem__(self, key):
+            return np.ma.array(np.arange(6).reshape(2, 3)[key] / 4)
+
+    results = tailrace.evaluate(lambda arrays: {"mean": arrays["x"].mean(axis=1)}, {"x": Packed()})
+    assert [each.value for each in results["mean"]] == [0.25, 1]

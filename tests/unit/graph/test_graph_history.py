@@ -268,3 +268,20 @@ def test_a_time_average_begins_afresh_on_a_new_clock_that_passes_the_old_one_at_
     values, times = np.array([100.0, 100, 1, 1, 1]), [3, 4, 0, 10, 20]
     results = evaluate(lambda arrays: {"mean": time_average(arrays["x"])}, {"x": values}, times)["mean"]
     assert results[-1].value == pytest.approx(1)
+
+
+@pytest.mark.parametrize("lag", [0, 1])
+@pytest.mark.parametrize(
+    "start", [lambda f, a: dask.delayed(f)(a)[0], lambda f, a: a.map_blocks(f, dtype=float)]
+)
+def test_an_analysts_initial_function_sees_only_the_first_step_that_it_can_take(start, lag):
+    def only_step_1(step):
+        if step.size and step.flat[0] != 1:
+            raise ValueError("not step 1")
+        return step + 9
+
+    sim = Simulation({"x": np.arange(6.0)[:, None] * np.ones(4)})
+    kept = scan(lambda state, _: (state, state), lambda a: start(only_step_1, a), sim["x"].lag(lag))
+    results = sim.run(kept, seed=0)[lag:]
+    assert [each.status for each in results] == ["failed"] + ["ok"] * (5 - lag)
+    np.testing.assert_array_equal([each.value for each in results[1:]], 10)

@@ -4,8 +4,9 @@ import dask.array as da
 import numpy as np
 import pytest
 import xarray as xr
+from scipy.interpolate import CubicSpline
 
-from tailrace import alert, derivative
+from tailrace import alert, derivative, scan
 from tailrace.protocol.arrays.declaration import Block, assemble
 from tailrace.protocol.arrays.labels import Labels
 from tests.unit.harness import Simulation
@@ -237,3 +238,46 @@ def test_a_function_is_not_given_a_flipped_array_beside_a_line_that_is_not(call,
     assert SIM.values(call(X, z)) and SIM.values(call(np.roll(X, 1, 2), z))
     with pytest.raises(ValueError, match="coordinates"):
         call(np.flip(X, "z"), z)
+
+
+@pytest.mark.parametrize(
+    "watched",
+    [
+        lambda y: y - scan(lambda state, step: (state, 0 * step), 0, y),
+        lambda y: y - y.apply(np.zeros_like, shape=(6, 6), dtype=float),
+        lambda y: y.labelled(y.labels),
+        lambda y: (y - y.map(np.zeros_like)).window(1).mean(1),
+        lambda y: np.roll((y - y.map(np.zeros_like)).window(1).mean(1), 1, 2)[:, :, 1:],
+    ],
+)
+def test_an_alert_names_the_true_cell_where_a_rolled_array_meets_a_function_of_itself(watched):
+    hot = np.zeros((1, 6, 6))
+    hot[0, 1, 4] = 9
+    sim = Simulation({"x": hot}, (2, 2))
+    (found,) = sim.values(alert(watched(np.fft.fftshift(sim["x"].labelled(X.labels), "z"))))
+    assert (found.index, found.is_global) == ((1, 4), (True, True))
+
+
+@pytest.mark.parametrize(
+    "same",
+    [
+        lambda r: np.interp(x=r, xp=[0, 9], fp=[0, 9]),
+        lambda r: np.clip(a=r, a_min=0, a_max=9),
+        lambda r: np.emath.sqrt(r * r),
+        lambda r: np.gradient(R**2 / 2, r, edge_order=2),
+        lambda r: 0 * r + CubicSpline([0, 4, 9], [0, 4, 9])(r),
+        pytest.param(
+            CubicSpline([0, 4, 9], [0, 4, 9]), marks=pytest.mark.xfail(strict=True, reason="bug 1223")
+        ),
+    ],
+)
+def test_a_profile_of_the_coordinates_lies_along_their_axis(same):
+    np.testing.assert_allclose(SIM.values(X * same(X.coords["r"]))[0], DATA[0] * R[:, None])
+
+
+def test_coordinates_count_after_maths_with_a_field_of_an_alert():
+    scaled, weights = X * alert(X, above=-99)["fired"], xr.DataArray(Z[::-1], {"z": Z[::-1]})
+    np.testing.assert_allclose(SIM.values(2 * scaled * weights)[0], 2 * DATA[0] * Z)
+    np.testing.assert_allclose(SIM.values(scaled - np.roll(X, 1, 2))[0], DATA[0] - np.roll(DATA[0], 1, 1))
+    with pytest.raises(ValueError, match="coordinates"):
+        scaled * np.flip(X, "z")

@@ -231,3 +231,23 @@ def test_a_window_that_carries_its_operands_serves_a_second_analysis():
     assert SIM.compile(window.mean(1)).reads == SIM.compile(window.std(1)).reads
     for reduction in np.mean, np.std:
         np.testing.assert_allclose(SIM.values(reduction(window, 1))[0], reduction(true, 0))
+
+
+@pytest.mark.parametrize(
+    "total",
+    [
+        lambda y, x: np.concatenate([y, x.astype("f8")], 2).sum(SPACE),
+        lambda y, x: np.stack([y, x.astype("c8")], 3).real.sum((1, 2, 3)),
+        lambda y, x: np.diff(y, prepend=0).sum(SPACE),
+        lambda y, x: np.fabs(y).sum(SPACE),
+        lambda y, x: np.hypot(y, x).sum(SPACE),
+    ],
+)
+def test_nothing_that_the_analyst_did_not_write_hides_a_product_from_a_sum(total):
+    true = total(DENSITY.astype(float) ** 2, PLAIN)
+    np.testing.assert_allclose(SIM.values(total(N * N, X)), true, rtol=1e-6)
+
+
+def test_a_histogram_sums_the_true_weights():
+    found = SIM.values(np.histogram(X, 1, (0, 3), weights=N * N)[0][:, 0])
+    np.testing.assert_allclose(found, (DENSITY.astype(float) ** 2).sum(SPACE))

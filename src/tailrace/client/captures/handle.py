@@ -70,7 +70,7 @@ class HeldShards:
         self._events: dict[int, Event] = {}
         self._shards: dict[int, list[tuple[ShardMade, bytes]]] = {}
 
-    def add(self, step: int, is_true: bool, shards: list[tuple[ShardMade, bytes]]) -> Capture | None:
+    def add(self, step: int, is_true: bool | None, shards: list[tuple[ShardMade, bytes]]) -> Capture | None:
         """Takes a step's shards. Returns the capture that begins there, if one does."""
         self._shards[step], leaving = shards, {*self._index.recent, step}
         self._index = index = self._index.advanced(step, is_true, self.plan)

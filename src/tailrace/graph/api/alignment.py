@@ -4,7 +4,7 @@ An array whose names all occur in another is arranged by name, as in xarray. Any
 as in NumPy, and are refused if their labels say that they do not belong together.
 """
 
-from collections.abc import Hashable, Sequence
+from collections.abc import Hashable, Iterator, Sequence
 from dataclasses import dataclass, replace
 from itertools import combinations, product
 from typing import Any
@@ -111,6 +111,42 @@ def along(x: ArrayBase, given: Any, axes: Sequence[int]) -> Any:
     frame = _Operand(np.broadcast_to(False, shape), [x.axes[n] for n in axes], is_constant=False)
     operands = [frame, _by_name(_operand(given), frame.axes)]
     return _paired(operands, [range(-len(each.axes), 0) for each in operands])[1]
+
+
+def beside_picked(
+    picked: Sequence[Sequence[Axis]], given: Sequence[Any]
+) -> tuple[list[Any], tuple[Axis, ...]]:
+    """Fits operands to picked values that have these last axes. Returns them, and the result's last axes.
+
+    A picked value cannot be rearranged, so the axes must agree as they lie.
+    """
+    frames = [
+        _Operand(np.broadcast_to(False, [*map(_known_length, axes)]), axes, is_constant=False)
+        for axes in picked
+    ]
+    operands = [*frames, *map(_operand, given)]
+    for meeting in _from_the_end(operands):
+        if len(names := {axis.name for axis, _ in meeting if axis.name}) > 1:
+            raise ValueError(
+                f"the axes {sorted(names)} would be paired, since after maths with a field of a "
+                "Python object, such as an alert's, they go by position: combine the labelled arrays first"
+            )
+    fitted = _paired(operands, [range(-len(x.axes), 0) for x in operands])[len(frames) :]
+    axes = []
+    for meeting in _from_the_end([*frames, *map(_operand, fitted)]):
+        named = [(axis, _known_length(axis), is_constant) for axis, is_constant in meeting if axis.name]
+        axes.append(labelling.of_result(named, max(n for _, n, _ in named)) if named else Axis())
+    return fitted, tuple(reversed(axes))
+
+
+def _known_length(axis: Axis) -> int:
+    return 1 if axis.coords is None else len(axis.coords)
+
+
+def _from_the_end(operands: Sequence[_Operand]) -> Iterator[list[tuple[Axis, bool]]]:
+    """The axes that meet by position, each with whether it is a constant's."""
+    for n in range(1, 1 + max(len(x.axes) for x in operands)):
+        yield [(x.axes[-n], x.is_constant) for x in operands if len(x.axes) >= n]
 
 
 def check_arguments(given: Any, broadcasts: bool = False) -> None:

@@ -24,8 +24,8 @@ class ArrayBase:
 
     picked = False
     """Whether it was taken by key out of a Python object. It may be numbers, of unknown shape."""
-    picked_dims: tuple[str | None, ...] = ()
-    """If it is picked: the names of its last axes, as far as the arrays that went into it tell."""
+    picked_axes: tuple[Axis, ...] = ()
+    """If it is picked: the labels of its last axes, as far as the arrays that went into it tell."""
 
     def __init__(
         self, step: Any, timeline: Timeline, axes: Iterable[Axis] | None = None, units: str | None = None

@@ -2,7 +2,6 @@
 
 from collections.abc import Callable, Sequence
 from functools import partial
-from itertools import zip_longest
 from typing import TYPE_CHECKING, Any, cast
 
 import numpy as np
@@ -155,25 +154,13 @@ def _on_whole_values(function: Callable[..., Any], operands: Sequence[Any]) -> "
     known = [n for n, x in enumerate(operands) if not (isinstance(x, ArrayBase) and x.picked)]
     arrays = [x for n in known if isinstance(x := given[n], ArrayBase)] or picked
     labelled = [_operand(alignment.with_labels(given[n], arrays[0])) for n in known]
-    for n, x in zip(known, alignment.broadcast(labelled) if labelled else [], strict=True):
+    aligned = alignment.broadcast(labelled) if labelled else []
+    aligned, axes = alignment.beside_picked([x.picked_axes for x in picked], aligned)
+    for n, x in zip(known, aligned, strict=True):
         given[n] = x
-    dims = _names_by_position(
-        [x.picked_dims if x.picked else [a.name for a in x.axes] for x in given if isinstance(x, ArrayBase)]
-    )
     skeleton, (first, *others) = nested.split(given, ArrayBase)
     result = cast("VirtualArray", first).map(delayed(partial(_call, function, skeleton)), *others)
-    return result.altered(picked=True, picked_dims=dims)
-
-
-def _names_by_position(operands: Sequence[Sequence[str | None]]) -> tuple[str | None, ...]:
-    """The names of a result's axes. A picked value cannot be rearranged, so they must agree as they lie."""
-    meeting = [set(names) - {None} for names in zip_longest(*map(reversed, operands))]
-    if clash := next((names for names in meeting if len(names) > 1), None):
-        raise ValueError(
-            f"the axes {sorted(map(str, clash))} would be paired, since after maths with a field of a "
-            "Python object, such as an alert's, they go by position: combine the labelled arrays first"
-        )
-    return tuple(next(iter(names), None) for names in reversed(meeting))
+    return result.altered(picked=True, picked_axes=axes)
 
 
 def _call(function: Callable[..., Any], skeleton: Any, *values: Any) -> Any:

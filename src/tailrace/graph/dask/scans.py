@@ -3,6 +3,7 @@
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field, replace
 from itertools import count, product
+from operator import itemgetter
 from typing import Any
 
 import dask.array as da
@@ -10,7 +11,8 @@ import numpy as np
 from dask.delayed import Delayed, delayed
 
 from tailrace.executor import nested
-from tailrace.executor.program import APPLY, CALL, INPUT, LITERAL, Formula
+from tailrace.executor.kernels import histories
+from tailrace.executor.program import ABSENT, ALWAYS, APPLY, CALL, INPUT, LITERAL, Formula
 from tailrace.graph.dask.chunks import map_chunks
 from tailrace.graph.dask.tracing import LAZY, Shaped, Trace, Traced, is_sized, lazy_leaves, stand_in, tracing
 from tailrace.graph.ir.expressions import Expression, Region, cells
@@ -40,16 +42,46 @@ class State(Shaped):
 
     def build(self, graph: Graph, region: Region, lag: int) -> Task:
         position = self.locate(region)
-        first = self.trace.task(graph, self._number, position, 0)
-        formula = _deferred(first, {})
         return graph.carry(
-            formula or (INPUT, 0),
-            () if formula else [first],
+            *self._initial(graph, position),
             lambda: self.updates.task(graph, self._number, position, 0),
             gates=gates(graph, self.warmup),
             nbytes=self.nbytes(region),
             chunked=self.chunked,
         )
+
+    def _initial(self, graph: Graph, position: tuple[int, ...]) -> tuple[Formula, list[Task]]:
+        """The formula of a chunk's initial value, and its inputs."""
+        if self.trace.repeats or not self.trace.reads_step:
+            first = self.trace.task(graph, self._number, position, 0)
+            return (formula, []) if (formula := _deferred(first, {})) else ((INPUT, 0), [first])
+        # Later steps have no such value, and the list keeps that from making the state ABSENT too.
+        first = self.trace.task(graph, self._number, position, 0, [self._first_step(graph)])
+        return (APPLY, itemgetter(0), [(INPUT, 0)], {}), [
+            graph.add(ALWAYS, (_listed,), [first], first.nbytes)
+        ]
+
+    def _first_step(self, graph: Graph) -> Task:
+        """A gate that is ABSENT once the scan has taken a step in."""
+        if (key := (self.trace, "first step")) not in graph.known:
+            has_begun = graph.carry(
+                (LITERAL, False),
+                (),
+                lambda: graph.add(CALL, (histories.tick,), [has_begun], 1),
+                gates=gates(graph, self.warmup),
+                nbytes=1,
+                chunked=False,
+            )
+            graph.known[key] = graph.add(CALL, (_unless,), [has_begun], 1)
+        return graph.known[key]
+
+
+def _listed(value: Any) -> list[Any]:
+    return [value]
+
+
+def _unless(is_so: Any) -> Any:
+    return ABSENT if is_so else None
 
 
 def _deferred(task: Task, done: dict[Task, Formula | None]) -> Formula | None:

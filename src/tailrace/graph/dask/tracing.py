@@ -162,8 +162,17 @@ class Trace:
     def _chunk_sizes(self) -> dict[str, adapter.ChunkSize]:
         return adapter.chunk_sizes(self.collections)
 
-    def task(self, graph: Graph, number: int, position: tuple[int, ...], lag: int) -> Task:
-        """The task for one chunk of one collection. Chains can be long, so this does not recurse."""
+    @cached_property
+    def reads_step(self) -> bool:
+        return any(isinstance(call, _StandIn) for call in self._calls.values())
+
+    def task(
+        self, graph: Graph, number: int, position: tuple[int, ...], lag: int, gates: Sequence[Task] = ()
+    ) -> Task:
+        """The task for one chunk of one collection. Chains can be long, so this does not recurse.
+
+        The analyst's own functions run only if none of the `gates` is ABSENT.
+        """
         collection = self.collections[number]
         wanted = collection.key if isinstance(collection, Delayed) else (collection.name, *position)
         known = graph.traced[self, lag]
@@ -184,7 +193,9 @@ class Trace:
             elif call.formula[0] == INPUT:
                 known[key] = known[call.sources[0]]
             else:
-                known[key] = self._add(graph, key, call, [known[source] for source in call.sources])
+                inputs = [known[source] for source in call.sources]
+                is_gated = call.is_analysts and not (call.hint and call.hint.merges)
+                known[key] = self._add(graph, key, call, [*inputs, *gates] if is_gated else inputs)
         return known[wanted]
 
     def _summary(self, graph: Graph, call: _Call, lag: int) -> Task | None:

@@ -28,7 +28,8 @@ def _histogram(
     x, options = x.astype("uint8") if x.dtype == bool else x, deepcopy({"bins": bins, "range": range})
     samples = [x]
     if weights is not None:
-        spread = np.ones_like(x, bool) * weights
+        wide = weights.with_wide_products() if isinstance(weights, VirtualArray) else weights
+        spread = np.ones_like(x, bool) * wide
         if spread.shape != x.shape:
             raise ValueError(f"weights of the shape {np.shape(weights)} do not fit the shape {x.shape}")
         samples.append(spread.astype(precision.double(spread.dtype)) if spread.dtype.kind in "fc" else spread)

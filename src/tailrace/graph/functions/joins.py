@@ -14,7 +14,7 @@ from tailrace.graph.functions.axes import along
 from tailrace.graph.ir.expressions import with_axis
 from tailrace.graph.ir.fields import Along, Joined, Stored
 from tailrace.graph.ir.origins import Origin
-from tailrace.graph.ir.precision import cast
+from tailrace.graph.ir.precision import promoted
 from tailrace.graph.rules import labelling
 from tailrace.graph.rules.calls import USE_APPLY, implements, public_name
 from tailrace.graph.rules.spellings import pad_each_axis
@@ -25,7 +25,7 @@ def end_to_end(arrays: Sequence[VirtualArray], axis: int, origin: Origin | None 
     if len({(*x.shape[:axis], *x.shape[axis:][1:]) for x in arrays}) > 1 or len({x.ndim for x in arrays}) > 1:
         raise ValueError(f"the shapes {[x.shape for x in arrays]} must be equal except on axis {axis}")
     dtype = np.result_type(*{x.dtype for x in arrays})
-    parts = [cast(x.expression, dtype) for x in arrays]
+    parts = [promoted(x.expression, dtype) for x in arrays]
     labels = [
         labelling.end_to_end(axes) if n == spatial else labelling.common(axes)
         for n, axes in enumerate(zip(*(x.axes for x in arrays), strict=True))
@@ -48,7 +48,7 @@ def _join(
         joined = None if function is np.stack else normalize_axis_index(axis, arrays[0].ndim) - arrays[0].ndim
         arrays = alignment.broadcast(arrays, joined)
     dtype = np.concatenate([np.empty(0, x.dtype) for x in arrays], dtype=dtype, casting=casting).dtype
-    arrays = [x.altered(step=cast(x.expression, dtype)) for x in arrays]
+    arrays = [x.altered(step=promoted(x.expression, dtype)) for x in arrays]
     if function is np.stack:
         arrays = [np.expand_dims(x, axis) for x in arrays]
     elif axis is None:
@@ -71,7 +71,9 @@ def _rolled(x: VirtualArray, shifts: Iterable[tuple[Any, Any]]) -> VirtualArray:
         (spatial,) = x.spatial_axes(n, "roll")
         if cut := -int(distance) % x.shape[n]:
             place = x.places[spatial]
-            labels = with_axis(x.axes, spatial, x.axes[spatial].rolled(-cut, place and place.indices))
+            labels = with_axis(
+                x.axes, spatial, x.axes[spatial].rolled(-cut, place.sources if place else None)
+            )
             origin = x.origin and x.origin.after_roll(spatial, -cut)
             joined = end_to_end([along(x, n, slice(cut, None)), along(x, n, slice(cut))], n, origin)
             x = x.derive(joined.step, labels)

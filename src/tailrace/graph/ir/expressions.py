@@ -300,10 +300,11 @@ class Expression(Leaf, ABC):
         Unlike the origin, these survive a reduction or a transform of other axes.
         """
         views = self._by_precedence()
-        return tuple(
-            next(filter(None, (view.place(n) for view in views if view.shape[n] == length)), None)
+        by_axis = (
+            [place for view in views if view.shape[n] == length and (place := view.place(n))]
             for n, length in enumerate(self.shape)
         )
+        return tuple(reduce(Place.beside, places) if places else None for places in by_axis)
 
     def _by_precedence(self) -> list["Selection"]:
         return sorted(self.views, key=lambda view: (view.field.static, view.field.stage > 0))
@@ -357,7 +358,10 @@ class Selection(Expression):
         if (axis := self.axes[n]) is None or self.field.places is None:
             return None
         whole = self.field.places[axis]
-        return whole and Place(whole.axis, _within(whole.indices, self.ranges[axis]))
+        if whole is None:
+            return None
+        rolled = None if whole.rolled is None else whole.rolled[as_slice(self.ranges[axis])]
+        return Place(whole.axis, _within(whole.indices, self.ranges[axis]), rolled)
 
     def ranges_of(self, region: tuple[IndicesT, ...]) -> tuple[IndicesT | range, ...]:
         """Maps a region of the view to the field's indices.

@@ -431,7 +431,10 @@ class Joined(Shifting):
 
 def _common_places(parts: Sequence[Expression], axis: int) -> Places:
     by_axis = zip(*(_places_except(part, [axis]) for part in parts), strict=True)
-    return tuple(places[0] if len(set(places)) == 1 else None for places in by_axis)
+    return tuple(
+        first if first and all(other and first.is_like(other) for other in others) else None
+        for first, *others in by_axis
+    )
 
 
 class Along(Passing):

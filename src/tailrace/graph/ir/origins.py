@@ -2,17 +2,34 @@
 
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field, replace
-from typing import Any, NamedTuple
+from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
 
-class Place(NamedTuple):
+@dataclass(frozen=True, eq=False)
+class Place:
     """Where one axis of a virtual array lies in the simulation's array."""
 
     axis: int
     indices: range
+    rolled: NDArray[Any] | None = None
+    """If a roll has moved the elements: the indices that they came from."""
+
+    @property
+    def sources(self) -> range | NDArray[Any]:
+        """The index that each element came from."""
+        return self.indices if self.rolled is None else self.rolled
+
+    def is_like(self, other: "Place") -> bool:
+        if self.rolled is None or other.rolled is None:
+            return self.rolled is other.rolled and (self.axis, self.indices) == (other.axis, other.indices)
+        return self.axis == other.axis and np.array_equal(self.rolled, other.rolled)
+
+    def beside(self, other: "Place") -> "Place":
+        """As in `Origin`."""
+        return self if self.is_like(other) else replace(self, rolled=None)
 
 
 @dataclass(frozen=True)
@@ -29,7 +46,10 @@ class Origin:
     @property
     def places(self) -> tuple[Place | None, ...]:
         """The global indices along each spatial axis of the virtual array."""
-        return tuple(None if axis is None else Place(axis, self.ranges[axis]) for axis in self.axes)
+        return tuple(
+            None if axis is None else Place(axis, self.ranges[axis], self.rolled.get(axis))
+            for axis in self.axes
+        )
 
     def locate(self, position: Sequence[int]) -> tuple[int, ...]:
         """The global index of an element. Neither has a time axis."""

@@ -28,7 +28,7 @@ _POWERS = (np.multiply, np.square, np.power)
 _PRODUCTS = (*_POWERS, np.divide, np.reciprocal)
 _PARTS = (np.absolute, np.conjugate, np.real, np.imag)
 _PLAIN = (*_PRODUCTS, *_PARTS, np.add, np.subtract, np.negative, np.sqrt, np.where)
-_ARITHMETIC = (*_PLAIN, np.maximum, np.minimum, np.fmax, np.fmin, spread)
+_ARITHMETIC = (*_PLAIN, np.maximum, np.minimum, np.fmax, np.fmin, np.fabs, np.hypot, spread)
 _ITEM = methodcaller("item")
 
 
@@ -62,6 +62,14 @@ def cast(x: Expression, dtype: Any) -> Expression:
     if x.dtype == dtype and not x.weak:
         return x
     return Elementwise(methodcaller("astype", dtype), [x], dtype)
+
+
+def promoted(x: Expression, dtype: np.dtype[Any]) -> Expression:
+    """A cast that the analyst did not write, and that therefore must not hide products from a sum."""
+    if x.dtype == dtype or not (multiplies(x) and np.can_cast(x.dtype, dtype)):
+        return cast(x, dtype)
+    same = Elementwise(np.add, [x, dtype.type(-0.0)], dtype)
+    return widen_range(same) if dtype == double(dtype) else same
 
 
 def is_cast(x: Elementwise) -> bool:

@@ -8,10 +8,11 @@ from typing import Any
 import numpy as np
 
 from tailrace.executor import nested
+from tailrace.graph.rules.calls import bind
 from tailrace.graph.rules.labelling import Axis, same_coordinates
 
 _MAKE_A_NEW_AXIS = (np.dot, np.inner, np.tensordot, np.einsum)
-_OF_ALL_OPERANDS = (np.where, np.select, np.polyval, np.clip, np.isclose)
+_OF_ALL_OPERANDS = (np.where, np.select, np.polyval, np.clip, np.isclose, np.gradient, np.emath.power)
 _OF_THE_FIRST = (
     np.interp,
     np.isin,
@@ -20,8 +21,8 @@ _OF_THE_FIRST = (
     np.round,
     np.around,
     np.unwrap,
-    np.gradient,
     np.sinc,
+    *(getattr(np.emath, name) for name in ("sqrt", "log", "log2", "log10", "arccos", "arcsin", "arctanh")),
 )
 """These treat each place on the axis by itself, but are not ufuncs, and return plain arrays."""
 _SHIFTS = (np.fft.fftshift, np.fft.ifftshift)
@@ -66,11 +67,13 @@ class AxisArray(np.ndarray[Any, Any]):
             return result
         if function in _MAKE_A_NEW_AXIS:
             return np.asarray(result)
+        if not args and function in (*_ALONG_THE_FIRST, *_OF_THE_FIRST):
+            args = bind(function, args, options)[0]
         if function in _ALONG_THE_FIRST:
-            return self.along(getattr(args[0], "dims", None) if args else None, result)
+            return self.along(getattr(args[0], "dims", None), result)
         if function in _OF_THE_FIRST:
             return _like(args[:1], result)
-        return _like(args, result) if function in _OF_ALL_OPERANDS else result
+        return _like([*args, *options.values()], result) if function in _OF_ALL_OPERANDS else result
 
     def copy(self, *args: Any, **options: Any) -> Any:
         return _like([self], super().copy(*args, **options))

@@ -51,8 +51,8 @@ class Axis:
     def name_only(self) -> "Axis":
         return Axis(self.name)
 
-    def rolled(self, distance: int, places: range | None) -> "Axis":
-        """`places` are the axis' indices in the simulation's array, leaving aside any earlier roll."""
+    def rolled(self, distance: int, places: range | NDArray[Any] | None) -> "Axis":
+        """`places` are the axis' indices in the simulation's array, unless it knows an earlier roll's."""
         before = places if self.rolled_places is None else self.rolled_places
         coords, moved = (None if each is None else np.roll(each, distance) for each in (self.coords, before))
         return Axis(self.name, coords, self.units, self.at_rest, moved, self.whole)
