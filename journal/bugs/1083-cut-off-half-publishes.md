@@ -20,4 +20,4 @@ It holds whenever as many machines are silent as serve (`Placement.may_be_cut_of
 
 ## Cost
 
-The wait of [1088](1088-lost-node-with-a-rank-stops-results.md) now also follows the loss of half of a larger cluster's machines, if a rank is lost with them.
+The wait of [1088](1088-lost-node-with-a-rank-stops-results.md) also followed the loss of half of a larger cluster's machines, until that bug was fixed.

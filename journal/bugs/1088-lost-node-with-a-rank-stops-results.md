@@ -1,6 +1,6 @@
 # 1088: Results wait after one of two nodes is lost with a rank
 
-State: open. Harm: stops. Found by the tester of the schedulers' fixes.
+State: partly fixed. Harm: stops. Found by the tester of the schedulers' fixes.
 
 ## How it showed
 
@@ -8,16 +8,26 @@ Two nodes each had a rank and a worker. The one without the scheduler lost power
 
 ## Cause
 
-The fix of 906 has a machine that serves alone publish nothing until every rank has come to it or left. A rank on the lost machine does neither.
+The fix of 906 had a machine that serves alone publish nothing until every rank had come to it or left. A rank on the lost machine does neither.
 
 ## Fix
 
-None. The fix of 906 stays, because results that change are worse than results that wait. The steps are kept, and giving up the silent worker ends the wait.
+The two sides of a cut must never both go on, so their conditions have to exclude each other. They were "all ranks have come or left" for the old scheduler, and "all have stayed or closed, and one has stayed" for a successor.
+They are now **one rank has come or died** (`Admission.review_doubt`), and **every rank has stayed** (`Takeover.may_be_outdated`).
+
+**What remains has no fix.** If every rank was on the lost machine, the results still wait. The other machine then hears nobody, just as in 906, where it was itself cut off and a successor published other values.
 
 ## Test
 
-`test_accepted_steps_are_published_after_one_of_two_machines_is_lost_with_a_rank` in `tests/simulated/recovery/test_evidence.py`, which is expected to fail.
+`test_accepted_steps_are_published_after_one_of_two_machines_is_lost_with_a_rank` in `tests/simulated/recovery/test_evidence.py`, which was expected to fail before, and still is with all ranks lost. The test after it fails if only the first rule is changed. The case passes.
+
+## Cost
+
+If the scheduler's machine goes silent with half of the workers, and a rank on another machine has ended too, the successor now waits until the silent workers return or are given up. It already did once the launcher had killed all ranks.
+The progress report has one more field.
 
 ## What did not work
 
-Ending the doubt once any one rank has come was thought through, and not built. A successor goes on if every rank has either stayed with it or closed. A rank that came here and then died can count as closed there, so both sides could publish. A fix must change both rules together.
+Changing the first rule alone. A rank that has died counts on both sides, so both could publish.
+
+Reporting in every epoch that a rank has come cost a needless message. It is now reported only during the doubt.

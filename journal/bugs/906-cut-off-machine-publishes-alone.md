@@ -20,7 +20,7 @@ A machine that serves alone, while a worker of another is silent, is in doubt (`
 
 ## Cost
 
-When one of two machines goes silent, the backlog waits for the ranks. With a solver that holds the GIL, that is its next `put`. If a rank is silent too, results and requests wait until it returns or something is given up ([1088](1088-lost-node-with-a-rank-stops-results.md)). [1083](1083-cut-off-half-publishes.md) widened the rule to any half of the machines.
+When one of two machines goes silent, the backlog waits for the ranks. With a solver that holds the GIL, that is its next `put`. If a rank was silent too, results and requests waited, until the fix of [1088](1088-lost-node-with-a-rank-stops-results.md) made one rank enough. [1083](1083-cut-off-half-publishes.md) widened the rule to any half of the machines.
 
 ## What did not work
 

@@ -274,19 +274,45 @@ def test_half_of_four_machines_confirm_nothing_while_they_are_cut_off_from_the_r
     assert not world.run(10, lambda: canceller.done)
 
 
-@pytest.mark.xfail(strict=True, reason="bug 1088")
-def test_accepted_steps_are_published_after_one_of_two_machines_is_lost_with_a_rank():
+@pytest.mark.parametrize(
+    ("lost_ranks", "killed_after_s"),
+    [
+        (1, 0),
+        (1, 2),
+        (1, None),
+        pytest.param(SIZE, 0, marks=pytest.mark.xfail(strict=True, reason="bug 1088")),
+    ],
+)
+def test_accepted_steps_are_published_after_one_of_two_machines_is_lost_with_a_rank(
+    lost_ranks, killed_after_s
+):
+    """The launcher kills the other ranks at once, later, or never."""
     story = Story(waits=True)
     world, simulation = story.world, story.simulation
     world.task_s = 0.5
     world.run(2)
     accepted = {put.step for put in simulation.logs()[0].puts if put.final == "accepted"}
-    for node in (story.cluster.workers[1], simulation.nodes[-1]):
+    for node in (story.cluster.workers[1], *simulation.nodes[-lost_ranks:]):
         world.lose_power(node)
-    world.run(2)
-    for node in simulation.nodes[:-1]:
-        world.kill(node)
+    if killed_after_s is not None:
+        world.run(killed_after_s)
+        for node in simulation.nodes[:-lost_ranks]:
+            world.kill(node)
     assert world.run(LONG_S, lambda: accepted <= {got.step for got in story.results})
+
+
+def test_only_one_side_of_a_cut_goes_on_if_both_have_seen_a_rank_die():
+    story = Story(waits=True)
+    world, cluster = story.world, story.cluster
+    world.kill(story.simulation.nodes[0])
+    world.run(0.2)
+    alone = [cluster.scheduler, cluster.workers[0]]
+    cut_off(world, alone)
+    cluster.restart_scheduler()
+    world.cuts |= both_ways(alone, [cluster.scheduler])
+    world.run(LONG_S)
+    assert not alone[0].machine.registry.admission.run_state.is_in_doubt
+    assert "may hold the only copies" in cluster.scheduler.machine.waiting_for
 
 
 @pytest.mark.xfail(strict=True, reason="bug 127")

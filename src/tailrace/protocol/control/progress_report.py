@@ -30,6 +30,8 @@ class RankSummary(Struct, frozen=True, array_like=True):
     """Some of the ranks that are known to be dead, or were given up."""
     failure: str = ""
     """What a rank said as it closed because of an error."""
+    came: bool = False
+    """Some rank has taken up this epoch. It is reported only under `RunState.is_in_doubt`."""
 
     def merge(self, other: "RankSummary") -> "RankSummary":
         return RankSummary(
@@ -39,6 +41,7 @@ class RankSummary(Struct, frozen=True, array_like=True):
             disconnected=some_ranks(self.disconnected | other.disconnected),
             gone=some_ranks(self.gone | other.gone),
             failure=self.failure or other.failure,
+            came=self.came or other.came,
         )
 
 

@@ -286,11 +286,13 @@ class Admission:
             self._run_state = replace(self.run_state, ranks_given_up=ranks_given_up)
 
     def review_doubt(self, placement: Placement, absent: Sequence[Member], drained: Set[str]) -> None:
-        """The doubt ends once the ranks have come to this epoch, or the other machines' workers are dead.
+        """The doubt ends once a rank has come to this epoch or died, or the other machines' workers are dead.
 
+        A successor goes on only if every rank has stayed with it, so one rank is enough to rule that out.
         It also notes whether any worker is absent, or is benched and not among those that have `drained`.
         """
-        has_ranks = self.progress is not None and self.progress.present
+        progress = self.progress
+        has_ranks = progress is not None and (progress.present or progress.ranks.came or progress.ranks.gone)
         if self.run_state.is_in_doubt and (has_ranks or not _misses_a_machine(placement, absent)):
             self._run_state = replace(self.run_state, is_in_doubt=False)
         misses_workers = bool(absent) or any(each.id not in drained for each in placement.benched)

@@ -92,8 +92,9 @@ class Takeover:
         unsealed = {worker.member.id for worker in reporters if worker.registered_epoch <= placement.epoch}
         if is_majority(placement, unsealed):
             return False
-        ranks = self._ranks()
-        return not ranks.stayed or len(ranks.stayed | ranks.closed) < len(placement.primaries)
+        # A rank that has died may have gone over to the missing workers first, who then went on publishing.
+        stayed = self._ranks().stayed
+        return not stayed or len(stayed) < len(placement.primaries)
 
     def check_ranks(self, placement: Placement, epoch: int) -> None:
         """Has the workers ask their ranks whether those are still with this placement."""

@@ -12,7 +12,7 @@ from tailrace.protocol.control.progress_report import (
     Votes,
     some_ranks,
 )
-from tailrace.protocol.control.run_state import Schedule
+from tailrace.protocol.control.run_state import RunState
 from tailrace.protocol.state_machine import Link
 from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire import messages as m
@@ -87,14 +87,14 @@ def is_news(sessions: Mapping[int, RankSession], before: m.RankStatus | None, st
 
 
 def count_votes(
-    sessions: Mapping[int, RankSession], schedule: Schedule, admitted: frozenset[int]
+    sessions: Mapping[int, RankSession], run_state: RunState, admitted: frozenset[int]
 ) -> ProgressReport:
     """Merges the ranks' statuses into this worker's progress report.
 
     A worker without ranks votes too, so that every worker knows of each step that may be admitted. `admitted`
     has the steps that the worker itself knows an earlier scheduler to have admitted.
     """
-    offers, released = frozenset(schedule.offers), schedule.open_recalls
+    offers, released = frozenset(run_state.schedule.offers), run_state.schedule.open_recalls
     yes, no, in_slots = offers, frozenset[int](), frozenset[int]()
     reached, low, since, stall_s, answered, adopted = 0, FOREVER, 0, 0.0, FOREVER, FOREVER
     putting = active = left = False
@@ -128,12 +128,13 @@ def count_votes(
     missing = {rank: session for rank, session in sessions.items() if session.end_marker is None}
     disconnected = some_ranks({rank for rank, session in missing.items() if session.disconnected})
     gone = some_ranks({rank for rank, session in missing.items() if session.gone})
+    came = run_state.is_in_doubt and any(session.status for session in sessions.values())
     return ProgressReport(
         reached=reached,
         low=low,
         votes=Votes(yes, no & offers, admitted & offers, released),
         contracts=ContractSummary(answered, adopted, since),
-        ranks=RankSummary(putting, active, left, disconnected, gone, failure),
+        ranks=RankSummary(putting, active, left, disconnected, gone, failure, came),
         stall_s=stall_s,
         in_slots=in_slots,
     )

@@ -228,7 +228,7 @@ class Ranks:
 
     def progress(self) -> ProgressReport:
         self.has_news = False
-        return count_votes(self._sessions, self._view.run_state.schedule, self._delivered)
+        return count_votes(self._sessions, self._view.run_state, self._delivered)
 
     def _beat(self, stale: bool) -> None:
         """Sends a heartbeat to each rank that was heard, or whose machine was.
