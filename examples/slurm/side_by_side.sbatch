@@ -131,7 +131,7 @@ on_analysis_node() {
             if has_lost "$node" || [[ $(about_job %T) != RUNNING ]]; then break; fi
             say "the recorder was killed, and starts again"
         done
-        if [[ $name == analyst ]] || ! has_lost "$node"; then break; fi
+        if [[ $name == analyst || ($name == recorder && $exit_code == 0) ]] || ! has_lost "$node"; then break; fi
         say "node $node is lost, and the $name with it"
     done
     return "$exit_code"

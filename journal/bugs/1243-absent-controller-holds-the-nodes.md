@@ -24,4 +24,6 @@ None.
 
 ## What did not work
 
+In the case, the first fix ended the job 7 s after the controller's return, but as failed: the script asked Slurm about the node of a recorder that had ended well, and counted that wait as the analysis' own. It no longer asks.
+
 Repeating the signal until the steps have ended was rejected on paper: a second SIGTERM forces a worker out with what it holds.

@@ -117,3 +117,42 @@ def test_no_step_is_accepted_for_its_sake_after_cancel_if_the_solver_holds_the_g
     used = finish(story)
     accepted = {step for step, told in enumerate(verdicts(story)) if told == {"accepted"}}
     assert {step for step in accepted if step >= position} <= used
+
+
+def test_a_step_that_is_offered_again_after_a_cancel_is_not_lost():
+    story = behind_an_alert(period_s=0.1)
+    world, simulation = story.world, story.simulation
+    early, late = simulation.nodes[0], simulation.nodes[1]
+    simulation.halted, late.paused = {1}, True
+    world.run(0.5)
+    simulation.halted, early.paused = {0, 1, 2, 3}, True
+    story.cancel(200)
+    world.resume(late)
+    world.hung.clear()
+    world.run(2)
+    world.resume(early)
+    world.run(0.1)
+    simulation.go_on()
+    finish(story)
+    assert [got.step for got in story.results if got.status == "lost"] == []
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_no_step_is_lost_while_alerts_come_and_go_above_a_slow_job(seed):
+    rng = random.Random(seed)
+    story = behind_an_alert(seed, period_s=0.1, holds_gil=seed % 2 == 0)
+    world, simulation = story.world, story.simulation
+    for alert in range(200, 1000, 100):
+        (rank := rng.choice(simulation.nodes)).paused = True
+        world.run(rng.uniform(0, 0.2))
+        world.hung.clear()
+        world.run(rng.uniform(0, 0.05))
+        story.cluster.cancel(alert)
+        world.run(rng.uniform(0, 0.3))
+        world.resume(rank)
+        world.hung.add(100)
+        story.submit(alert + 100, "corner", priority=1)
+        world.run(rng.uniform(0.5, 3))
+    story.cancel(1000)
+    finish(story)
+    assert [got.step for got in story.results if got.status == "lost"] == []

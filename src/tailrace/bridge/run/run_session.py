@@ -263,6 +263,7 @@ class RunSession:
             self._admitted_before,
             frozenset(self._outbox.in_slots() if schedule.guarded_slots else ()),
             released=schedule.open_recalls - self._admitted_before,
+            last_withdrawal=schedule.last_withdrawal,
         )
         is_early = clock_s - self._told_at < (QUIET_S if self._rank else FIRST_RANK_QUIET_S)
         self.owes_report = is_early and told is not None and status.only_skips_after(told)

@@ -55,6 +55,8 @@ class Votes(Struct, frozen=True, array_like=True):
     """The offers that are known to have been admitted, by an earlier scheduler or before their recall."""
     released: frozenset[int] | None = None
     """The recalled offers that no rank had put as admitted. None where there is no rank."""
+    last_withdrawal: tuple[int, int] = (FOREVER, 0)
+    """The latest withdrawal of offers that every rank and worker has heard of."""
 
     def merge(self, other: "Votes") -> "Votes":
         return Votes(
@@ -62,13 +64,15 @@ class Votes(Struct, frozen=True, array_like=True):
             self.no | other.no,
             self.admitted | other.admitted,
             in_both(self.released, other.released),
+            min(self.last_withdrawal, other.last_withdrawal),
         )
 
     def adds_to(self, sent: "Votes") -> bool:
         new_yes = (self.yes or frozenset()) - (sent.yes or frozenset())
-        return bool(new_yes or self.no - sent.no) or (self.admitted, self.released) != (
-            sent.admitted,
-            sent.released,
+        return (
+            bool(new_yes or self.no - sent.no)
+            or (self.admitted, self.released) != (sent.admitted, sent.released)
+            or self.last_withdrawal != sent.last_withdrawal
         )
 
 

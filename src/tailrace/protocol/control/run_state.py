@@ -109,6 +109,10 @@ class Schedule(Message):
     """No job of an earlier run holds memory, so each job has room for its static arrays from the start."""
     recalled: list[int] = []
     """The future steps that were promised for a cancelled job alone, until they may be offered again."""
+    withdrawn: list[int] = []
+    """The future steps whose offers were taken back. A vote for such an offer may still be on its way."""
+    last_withdrawal: tuple[int, int] = (0, 0)
+    """The version of the schedule that was the first to list all of those."""
 
     @property
     def version(self) -> tuple[int, int]:

@@ -290,6 +290,7 @@ class RankStatus(Message):
     admitted: frozenset[int] = frozenset()
     in_slots: frozenset[int] = frozenset()
     released: frozenset[int] = frozenset()
+    last_withdrawal: tuple[int, int] = (0, 0)
 
     def is_news_after(self, told: "RankStatus") -> bool:
         """Whether this status is worth sending after `told`.
@@ -300,7 +301,7 @@ class RankStatus(Message):
             return True
         return any(
             getattr(self, name) != getattr(told, name)
-            for name in ("position", "low", "adopted", "phase", "in_slots", "released")
+            for name in ("position", "low", "adopted", "phase", "in_slots", "released", "last_withdrawal")
         )
 
     def only_skips_after(self, told: "RankStatus") -> bool:

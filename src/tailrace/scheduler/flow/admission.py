@@ -168,6 +168,7 @@ class Admission:
         self._late = _late_pipelines(self._jobs)
         self._run_state = leases.end_cancelled(self.run_state, self._jobs)
         if (run_state := self._with_recalls(self.run_state)) is not self.run_state:
+            run_state = recalls.note_withdrawals(run_state, self.run_state.schedule, None)
             self._run_state = leases.summarise(run_state, self._running, budget, heard=0)
         self._use(budget)
 
@@ -277,8 +278,11 @@ class Admission:
         run_state = leases.start_jobs(
             leases.renew(self.run_state, self._jobs, progress, won), self._jobs, progress
         )
+        run_state = recalls.note_withdrawals(
+            self._with_recalls(run_state), old, progress.votes.last_withdrawal
+        )
         self._run_state = leases.summarise(
-            self._with_recalls(run_state), self._running, self.budget, min(progress.low, passed.stop)
+            run_state, self._running, self.budget, min(progress.low, passed.stop)
         )
 
     def give_up_ranks(self, ranks_given_up: GivenUp) -> None:
@@ -403,7 +407,7 @@ class Admission:
         unbroken = schedule.reached in listed and schedule.reached + 1 in listed
         start = schedule.reached + (0 if unbroken else self._pace.lead(now))
         room = ahead - sum(schedule.reached <= step < start + ahead for step in listed)
-        candidates = [step for step in range(start, start + ahead) if step not in listed]
+        candidates = sorted({*range(start, start + ahead)}.difference(listed, schedule.withdrawn))
         if room <= 0 or not candidates or len(listed) - len(schedule.leased) > MAX_LISTED:
             return
         # A hang that outlasts a whole run must not pile up steps in every further one, at the others' cost.

@@ -7,6 +7,9 @@ and skipped once every rank has released it.
 
 A released step may be offered again. But if a later step is leased, executors may have begun that one, with
 its lags and its starting state. The released step is then barred until a new epoch has made them start over.
+
+A vote names only its step, but it stands for the pipelines of one offer. So no step is offered a second time
+until every rank has heard that its first offer is gone.
 """
 
 from collections.abc import Sequence, Set
@@ -54,6 +57,19 @@ def recall(run_state: RunState, running: Sequence[JobEntry], inherited: Set[int]
         if not cursor.is_draining
     }
     return replace(run_state, schedule=schedule, cursors=run_state.cursors | cursors)
+
+
+def note_withdrawals(run_state: RunState, before: Schedule, heard: tuple[int, int] | None) -> RunState:
+    """Lists the future offers that have gone since `before`. `heard` is the withdrawal that all know of."""
+    schedule = run_state.schedule
+    gone = {*before.offers} - {*schedule.offers, *schedule.admitted}
+    unheard = schedule.withdrawn if heard is None or heard < schedule.last_withdrawal else []
+    withdrawn = sorted(step for step in gone.union(unheard) if step >= schedule.reached)
+    if not gone.isdisjoint(withdrawn):
+        schedule = replace(schedule, last_withdrawal=(schedule.epoch, schedule.serial + 1))
+    elif withdrawn == schedule.withdrawn:
+        return run_state
+    return replace(run_state, schedule=replace(schedule, withdrawn=withdrawn))
 
 
 def without_barred(schedule: Schedule) -> Schedule:

@@ -98,7 +98,7 @@ def count_votes(
     yes, no, in_slots = offers, frozenset[int](), frozenset[int]()
     reached, low, since, stall_s, answered, adopted = 0, FOREVER, 0, 0.0, FOREVER, FOREVER
     putting = active = left = False
-    failure = ""
+    failure, withdrawal = "", run_state.schedule.last_withdrawal
     for session in sessions.values():
         status, reached = session.status, max(reached, session.reached)
         released = session.releases(released)
@@ -113,7 +113,7 @@ def count_votes(
         if session.has_left:
             yes, left = frozenset(), True
             continue
-        active = True
+        active, withdrawal = True, min(withdrawal, status.last_withdrawal if status else (0, 0))
         own = status.adopted if status and session.link is not None else NO_REVISION
         adopted = min(adopted, own)
         if session.silent_ticks < TIMEOUTS.failover:
@@ -132,7 +132,7 @@ def count_votes(
     return ProgressReport(
         reached=reached,
         low=low,
-        votes=Votes(yes, no & offers, admitted & offers, released),
+        votes=Votes(yes, no & offers, admitted & offers, released, withdrawal),
         contracts=ContractSummary(answered, adopted, since),
         ranks=RankSummary(putting, active, left, disconnected, gone, failure, came),
         stall_s=stall_s,
