@@ -5,6 +5,8 @@ from collections.abc import Iterable, Set
 from itertools import dropwhile
 from typing import TypeAlias
 
+from msgspec.structs import replace
+
 from tailrace.protocol.state import lineage, snapshots
 from tailrace.protocol.state.snapshots import KEPT_CHECKPOINTS, History, Snapshot
 
@@ -23,7 +25,8 @@ def to_keep(history: History, lines: Set[int], room_bytes: int | None) -> list[S
     rolled back, only those of `lines` go. A state that a run with a wrong first step should have gone on from
     stays too. Only the run's times show that, so nothing that it supersedes goes until they are known.
     """
-    states, stops = _without_passed_ends(history.snapshots), snapshots.surviving(history.segments)
+    states = _without_passed_ends(_with_shared_checkpoints(history.snapshots))
+    stops = snapshots.surviving(history.segments)
     earlier = {segment.run for segment in lineage.before_latest_start(history.segments)}
     later = dropwhile(lambda segment: segment.run not in stops, history.segments)
     undone = {segment.run for segment in later if not segment.first_step and segment.run not in stops}
@@ -40,15 +43,34 @@ def to_keep(history: History, lines: Set[int], room_bytes: int | None) -> list[S
         if survives(state) or (state.line in lines and state.run not in earlier) or state.run in undone:
             places[state.step, state.run].append(state)
     fixed = _latest(filter(survives, states))
+    # A restart needs the other analyses' states beside a slow one's latest.
+    latest_places = {(each.step, each.run) for each in fixed if each.line in lines}
+    fixed.update(each for each in states if (each.step, each.run) in latest_places and survives(each))
+    partial = _partial_places([each for each in states if each.line in lines and survives(each)], places)
     gone: set[Snapshot] = set()
     while not _fits(places, room_bytes) and (spare := [p for p in places if not fixed.issuperset(places[p])]):
-        superseded = [place for place in spare if not any(map(survives, places[place]))]
-        place = superseded[0] if superseded else _least_missed(spare, list(places))
+        useless = [place for place in spare if not any(map(survives, places[place]))]
+        useless += [place for place in spare if place in partial]
+        place = useless[0] if useless else _least_missed(spare, [p for p in places if p not in partial])
         gone |= set(places[place]) - fixed
         places[place] = [each for each in places[place] if each in fixed]
         if not places[place]:
             del places[place]
     return [each for each in states if each not in gone]
+
+
+def _with_shared_checkpoints(states: list[Snapshot]) -> list[Snapshot]:
+    """An analysis that skipped a checkpoint's step marks it only later, if at all, but another may have."""
+    marks = {(each.run, each.step) for each in states if each.is_checkpoint}
+    own = {(each.line, each.run, each.step) for each in states if each.is_checkpoint}
+    completed = []
+    for state in states:
+        for run, step in () if state.is_checkpoint else sorted(marks):
+            if run == state.run and state.is_exact_for(step) and (state.line, run, step) not in own:
+                own.add((state.line, run, step))
+                completed.append(replace(state, step=step, is_checkpoint=True))
+        completed.append(state)
+    return completed
 
 
 def _without_passed_ends(states: list[Snapshot]) -> list[Snapshot]:
@@ -76,6 +98,19 @@ def _latest(states: Iterable[Snapshot]) -> set[Snapshot]:
     for state in sorted(states, key=lambda each: (each.state_version, each.step)):
         by_line[state.line].append(state)
     return {each for own in by_line.values() for each in snapshots.furthest(own, KEPT_CHECKPOINTS)}
+
+
+def _partial_places(states: list[Snapshot], places: dict[_Place, list[Snapshot]]) -> set[_Place]:
+    """The places that lack the state of an analysis which has passed them, and so serve no restart whole."""
+    steps: dict[int, list[int]] = defaultdict(list)
+    for state in states:
+        steps[state.line].append(state.step)
+    return {
+        (step, run)
+        for line, own in steps.items()
+        for step, run in places
+        if min(own) < step < max(own) and step not in own
+    }
 
 
 def _fits(places: dict[_Place, list[Snapshot]], room_bytes: int | None) -> bool:

@@ -285,18 +285,29 @@ def submit(
     _interrupt_once()
     log_as("submit")
     from tailrace.cli.recipe_file import load_recipe
-    from tailrace.cli.submit import Keep, Submission, has_campaign, note_run, submit, submit_and_keep
+    from tailrace.cli.submit import (
+        Keep,
+        Submission,
+        has_campaign,
+        is_left_running,
+        note_run,
+        submit,
+        submit_and_keep,
+    )
 
     if keep is None and keep_states is not None:
         raise click.UsageError("--keep-states needs --keep, which names the directory")
     try:
         wanted = Submission(load_recipe(file), name or file.stem, priority, replace)
     except ValueError as error:
+        wanted, goes_on = Submission(None, name or file.stem, priority, replace), False
         if keep and has_campaign(keep):
-            note(f"{error}. The command waits to note the run in {keep}, and then exits.")
+            note(f"{error}. The command waits to note the run in {keep}, or to record a job that runs.")
             with suppress(ClusterError, TimeoutError), _connect(address, timeout) as client:
-                note_run(client, keep, timeout)
-        raise
+                if not (goes_on := not replace and is_left_running(client, keep)):
+                    note_run(client, keep, timeout)
+        if not goes_on:
+            raise
     with _connect(address, timeout) as client:
         if keep is None:
             submit(client, wanted)

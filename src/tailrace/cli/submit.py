@@ -1,6 +1,7 @@
 """`tailrace submit` and `tailrace cancel`."""
 
 import logging
+from collections.abc import Callable
 from importlib.util import find_spec
 from pathlib import Path
 from typing import NamedTuple
@@ -15,16 +16,18 @@ from tailrace.client.recipe_job import RecipeJob
 from tailrace.dashboard.views.figures import latest_jobs
 from tailrace.errors import JobRefused
 from tailrace.net import loops
+from tailrace.protocol.control.placement import Campaign
 from tailrace.protocol.state import lineage
 from tailrace.protocol.state.snapshots import History
 from tailrace.recording import Until as Until
-from tailrace.recording.manifest import STATES, Contents
+from tailrace.recording.manifest import LOCK, STATES, Contents
 
 logger = logging.getLogger("tailrace")
 
 
 class Submission(NamedTuple):
-    file: RecipeFile
+    file: RecipeFile | None
+    """None if it does not load, which will do to go on after a recorder that was killed."""
     name: str
     priority: int
     replace: bool
@@ -42,6 +45,8 @@ class Keep(NamedTuple):
 def submit(client: Client, wanted: Submission, resume: Path | None = None) -> RecipeJob:
     """While a run is open, it waits to tell whether the recipe can serve that run."""
     name, state = wanted.name, _state(client, wanted.name)
+    if wanted.file is None:
+        raise ValueError(f"job {name!r} has stopped, and its file does not load")
     if state in ("waiting", "starting", "running") and not wanted.replace:
         raise ValueError(
             f"a job named {name!r} is running: pass --replace or another --name, or use `tailrace cancel`"
@@ -66,12 +71,19 @@ def submit_and_keep(client: Client, wanted: Submission, keep: Keep) -> None:
     from tailrace.recording.recorder import Recorder
 
     keep = keep._replace(directory=keep.directory.expanduser().resolve())
-    digest, states = wanted.file.digest, (keep.directory / STATES).resolve()
+    digest, states = wanted.file.digest if wanted.file else "", (keep.directory / STATES).resolve()
+    was_killed = _has_lost_recorder(keep.directory)
     with Recorder(keep.directory) as recorder:
         storage.despite_disk_faults(lambda: saving.take_directory(states).release(), f"{states} is not ready")
         recorder.note_runs(files.read_history(states).segments)
         before = recorder.manifest
         earlier = _jobs_of_recording(client, before, states)
+        for job in list(earlier):
+            campaign = job.campaign()
+            if _has_gone_on_elsewhere(campaign, states, recorder.has_runs):
+                earlier.remove(job)
+                if campaign.is_active and job.name == wanted.name and _is_idle_and_noted(client, campaign):
+                    wanted = wanted._replace(replace=True)
         active = next((job for job in earlier if job.campaign().is_active), None)
         if active and active.name != wanted.name:
             raise ValueError(
@@ -81,6 +93,14 @@ def submit_and_keep(client: Client, wanted: Submission, keep: Keep) -> None:
         over: list[str] = []
         if active and _goes_on_with(active, wanted, before, digest):
             job, over = active, _ended_runs(client, active)
+        elif active and was_killed and not wanted.replace:
+            # The file may have been edited for the next batch job, and this one's results must not be lost.
+            logger.warning(
+                "The command is not the one that submitted job %r, whose recorder was killed. "
+                "The job goes on as it is. To change it, pass --replace.",
+                active.name,
+            )
+            job, over, digest = active, _ended_runs(client, active), before.recipe
         else:
             recorder.note(job=wanted.name)
             try:
@@ -104,11 +124,26 @@ def has_campaign(directory: Path) -> bool:
     return bool(files.read_history(directory.expanduser() / STATES).segments)
 
 
+def is_left_running(client: Client, directory: Path) -> bool:
+    """Whether the directory's job runs on, although its recorder was killed."""
+    return _has_lost_recorder(directory.expanduser()) and _is_in_use(client, directory)
+
+
+def _has_lost_recorder(directory: Path) -> bool:
+    """A recorder that ends in any other way removes its lease."""
+    return storage.exists(directory / LOCK)
+
+
+def _is_in_use(client: Client, directory: Path) -> bool:
+    states = (directory.expanduser() / STATES).resolve()
+    campaigns = [job.campaign() for job in client.jobs() if isinstance(job, RecipeJob)]
+    return any(each.is_active and each.saved == str(states) for each in campaigns)
+
+
 def note_run(client: Client, directory: Path, timeout_s: float) -> None:
     """Writes the cluster's run down without a recipe, since it may be a rollback."""
     states = (directory.expanduser() / STATES).resolve()
-    campaigns = [job.campaign() for job in client.jobs() if isinstance(job, RecipeJob)]
-    if any(each.is_active and each.saved == str(states) for each in campaigns):
+    if _is_in_use(client, directory):
         return  # That recipe notes it.
     if (run := wait_for_run(client, timeout_s)).is_sequel:
         return
@@ -149,6 +184,18 @@ def _jobs_of_recording(client: Client, contents: Contents, states: Path) -> list
     return found
 
 
+def _has_gone_on_elsewhere(campaign: Campaign, states: Path, has_runs: Callable[[list[str]], bool]) -> bool:
+    """Whether a copy of the directory has taken the job over, and it has had runs that this one lacks."""
+    is_elsewhere = campaign.saved not in ("", str(states)) and files.has_history(Path(campaign.saved))
+    return is_elsewhere and not has_runs([each.run for each in campaign.attempts])
+
+
+def _is_idle_and_noted(client: Client, campaign: Campaign) -> bool:
+    """Whether the job is between two runs, and its own directory has them all."""
+    noted = {each.run for each in files.read_history(Path(campaign.saved)).segments}
+    return _state(client, campaign.name) == "waiting" and noted.issuperset(a.run for a in campaign.attempts)
+
+
 def _goes_on_with(job: RecipeJob, wanted: Submission, contents: Contents, digest: str) -> bool:
     """Whether the command records the directory's running job, in place of submitting its own."""
     if wanted.replace:
@@ -158,7 +205,7 @@ def _goes_on_with(job: RecipeJob, wanted: Submission, contents: Contents, digest
     logger.warning(
         "Job %r was submitted by another command, and goes on as it is. To submit %s, pass --replace.",
         job.name,
-        wanted.file.path,
+        wanted.file.path if wanted.file else "your file",
     )
     return True
 

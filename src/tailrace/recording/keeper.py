@@ -9,10 +9,12 @@ import time
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
+from functools import partial
 from threading import Event, Thread
 from typing import NamedTuple
 
 from tailrace import storage
+from tailrace.campaign import files
 from tailrace.client import Job, saving
 from tailrace.client.recipe_job import POLL_S, RecipeJob
 from tailrace.errors import ClusterError
@@ -20,7 +22,7 @@ from tailrace.net import loops
 from tailrace.protocol.control.jobs import Steps
 from tailrace.protocol.control.placement import Attempt, Campaign, JobEntry, Pipeline, Placement
 from tailrace.protocol.control.run_state import RunState
-from tailrace.protocol.state.snapshots import Segment
+from tailrace.protocol.state.snapshots import Segment, without_state_for
 from tailrace.recording import Until
 from tailrace.recording.captures import CaptureSaver
 from tailrace.recording.manifest import STATES
@@ -116,6 +118,8 @@ class Keeper:
         """The present run's latest checkpoint that every state has passed."""
         self._awaited: set[int] = set()
         """Its later checkpoints."""
+        self._lacking: dict[tuple[str, int | None], list[str]] = {}
+        """By run and checkpoint: the analyses whose states had gone when those were first saved."""
         self._refused_at: dict[Attempt, float] = {}
         self._aborted: set[str] = set()
         self._said: set[str] = set()
@@ -127,7 +131,9 @@ class Keeper:
                 self._look()
                 self._follow()
                 occasion = self._occasion()
-                self._saver.advance(occasion, self._save if self._campaign.is_active else None)
+                self._saver.advance(
+                    occasion, partial(self._save, occasion) if self._campaign.is_active else None
+                )
                 self._announce()
                 is_ending, error = self._outcome()
                 if is_ending and self._is_noted() and self._saver.has_finished(occasion):
@@ -291,15 +297,25 @@ class Keeper:
             campaign.id, latest.run, is_served, first_steps, checkpoint, frozenset(ahead), frozenset(finished)
         )
 
-    def _save(self) -> None:
+    def _save(self, occasion: _Occasion) -> None:
         campaign, room_bytes = self._campaign, self._states_bytes
         loops.call(saving.save(self._directory, campaign.id, campaign.name, self._states, room_bytes, True))
+        if occasion.checkpoint is not None and (occasion.run, occasion.checkpoint) not in self._lacking:
+            lacking = without_state_for(
+                files.read_history(self._states), occasion.run, occasion.checkpoint + 1
+            )
+            self._lacking[occasion.run, occasion.checkpoint] = lacking
 
     def _announce(self) -> None:
         """A checkpoint counts as saved once the rows up to it are on disk too."""
         unannounced = self._saver.unannounced
         while unannounced and self._has_rows(*unannounced[0]):
-            logger.info("Saved the states after step %d.", unannounced.pop(0)[1])
+            run, checkpoint = unannounced.pop(0)
+            if lacking := self._lacking.get((run, checkpoint)):
+                names = ", ".join(map(repr, lacking))
+                logger.warning("The directory has no state of %s after step %d.", names, checkpoint)
+            else:
+                logger.info("Saved the states after step %d.", checkpoint)
 
     def _has_rows(self, run: str, checkpoint: int) -> bool:
         listed = self._placement.pipelines()

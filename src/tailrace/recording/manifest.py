@@ -13,6 +13,7 @@ from tailrace.protocol.state.snapshots import Segment
 
 FORMAT = 3
 FILE_NAME = "recording.json"
+LOCK = "recording.lease"
 STATES = "states"
 """The folder that has the analyses' states."""
 ROW = "row"

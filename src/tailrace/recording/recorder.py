@@ -26,12 +26,11 @@ from tailrace.protocol.state.formats import DamagedError
 from tailrace.protocol.state.snapshots import Segment
 from tailrace.recording import manifest, schemas, stores
 from tailrace.recording.archive import Archive
-from tailrace.recording.manifest import MISSED, Contents
+from tailrace.recording.manifest import LOCK, MISSED, Contents
 
 logger = logging.getLogger("tailrace")
 T = TypeVar("T")
 
-LOCK = "recording.lease"
 BATCH_ROWS = 4096
 BATCH_BYTES = 16 << 20
 UNRECORDED = "the run before the restart ended before this result was recorded"

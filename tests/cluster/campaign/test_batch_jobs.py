@@ -11,6 +11,7 @@ import tailrace
 from tailrace.campaign import files
 from tests.cluster.batch_jobs import RECIPE, bridge_at, put, simulate
 from tests.cluster.commands import Command, run
+from tests.promises.harness.processes import paused
 from tests.system import ROOT, eventually
 
 
@@ -338,3 +339,61 @@ def test_a_mistaken_run_that_is_killed_before_a_checkpoint_has_left_its_times(cl
             assert bridge.wait_for_analysis(60)
             bridge.put({"u": np.zeros(2)}, time=step).wait(60)
         assert eventually(lambda: times()[0], "the run's times")[0] == (5, 20)
+
+
+@pytest.mark.parametrize("edited", [RECIPE.replace("add, 0.0", "add, 1.0"), RECIPE + "half an edit ("])
+def test_a_killed_recorder_goes_on_although_the_file_was_edited_for_the_next_job(
+    cluster, keeping, tmp_path, edited
+):
+    with bridge_at(cluster.address, 0) as bridge:
+        with keeping() as first:
+            put(bridge, range(2))
+            first.line("Saved the states")
+            first.process.kill()
+        put(bridge, range(2, 4))
+        with keeping(recipe=edited) as second:
+            bridge.close()
+            assert second.wait() == 0
+    assert values(tmp_path / "kept") == sums(4)
+    code, _, errors = run("submit", cluster.address, tmp_path / "edge.py", f"--keep={tmp_path / 'kept'}")
+    assert code == 1 and ("pass --replace" in errors or "SyntaxError" in errors)
+
+
+def test_a_directory_and_its_copy_stay_two_campaigns_on_one_cluster(cluster, keeping, tmp_path):
+    def link(name, steps, base=0):
+        with keeping(keep=tmp_path / name) as command:
+            simulate(cluster.address, steps, base=base)
+            assert command.wait() == 0
+
+    link("kept", range(4))
+    shutil.copytree(tmp_path / "kept", tmp_path / "trial")
+    link("trial", range(2, 4), base=1000)
+    link("kept", range(4, 6))
+    assert values(tmp_path / "kept") == sums(6)
+    assert values(tmp_path / "trial")[3] == sums(4)[3] + 2000
+
+
+def test_a_checkpoint_is_not_called_saved_if_a_state_had_gone_by_then(cluster, client, keeping, tmp_path):
+    gate = tmp_path / "gate"
+    slow = f"""import os, time
+def slow(x):
+    while x == 2 and not os.path.exists({str(gate)!r}):
+        time.sleep(0.1)
+    return x
+"""
+    recipe = slow + RECIPE.replace(
+        "u[:, 0] > 100", "tailrace.scan(add, 0.0, u[:, 0].apply(slow, shape=(), dtype='f8'))"
+    )
+    with keeping(recipe=recipe) as command, bridge_at(cluster.address, 0) as bridge:
+        put(bridge, range(1))
+        with paused([command.process.pid]):
+            put(bridge, range(1, 6))
+            eventually(lambda: [each.committed for each in client.status().jobs[-1].analyses] == [6, 2])
+        line = command.line("after step")
+        saved = {
+            s.state_version
+            for s in files.read_history(tmp_path / "kept/states").snapshots
+            if s.analysis == "sum"
+        }
+        assert ("Saved" in line) == (int(line.split()[-1].rstrip(".")) in saved), line
+        gate.touch()

@@ -210,6 +210,25 @@ def test_a_run_that_forgot_its_first_step_thins_only_its_own_states():
     assert retention.to_keep(undone, {1}, 3000) == old
 
 
+@pytest.mark.parametrize("behind", [1, 3])
+def test_beside_a_slow_analysis_whole_checkpoints_stay_and_are_spread_evenly(behind):
+    kept = []
+    for step in range(10, 1001, 10):
+        slow = [replace(saved("a", step - 10 * behind, line=2), analysis="y", pipeline=1)]
+        states = [*kept, saved("a", step), *(slow if slow[0].step > 0 else ())]
+        kept = retention.to_keep(History([Segment("a", 0, step)], states), {1, 2}, 24_000)
+    whole = sorted({s.step for s in kept if s.line == 1} & {s.step for s in kept if s.line == 2})
+    assert len(kept) <= 24 and whole[-1] == slow[0].step
+    assert max(np.diff([0, *whole])) <= 2.5 * 1000 / 10
+
+
+def test_a_state_that_serves_another_analysis_checkpoint_stays_once_its_line_has_gone_on():
+    skipping = replace(saved("a", 12, line=2, is_checkpoint=False), state_version=7)
+    kept = retention.to_keep(History([Segment("a", 0, 12)], [skipping, saved("a", 10)]), {1, 2}, None)
+    kept = retention.to_keep(History([Segment("a", 0, 30)], [*kept, saved("a", 30, line=2)]), {1, 2}, None)
+    assert {each.line for each in kept if each.is_exact_for(10)} == {1, 2}
+
+
 def timed_states(run, steps, shift=0):
     return [replace(saved(run, step), times=snapshots.Times(0, step - 1 + shift)) for step in steps]
 

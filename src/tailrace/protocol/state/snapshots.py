@@ -201,6 +201,18 @@ def usable(history: History, analysis: str) -> list[Snapshot]:
     return sorted(own, key=attrgetter("state_version", "step"))
 
 
+def without_state_for(history: History, run: str, step: int) -> list[str]:
+    """The analyses whose states in that run have gone past the step, and that have none to restart there."""
+    stops = surviving_in(history.segments, run)
+    states = [each for each in history.snapshots if each.state_version < stops.get(each.run, 0)]
+    passed = {
+        s.analysis
+        for s in states
+        if s.run == run and s.since is not None and s.since < step <= s.state_version
+    }
+    return sorted(passed - {each.analysis for each in states if each.is_exact_for(step)})
+
+
 def furthest(ascending: Iterable[Snapshot], checkpoints: int) -> list[Snapshot]:
     """The states at the last checkpoints, and the last state of all."""
     states = list(ascending)

@@ -1,0 +1,27 @@
+# 1245: Beside a slow analysis, thinning leaves few whole checkpoints
+
+State: fixed. Harm: lost. Found by the operations tester.
+
+## How it showed
+
+With the room in use and one analysis a checkpoint behind, new checkpoints kept only the slow one's state. The whole ones were 5, 15, 25, 85 and 230.
+
+## Cause
+
+The slow analysis' latest states had to stay, but the others' beside them could go. What was left then counted as one of the evenly spread checkpoints.
+
+## Fix
+
+The checkpoints that have a running analysis' latest states stay whole. One that lacks the state of an analysis which has passed it goes before any whole one, and does not count for the spread. The tester's case now keeps 10, 50, 100, 160 and 210 to 250.
+
+## Test
+
+`test_beside_a_slow_analysis_whole_checkpoints_stay_and_are_spread_evenly` in `tests/unit/campaign/test_campaign_states.py`.
+
+## Cost
+
+Where the room is too small even for those, the directory exceeds it by the other analyses' states at up to three places for each analysis that is behind.
+
+## What did not work
+
+Keeping every checkpoint that a slow analysis has yet to reach was rejected on paper. Beside one that hangs, the directory would grow without limit.
