@@ -19,7 +19,7 @@ The workers still import the module, and a call takes along just the variables t
 3. `executor/scopes.py` sets those variables while the call runs, so two calls of one analysis can have two values.
 
 `evaluate` needs no other process. It keeps each variable as it was, and uses that copy if the variable has changed by the time of the run.
-In an installed package of up to 100 files, public variables with a literal value count. They enter a recipe's digest too.
+In an installed package of up to 100 files, the public constants count, such as a number or a text. They enter a recipe's digest too.
 
 Four kinds of variable are left to the workers, so a change to one is still missed:
 
@@ -28,13 +28,13 @@ Four kinds of variable are left to the workers, so a change to one is still miss
 | One that the function itself fills or updates. | `if LEVEL is None: LEVEL = 1` leaves the same trace as an analyst's `LEVEL = 1`. And a flag such as `READY = True` must not arrive, since the worker would skip its own set-up. |
 | One that differs between two imports. | An analyst's value cannot be told from a third import's. Sending it would give every executor the same unseeded generator, or the analyst's temporary folder. |
 | One that cannot be pickled. | A pool or a library's handle changes as it is used. Its public attributes are sent if they can be. If the file gave it a literal, the job is refused. |
-| One in a library, or a computed one in an installed package. | Nothing tells the analyst's settings from the package's own state. |
+| One in a library, or any but a constant in an installed package. | Nothing tells the analyst's settings from the package's own state. |
 
 The first two cannot be told from the values alone. That would take watching every assignment from the import on, which may come before Tailrace's own.
 
 ## Test
 
-`tests/cluster/own_code` compares 57 ways to use a helper, on real executors, with plain NumPy in the analyst's process. `tests/unit/graph/test_settings.py` has what must not be sent, and two expected failures for what remains.
+`tests/cluster/own_code` compares 60 ways to use a helper, on real executors, with plain NumPy in the analyst's process. `tests/unit/graph/test_settings.py` has what must not be sent, and two expected failures for what remains.
 Of the first 44 ways, as a job of analyses, 0.5.0 got 3 right, 39 wrong and 2 failed. With the first fix, 3 were right, 19 wrong and 22 refused or failed.
 
 ## Cost
@@ -46,6 +46,9 @@ Each call reads the variables that it can reach. `evaluate` keeps a copy of each
 
 The first fix compared variables with the literals in the file, and refused the job. It missed every computed value, and refused memos (bugs 1005 and 1126).
 Sending whole modules caused bugs 1029 and 1181 to 1183.
+
+Following a function into installed packages, and comparing their dicts too, reached 2,520 functions behind `zarr` and took `fsspec`'s registry of codecs for a setting.
+Taking all that a class' methods write for memos hid a setting that `__post_init__` converts, or that a method loads for the constructor.
 
 Three designs were rejected on paper. Sending every variable that a function reads breaks a sentinel such as `MISSING = object()`, and sends large tables.
 Comparing on the worker takes a host's name for a setting, and a table's last bits on another processor too. Running the module a second time in the analyst's own process repeats its registrations there.

@@ -132,8 +132,8 @@ def _reduced(item: Any) -> tuple[list[Any], dict[str, Any]]:
 def is_found_by_name(item: Any) -> bool:
     """Whether a function or a class is what its name leads to, in a module that can be imported."""
     with suppress(Exception):  # An object may do anything when it is asked for an attribute.
-        module = item.__module__
-        return module != "__main__" and attrgetter(item.__qualname__)(sys.modules[module]) is item
+        if callable(item) and (module := item.__module__) != "__main__":
+            return attrgetter(item.__qualname__)(sys.modules[module]) is item
     return False
 
 

@@ -123,6 +123,17 @@ CASES = {
         "def make(g): return lambda x: g * x\ng = make(5)\ndef f(x): return g(x)", "H.g = H.make(2)"
     ),
     "backend": Case("import cmath as xp\ndef f(x): return x * (1 + hasattr(xp, 'ndarray'))", "H.xp = np"),
+    "module_as_an_option": Case(GAIN, "H.G = 2", "u.map_blocks(lambda x, h: h.G * x, h=H, dtype=float)"),
+    "checked_when_made": Case(
+        f"{SETTINGS}    def __post_init__(self): self.gain = float(self.gain)\n"
+        "S = Settings()\ndef f(x): return S.gain * x",
+        "H.S = H.Settings(2)",
+    ),
+    "loaded_when_made": Case(
+        "class C:\n    def __init__(self): self.load()\n    def load(self): self.options = dict(g=5)\n"
+        "    def reload(self): self.load()\nONE = C()\ndef f(x): return ONE.options['g'] * x",
+        "H.ONE.options['g'] = 2",
+    ),
     "doubled": Case(GAIN, "H.G *= 2"),
 }
 

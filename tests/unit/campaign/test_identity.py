@@ -379,6 +379,20 @@ def test_the_body_of_a_local_class_finds_the_recipes_imports():
     assert analysis_of(recipes.pack(FunctionType(analyses.__code__, {"__name__": "__main__", "np": np})))
 
 
+def test_a_setting_in_an_installed_helper_counts(tmp_path, monkeypatch):
+    (folder := tmp_path / "site-packages").mkdir()
+    (folder / "tuned.py").write_text("GAIN = 5\ndef f(x): return GAIN * x")
+    monkeypatch.syspath_prepend(folder)
+
+    def version(name, gain):
+        return submitted(tmp_path / name, f"import tuned\ntuned.GAIN = {gain}\nf = tuned.f")
+
+    old = version("old", 2)
+    assert restart(old, version("same", 2)).origin
+    assert not restart(old, version("new", 3)).origin
+    del sys.modules["tuned"]
+
+
 def test_a_log_that_a_function_appends_to_does_not_count(tmp_path):
     head = f"def f(x): print(x, file=open({str(tmp_path / 'log')!r}, 'a'))"
     (tmp_path / "log").write_text("1")

@@ -61,6 +61,10 @@ def test_each_call_has_the_setting_that_it_was_written_with(module, callable_, f
         "MEMO = {0: {}}\ndef f(): return MEMO.get(0).setdefault(1, 2)",
         "OPTIONS = {}\ndef f(): return OPTIONS.setdefault('n', 2)",
         "MEMO = {}\ndef f(): return MEMO.setdefault('n', abs(-2))",
+        "import threading\nALL = []\nclass A:\n    def __init__(self): ALL.append(threading.Lock())\n"
+        "def f(): return A() and 2",
+        "import threading\nLOCKS = {}\ndef keep(table): table[1] = threading.Lock()\n"
+        "def f(): return keep(LOCKS) or 2",
         "import functools\nclass A:\n    @functools.cached_property\n    def n(self): return 2\n"
         "ONE = A()\ndef f(): return ONE.n",
         "import numpy as np\nTABLE = np.full(1 << 20, 2)\ndef f(): return TABLE[0]",
@@ -75,6 +79,12 @@ def test_what_a_module_makes_itself_is_not_sent(module, monkeypatch, text):
     f = module(text).f
     assert f() == 2
     assert sent(f) == bytecode.dumps(f)
+
+
+def test_the_registry_of_an_installed_package_is_no_setting(module):
+    own = module("CODECS = {'raw': 1}\ndef f(): return len(CODECS)", "site-packages")
+    own.CODECS["zip"] = 2
+    assert sent(own.f) == bytecode.dumps(own.f)
 
 
 def test_a_variable_that_the_call_does_not_read_is_not_sent(module):

@@ -81,12 +81,21 @@ def _called_names(code: CodeType) -> set[str]:
     starts = {_start(each) for each in instructions if each.opname.startswith("CALL")}
     names = set()
     for place, each in enumerate(instructions):
-        if each.opname.startswith("LOAD_") and each.opname != "LOAD_CONST" and isinstance(each.argval, str):
-            after = takewhile(lambda x: x.opname in _ATTRIBUTES, instructions[place + 1 :])
-            chain = [each, *after]
-            name = "." * (each.opname in _ATTRIBUTES) + ".".join(part.argval for part in chain)
-            is_kept = "random" in name and instructions[place + len(chain)].opname.startswith("STORE_")
-            if is_kept or not starts.isdisjoint(map(_start, chain)):  # `rng = np.random` counts as a call.
+        # From Python 3.13 on, one instruction may load two local variables, and has the first one's place.
+        is_pair = "LOAD_FAST" in each.opname and isinstance(each.argval, tuple)
+        first = each.argval[-1] if is_pair else each.argval
+        if (
+            (is_pair or each.opname.startswith("LOAD_"))
+            and each.opname != "LOAD_CONST"
+            and type(first) is str
+        ):
+            after = [*takewhile(lambda x: x.opname in _ATTRIBUTES, instructions[place + 1 :])]
+            name = "." * (each.opname in _ATTRIBUTES) + ".".join([first, *(part.argval for part in after)])
+            following = instructions[place + len(after) + 1].opname
+            is_called = not starts.isdisjoint(map(_start, [each, *after])) or (
+                is_pair and "NULL" in following
+            )
+            if is_called or ("random" in name and following.startswith("STORE_")):  # As in `rng = np.random`.
                 names.add(name)
     for inner in (each for each in code.co_consts if isinstance(each, CodeType)):
         if inner.co_name in names or inner.co_name.endswith(("comp>", "<genexpr>")):

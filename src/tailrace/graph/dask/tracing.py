@@ -9,7 +9,7 @@ from functools import cached_property, lru_cache, partial
 from itertools import accumulate, product
 from math import prod
 from threading import RLock
-from types import BuiltinFunctionType, FunctionType
+from types import BuiltinFunctionType, FunctionType, ModuleType
 from typing import Any, NamedTuple, NoReturn
 from uuid import uuid4
 
@@ -342,7 +342,7 @@ class _Reader:
                 own and foreign.needs_copies(value),
                 own and foreign.is_analysts(value),
             )
-            self.analysts += [value] if self._seen[id(value)][2] else []
+            self.analysts += [value] if self._seen[id(value)][2] or isinstance(value, ModuleType) else []
         kept, needs_copies, is_analysts = self._seen[id(value)]
         self._foreign |= needs_copies
         self._is_analysts |= is_analysts

@@ -5,14 +5,14 @@ import gc
 import sys
 from collections.abc import Iterable
 from contextlib import suppress
-from functools import cache, cached_property, lru_cache
+from functools import cached_property, lru_cache
 from importlib.util import resolve_name
 from types import CodeType, FunctionType, MethodType, ModuleType
 from typing import Any
 
 from tailrace.executor import namespaces
 from tailrace.executor.variables import DEFAULTS, Variable, is_found_by_name, is_special
-from tailrace.graph.rules.libraries import files_of_small_package, is_library
+from tailrace.graph.rules.libraries import is_library
 
 _LEAVES = {type(None), bool, int, float, complex, bytes}
 _LOADS = {"LOAD_GLOBAL", "LOAD_NAME", "LOAD_DEREF", "LOAD_CLASSDEREF", "LOAD_FROM_DICT_OR_GLOBALS"}
@@ -32,6 +32,10 @@ class Reach:
         """The names and the strings in that code and its data, any of which may be looked up in an object."""
         self.imports: set[str] = set()
         """The names of the modules that its functions import as they run."""
+        self.packages: set[str] = set()
+        """The installed packages that the code uses. What goes on in those is not followed."""
+        self.bound: set[str] = set()
+        """The names of the bound methods."""
         self.cached: set[str] = set()
         """The names of the cached properties."""
         self._holders: set[tuple[Any, bool]] = set()
@@ -50,24 +54,29 @@ class Reach:
                 self._stack = [each for each in self._stack if (id(each[0]), each[1]) not in seen]
                 self._stack = [each for each in self._stack if type(each[0]) not in _LEAVES]
 
+    def _is_followed(self, module: ModuleType) -> bool:
+        if not (is_followed := is_own(module)):
+            self.packages.add(str(getattr(module, "__name__", "")).partition(".")[0])
+        return is_followed
+
     def _visit(self, item: Any, is_imported: bool) -> None:
         kind, parts = type(item), []
         if kind is str:
             self.names.add(item)
         elif issubclass(kind, ModuleType):
-            if _is_followed(item):
+            if self._is_followed(item):
                 self._holders.add((item, is_imported))
         elif kind is FunctionType:
             self._visit_function(item, is_imported or travels_by_name(item))
         elif issubclass(kind, type):
-            if (home := sys.modules.get(item.__module__)) is None or _is_followed(home):
+            if (home := sys.modules.get(item.__module__)) is None or self._is_followed(home):
                 is_imported |= travels_by_name(item)
                 self.classes[item] = None
                 self._holders.add((item, is_imported))
                 parts = [*item.__bases__, *(each for each in vars(item).values() if _is_method(each))]
         else:
             if kind is MethodType:
-                self.names.add(getattr(item, "__name__", ""))
+                self.bound.add(getattr(item, "__name__", ""))
             elif kind is cached_property:
                 self.cached.add(item.attrname)
             is_imported |= hasattr(kind, "cache_info") and is_found_by_name(item)  # It is never copied.
@@ -77,7 +86,9 @@ class Reach:
     def _visit_function(self, function: FunctionType, is_imported: bool) -> None:
         scope = function.__globals__
         home = sys.modules.get(scope.get("__name__", ""))
-        if home and not _is_followed(home):  # A library's decorator may wrap a function of the analyst's.
+        if home and not self._is_followed(
+            home
+        ):  # A library's decorator may wrap a function of the analyst's.
             self._stack.append((vars(function).get("__wrapped__"), is_imported))
             return
         home = home if home and vars(home) is scope and home.__name__ != "__main__" else None
@@ -106,7 +117,7 @@ class Reach:
         """Goes along an expression such as `lib.gains.GAIN`, which reads no other variable of its modules."""
         if not (attributes and issubclass(type(item), ModuleType)):
             self._stack.append((item, is_imported))
-        elif _is_followed(item) and attributes[0] in vars(item):
+        elif self._is_followed(item) and attributes[0] in vars(item):
             is_imported = self._note(item, attributes[0], is_imported)
             self._follow(vars(item)[attributes[0]], attributes[1:], is_imported)
 
@@ -121,7 +132,7 @@ class Reach:
             is_imported = _is_importable(holder) and (is_imported or not namespaces.is_copied(holder))
             if is_imported and not is_special(name):
                 self.variables.add(Variable(holder.__name__, "", name))
-        elif is_imported and is_found_by_name(holder) and _is_followed(sys.modules[holder.__module__]):
+        elif is_imported and is_found_by_name(holder) and is_own(sys.modules[holder.__module__]):
             self.variables.add(Variable(holder.__module__, holder.__qualname__, name))
         return is_imported
 
@@ -167,15 +178,3 @@ def is_own(module: ModuleType) -> bool:
         return True
     file = variables.get("__file__") or next((f"{each}/.py" for each in variables.get("__path__", ())), "")
     return str(file).endswith(".py") and not is_library(file)
-
-
-def _is_followed(module: ModuleType) -> bool:
-    return is_own(module) or _is_small(str(getattr(module, "__name__", "")).partition(".")[0])
-
-
-@cache
-def _is_small(package: str) -> bool:
-    if package in ("tailrace", *sys.stdlib_module_names):
-        return False
-    file = getattr(sys.modules.get(package), "__file__", None)
-    return bool(file and files_of_small_package(file))

@@ -11,7 +11,7 @@ import sys
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from contextvars import ContextVar
-from functools import partial
+from functools import cache, partial
 from tempfile import NamedTemporaryFile
 from types import FunctionType, ModuleType
 from typing import Any, TypeAlias
@@ -20,9 +20,11 @@ import numpy as np
 
 from tailrace.executor import bytecode, scopes, variables
 from tailrace.executor.kernels.elementwise import same
+from tailrace.executor.namespaces import names_in
 from tailrace.executor.own_modules import OwnModules
 from tailrace.executor.scopes import Setting
 from tailrace.executor.variables import UNSET, Fingerprint, Path, Variable, fingerprint
+from tailrace.graph.rules.libraries import files_of_small_package
 from tailrace.graph.rules.module_texts import ModuleText
 from tailrace.graph.rules.reach import Reach, is_own
 
@@ -33,6 +35,7 @@ _REPORT = """import sys
 _, name, file, *sys.path[:] = sys.argv
 from tailrace.executor.variables import report
 report(name, file)"""
+_CONSTRUCTORS = {"__init__", "__post_init__"}
 _STAYS_HERE = ContextVar("stays_here", default=False)
 
 _Import: TypeAlias = dict[Variable, Fingerprint]
@@ -75,9 +78,7 @@ def settings_of(reach: Reach, copy: Callable[[Any], Any]) -> list[Setting]:
     ]
     for variable in sorted(reach.variables):
         value = variable.get()
-        if not is_own(sys.modules[variable.module]) or memos.cover(variable, ()):
-            continue
-        if _is_code(variable, value) or _is_a_librarys(variable, value):
+        if memos.cover(variable, ()) or _is_code(variable, value) or _is_a_librarys(variable, value):
             continue
         now = fingerprint(value)
         if (fresh := _fresh(variable, 0)) is None:
@@ -94,21 +95,33 @@ def settings_of(reach: Reach, copy: Callable[[Any], Any]) -> list[Setting]:
 
 
 def installed_settings(reach: Reach) -> dict[Variable, Any]:
-    """A small installed package may be anybody's, so only public variables count that hold literals."""
-    found = {}
-    for variable in sorted(reach.variables):
-        if not (variable.name.startswith("_") or is_own(sys.modules[variable.module])):
-            value, written = variable.get(), _literal_of(variable)
-            if written is not UNSET and _is_data(value) and fingerprint(value) != fingerprint(written):
-                found[variable] = value
-    memos = Memos(reach) if found else None
-    return {variable: value for variable, value in found.items() if memos and not memos.cover(variable, ())}
+    """A small installed package may be anybody's, so only its public constants count, such as `GAIN = 5.0`.
+
+    Its lists and dicts are mostly registries, which its other modules fill.
+    """
+    packages = set(filter(_is_small, reach.packages))
+    return {
+        variable: value
+        for module in (sorted(sys.modules) if packages else ())
+        if module.partition(".")[0] in packages and type(sys.modules[module]) is ModuleType
+        for name, literal in _known(module).text.literals.items()
+        if not name.startswith("_")
+        and _is_immutable(literal)
+        and _is_data(value := (variable := Variable(module, "", name)).get())
+        and fingerprint(value) != fingerprint(literal)
+    }
 
 
 def _is_data(value: Any) -> bool:
-    if type(value) in (list, tuple, set, dict):
-        return all(map(_is_data, value.items() if type(value) is dict else value))
     return _is_immutable(value) or isinstance(value, np.ndarray | np.generic)
+
+
+@cache
+def _is_small(package: str) -> bool:
+    file = getattr(sys.modules.get(package), "__file__", None)
+    return package not in ("tailrace", *sys.stdlib_module_names) and bool(
+        file and files_of_small_package(file)
+    )
 
 
 def _sent(
@@ -118,7 +131,7 @@ def _sent(
     try:
         return [Setting(variable, now, partial(same, copy(value)))]
     except Exception as error:  # Pickling runs the analyst's code, which may raise anything.
-        if (literal := _literal_of(variable)) is not UNSET:
+        if (literal := _literal_of(variable)) not in (UNSET, [], {}):  # An empty container is a cache.
             return [Setting(variable, now, partial(scopes.made_here, variable, literal, str(error)))]
     found, owner = [], f"{variable.owner}.{variable.name}".lstrip(".")
     for step in sorted({path[0] for path in changed if path and path[0].startswith(".")}):
@@ -182,13 +195,14 @@ class Memos:
     def __init__(self, reach: Reach) -> None:
         self._paths: set[Path] = set()
         self._attributes = {f".{name}" for name in reach.cached}
-        for function in reach.functions if reach.variables else ():
-            module, name = function.__globals__.get("__name__"), function.__code__.co_name
-            is_called = "." not in function.__qualname__ or name in reach.names or name == "__call__"
-            if is_called and name != "__init__" and module != "__main__" and module in sys.modules:
-                for root, *steps in _known(module).text.memos[name]:
+        functions = reach.functions if reach.variables else set()
+        called = _called(functions, reach.bound)
+        for function in called | {each for each in functions if each.__name__ in _CONSTRUCTORS}:
+            module = function.__globals__.get("__name__")
+            if module != "__main__" and module in sys.modules:
+                for root, *steps in _known(module).text.memos[function.__code__.co_name]:
                     if root in ("self", "cls"):
-                        self._attributes.add(steps[0])
+                        self._attributes.update(steps[:1] if function in called else ())
                     elif steps and isinstance(other := function.__globals__.get(root), ModuleType):
                         self._paths.add((other.__name__, steps[0][1:], *steps[1:]))
                     else:
@@ -198,6 +212,26 @@ class Memos:
         module, owner, name = variable
         path = (module, owner, f".{name}", *inner) if owner else (module, name, *inner)
         return any(path[: len(each)] == each for each in self._paths) or not self._attributes.isdisjoint(path)
+
+
+def _called(functions: set[FunctionType], bound: set[str]) -> set[FunctionType]:
+    """Without the constructors, the methods that nothing calls, and what only those call.
+
+    What they write is no memo: `self.options = load()` is just how an object gets its settings.
+    """
+    uses = {each: names_in(each.__code__) - {each.__name__} for each in functions}
+    named, wanted = set().union(*uses.values()), {"__call__", "__getitem__", *bound}
+    called = {each for each in functions if "." not in _own_name(each) and each.__name__ not in named}
+    while True:
+        wanted = wanted.union(*(uses[each] for each in called)) - _CONSTRUCTORS
+        if not (more := {each for each in functions if each.__name__ in wanted} - called):
+            return called
+        called |= more
+
+
+def _own_name(function: FunctionType) -> str:
+    """A method's includes its class, and a local function's leaves out the function around it."""
+    return function.__qualname__.rpartition("<locals>.")[2]
 
 
 def _fresh(
