@@ -17,7 +17,7 @@ A draining pipeline carries its pieces' sizes by rank, as runs of equal sizes. A
 
 Both stories now pass.
 
-**What remains.** If the draining steps leave the next run's job too little room, it goes on without cover, and the status is `degraded`. A fault that then moves ranks can still overfill a store, by 3% in one story.
+**What remains.** If the draining steps leave the next run's job too little room, it goes on without cover, and the status is `degraded`. A fault that then moves ranks can still overfill a store, by 3% to 25% in 3 of 200 further stories.
 The placement does not look where the draining steps lie, and steps that are promised cannot be taken back.
 
 ## Test

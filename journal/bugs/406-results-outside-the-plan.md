@@ -40,6 +40,7 @@ Such an executor faults its large temporaries in afresh for each task, and a sto
 
 ## What did not work
 
+- A test of the worker's whole memory at rest passed on the old code too, so it now also looks at each executor.
 - `malloc_trim` after each batch mended the memory at rest, but left peaks of 493 to 695 MB. Within a step, a freed value is just too small for its own pickle, so an executor had three copies where it needs two.
 - Counting results alone changed nothing: 2,373 MB. The function ran on a rank's worker, and its value piled up on the way to the coordinator.
 - Fitting the number of steps under way to the sizes seen so far was not built. One large result after small ones would defeat it.

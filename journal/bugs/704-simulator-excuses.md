@@ -1,6 +1,6 @@
 # 704: The simulator excuses too much, and draws too little
 
-State: partly fixed. Harm: promise. Found in the review of 0.5.0's checks.
+State: fixed. Harm: promise. Found in the review of 0.5.0's checks.
 
 ## How it showed
 
@@ -23,7 +23,8 @@ The simulator had run tens of thousands of seeds, and had found none of bugs 101
   and bring the next fault as soon as the client's own status function stops saying `recovering`. Then no machine alone may have anything that is needed.
   An analysis usually hangs meanwhile, and the next simulation may be waiting when the run ends.
 
-Overfull stores are now excused only after losses on two machines (see [408](408-machine-loss-overfills.md)). The maintenance seeds do not check memory at all, because they may leave one worker with the backlog of five.
+Overfull stores are now excused only after losses on two machines (see [408](408-machine-loss-overfills.md)).
+The maintenance seeds may leave one worker with the backlog of five. They excuse a store only while it holds a step since whose offer more workers have gone than the plan then had cover for.
 
 ## Test
 
@@ -39,7 +40,7 @@ Overfull stores are now excused only after losses on two machines (see [408](408
 The last three rows are from an earlier draft of the draws. The new checks also found [830](830-drained-worker-unheard.md), a gap in the first fix of 104,
 and a last worker that left while the scheduler was still calling a new one back.
 
-What remains is a check that some seeds leave out, and not a known fault of the product, so no test is marked for it.
+`test_a_plan_that_promises_too_much_memory_is_caught` plants a scheduler that overrates the workers' room.
 
 ## Cost
 

@@ -12,15 +12,19 @@ from tests.simulated.last_copies import LastCopies
 
 
 class Invariants:
-    def __init__(self, cluster, simulation, storm, is_memory_least=False, checks_memory=True):
-        """`is_memory_least` says that the workers may have no more than `submit` demands."""
+    def __init__(self, cluster, simulation, storm, is_memory_least=False, may_outgrow_cover=False):
+        """`is_memory_least` says that the workers may have no more than `submit` demands.
+
+        With `may_outgrow_cover`, more workers may go than the plan has room for. Losing nothing comes first.
+        """
         self.violations = []
         self.left_behind = [set() for _ in range(simulation.size)]
         """By rank: the steps that it had pending, or had voted for, when it left a run."""
         self._in_run = {}
         self._is_memory_least, self._workers_at_offer = is_memory_least, {}
         self._cluster, self._simulation, self._storm = cluster, simulation, storm
-        self._checks_memory = checks_memory and not storm
+        self._may_outgrow_cover, self._offers = may_outgrow_cover, {}
+        """By pipeline and step: who served when it was offered, and whether the plan had cover."""
         self.last_copies = LastCopies(cluster, self._require)
         self._holders = defaultdict(set)
         """By kind, step and rank: the workers that have ever held such a copy, twice if one was alone."""
@@ -111,13 +115,24 @@ class Invariants:
             if coordinator.committed and pipeline in view.analyses:
                 watermark = max(coordinator.committed.step, self._committed.get(pipeline, (0,))[0])
                 self._committed[pipeline] = (watermark, view.analyses[pipeline].spec.reads)
-        if store.running and view.serving and view.run_state.complete and self._checks_memory:
+        if store.running and view.serving and view.run_state.complete and not self._storm:
             room_bytes = memory.divide(view.workers[view.me].memory_limit_bytes).data_bytes
             if self._is_memory_least:
                 room_bytes *= max(1, self._lost_since_offers(steps, view.placement.members))
-            self._require(
-                size_bytes <= room_bytes, "bounded", None, f"a store holds {size_bytes} bytes of pieces"
-            )
+            fits = size_bytes <= room_bytes or (self._may_outgrow_cover and self._is_past_cover(store))
+            self._require(fits, "bounded", None, f"a store holds {size_bytes} bytes of pieces")
+
+    def _is_past_cover(self, store):
+        """Whether the store holds a step since whose offer more workers have gone than it had cover for."""
+        serving = {member.id for member in store.view.placement.members}
+        for each in {(pipeline, key.step) for key in store._replicas.items for pipeline in key.readers}:
+            members, is_covered = self._offers.get(each, ((), True))
+            gone = [member for member in members if member.id not in serving]
+            # Where all workers share a machine, the cover is for one of them.
+            is_one_machine = len({member.machine for member in members}) == 1
+            if len(gone if is_one_machine else {member.machine for member in gone}) > is_covered:
+                return True
+        return False
 
     def _lost_since_offers(self, steps, serving):
         """How many machines have lost workers since the latest of these steps was offered.
@@ -137,6 +152,10 @@ class Invariants:
         self._withheld |= {step: schedule.withheld.get(step, ()) for step in schedule.offers}
         for step in schedule.offers:
             self._workers_at_offer.setdefault(step, scheduler.placement.members)
+            for pipeline in (each for job in scheduler.placement.fed() for each in job.pipelines):
+                self._offers.setdefault(
+                    (pipeline.id, step), (scheduler.placement.members, run_state.is_covered)
+                )
         self._require(
             set(schedule.offers).isdisjoint(schedule.admitted),
             "bounded",

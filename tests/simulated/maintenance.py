@@ -79,8 +79,7 @@ class _Maintenance:
         self.size = rng.choice([1, 3, 6])
         self.names = tuple(sorted(rng.sample(ANALYSES, 2)))
         self.simulation = self._simulate("rank")
-        # Workers that are left with others' backlog may be overfull, since losing nothing comes first.
-        self.invariants = Invariants(self.cluster, self.simulation, storm=False, checks_memory=False)
+        self.invariants = Invariants(self.cluster, self.simulation, storm=False, may_outgrow_cover=True)
         self.sleepers, self.returned = [], set()
         """The workers that have been silent since an earlier fault, and those that have woken since."""
 

@@ -13,6 +13,7 @@ from tests.cluster.playing import run
 from tests.system import eventually
 
 LIMIT_BYTES = 500_000_000
+RESULT_BYTES = 8 * 1500**2
 
 
 def memory_bytes(worker):
@@ -24,7 +25,6 @@ def memory_bytes(worker):
 
 
 def outer_products(client, count):
-    """Each result takes 18 MB."""
     x = client.array("x")
     return {f"a{n}": x.map(dask.delayed(lambda x, n=n: np.outer(x, x + n))) for n in range(count)}
 
@@ -40,7 +40,12 @@ def test_a_worker_keeps_no_memory_that_results_of_no_declared_size_have_freed():
         for _ in range(3):
             ranks.put()
             assert [next(reader).status for reader in readers] == ["ok"] * 6
-        eventually(lambda: max(map(memory_bytes, cluster.workers)) <= LIMIT_BYTES, "the memory to go back")
+        executors = [psutil.Process(pid) for worker in cluster.workers for pid in worker.pids[1:]]
+        eventually(
+            lambda: all(each.memory_full_info().uss < 2 * RESULT_BYTES for each in executors),
+            "the executors to give their memory back",
+        )
+        eventually(lambda: max(map(memory_bytes, cluster.workers)) <= LIMIT_BYTES, "the store to do so")
 
 
 @pytest.mark.xfail(strict=False, reason="bug 406")
