@@ -1,0 +1,20 @@
+# 1231: A resumed scan fails every step if its initial function cannot take a later one
+
+State: open. Harm: stops. Found by the interfaces tester.
+
+## How it showed
+
+A recipe's scan had an `initial` function that fits the early equilibrium, and raises on later steps. One run of six steps gave 1, 3, 6, 10, 15, 21.
+With a restart at step 3 it gave 1, 3, 6, and then `failed` for every step, although the state was there. Those steps stay missing from the state. In 0.5.0 they fail without a restart too.
+
+## Cause
+
+Since [bug 1226](1226-initial-runs-on-every-step.md), a flag keeps the function from running once the scan has taken a step in. The flag is no part of a saved state, so each run begins without it. A failed step does not set it.
+
+## Fix
+
+None yet. A resumed state would have to set the flag, which `State._first_step` in `graph/dask/scans.py` makes.
+
+## Test
+
+`test_a_resumed_scan_needs_nothing_of_its_initial_function` in `tests/cluster/campaign/test_initial_state.py` is expected to fail.
