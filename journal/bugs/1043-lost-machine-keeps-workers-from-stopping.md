@@ -1,6 +1,6 @@
 # 1043: A lost machine keeps the other workers from stopping
 
-State: partly fixed. Harm: stops. Found by the tester of the copies' fixes.
+State: no fix possible. Harm: stops. Found by the tester of the copies' fixes.
 
 ## How it showed
 
@@ -13,7 +13,10 @@ Since the fix for [109](109-sigterm-between-runs.md), a silent worker may yet co
 
 ## Fix
 
-The wait stays, because the old bug lost data. The status and the scheduler's log now name the silent worker, and say that it can be given up.
+There is none for the wait. Take two clusters in which one worker is silent and the others get SIGTERM. In one its machine is gone, and in the other it is paused, to return after any time that one cares to name.
+Until then every process sees the same in both. In the second, leaving loses the recipe's state to a single fault, which the first guarantee rules out. So they must stay in the first too.
+
+Only the operator knows which it is. So the status and the scheduler's log now name the silent worker, and say that it can be given up.
 The manual and the upgrade step say so too. After `tailrace give-up` the tester's workers left at once, with exit code 0. The tester's own case, which gives nobody up, still fails.
 
 ## Test

@@ -174,3 +174,17 @@ def test_workers_that_cannot_load_a_lower_job_still_work_for_a_higher_one():
     story.world.kill(story.primary(0))
     story.world.run(5)
     assert not story.world.run(60, lambda: story.scheduler.placement.benched)
+
+
+@pytest.mark.parametrize(
+    "broken", [2, pytest.param(3, marks=pytest.mark.xfail(strict=True, reason="bug 129"))]
+)
+def test_results_go_on_beside_workers_that_reach_no_peer(broken):
+    story = Story(workers=6)
+    workers = story.cluster.workers
+    for node in workers[:broken]:
+        story.world.cuts |= both_ways([node], [other for other in workers if other is not node])
+    for _ in range(7):
+        before = len(story.results)
+        story.world.run(10)
+        assert len(story.results) > before
