@@ -15,7 +15,7 @@ A worker that is benched for a silence which is already over never sees an unans
 ## Fix
 
 **Silence does not lengthen the term of a worker that the second copies need**, which is so while one worker or one machine serves alone (`Membership.select`).
-Its term is 3 s, or as long as the oldest unfinished step has been in work, so that failovers cannot keep a slow step from ever ending.
+Its term is 3 s. At first it could still grow with the age of the oldest unfinished step, which left [1205](1205-hung-analysis-benches-a-machine.md).
 
 Terms still grow where the trouble looks lasting: if the workers lost touch before the epoch was complete, or if one link has stalled or broken while the peer is still heard.
 

@@ -63,6 +63,19 @@ def test_workers_that_the_second_copies_need_return_soon_after_each_of_many_paus
     assert story.finish() == []
 
 
+def test_a_hung_analysis_does_not_keep_a_paused_machine_on_the_bench():
+    story = Story(workers=2, machines=2)
+    world, paused = story.world, story.cluster.workers[1]
+    world.hung.add(100)
+    world.run(30)
+    for _ in range(3):
+        paused.paused = True
+        world.run(2.5)
+        world.resume(paused)
+        assert world.run(5, lambda: len(story.scheduler.placement.members) == 2)
+        world.run(2)
+
+
 def test_the_cluster_is_recovering_until_the_second_copies_are_made_again():
     story = Story(workers=3, waits=True)
     story.world.hung.add(100)

@@ -39,10 +39,8 @@ class Blocklist:
         self._impose(_Entry(worker, None), ticks)
 
     def shorten(self, worker: str, ticks: int) -> None:
-        """Cuts a term that has just begun to that of a first one, or to what the unfinished work needs."""
-        entry = _Entry(worker, None)
-        length_ticks = min(self._terms[entry].length_ticks, max(TIMEOUTS.first_term, self.backlog_age_ticks))
-        self._terms[entry] = _Term(ticks + length_ticks, length_ticks)
+        """Cuts a term that has just begun to that of a first one."""
+        self._terms[_Entry(worker, None)] = _Term(ticks + TIMEOUTS.first_term, TIMEOUTS.first_term)
 
     def release(self, worker: str, ticks: int) -> None:
         """Ends a worker's term on the bench now, if it has one."""
