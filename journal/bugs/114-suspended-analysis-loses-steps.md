@@ -41,7 +41,7 @@ Two tests in `tests/simulated/jobs/test_memory.py` asserted the loss. They now d
 and `test_the_next_run_has_room_beside_the_steps_of_a_hung_analysis`. `tests/simulated/priorities.py` allows no lost step either.
 `test_a_suspended_analysis_waits_for_a_silent_worker_that_has_the_only_copy_of_a_pending_step` has the pause.
 
-`tests/simulated/jobs/test_stranded_steps.py` has the backups and the two further waits. The story of seed 4 passed on real processes, in one run.
+`tests/simulated/jobs/test_stranded_steps.py` has the backups and the two further waits. The stories of seeds 1 to 6 passed on real processes, and that of seed 4 twice.
 
 For what remains, `test_the_last_steps_of_a_hung_analysis_outlive_the_crash_of_a_worker` in `tests/simulated/jobs/test_memory.py` is expected to fail.
 
