@@ -18,15 +18,18 @@ A step is `failed` if its interval starts at a time that went back, and ends bey
 behind the old one keeps its slopes, as it keeps a `time_average`. Each executor remembers the times of 16 steps beyond its lease, also
 across epochs, and a task gives the derivative the time before its interval. Where lags are carried, the step is `warmup` as before.
 
-**What remains:** that memory is not copied. If every executor of the analysis is replaced between the stray step and the next,
-the slope is published as before.
+Every worker also remembers the last 128 times that have expired, and gives them to a new executor. So a crash or a failover changes nothing.
+
+**What remains:** those times are not sent to a worker that joins. If the whole analysis moves to such workers between the stray step and the
+next, the slope is published as before. The same holds if an executor is replaced just then, while its run drains after a restart.
 
 A stray time that does not go back cannot be known on its own step, since 0, 1, 2, 100 are also the times of a simulation that takes a long step.
 
 ## Test
 
 `test_a_derivative_takes_no_slope_against_a_stray_time` and the three tests after it, in `tests/unit/graph/test_rates.py`.
-For what remains, `test_an_executor_that_starts_after_a_stray_time_takes_no_slope_against_it` there is expected to fail.
+`test_a_new_executor_is_told_the_times_from_before_its_lease` is in `tests/unit/worker/test_pipeline.py`.
+For what remains, `test_a_worker_that_joins_after_a_stray_time_takes_no_slope_against_it` in the first file is expected to fail.
 
 `test_time_that_does_not_advance_fails_that_step_alone` had the times 1, 0.5, 2, and expected `ok` for the last. They are now 1, 0.5, 0.75.
 

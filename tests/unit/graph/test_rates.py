@@ -83,7 +83,7 @@ def test_knowing_a_stray_time_takes_no_longer_lease_and_no_state():
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 874")
-def test_an_executor_that_starts_after_a_stray_time_takes_no_slope_against_it():
+def test_a_worker_that_joins_after_a_stray_time_takes_no_slope_against_it():
     """It is given the leased step 3, and nothing of those before."""
     sim = Simulation({"x": np.arange(5.0)[:, None]}, times=[0, 1, 2, 0, 4])
     assert sim.run(derivative(sim["x"]), skipped={0, 1, 2})[-1].status != "ok"

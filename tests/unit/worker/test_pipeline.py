@@ -68,6 +68,17 @@ def test_a_new_executor_is_given_everything_again_and_a_second_crash_fails_the_s
     assert (published(store), store.fed(tasks.Begin)) == ([(0, 1, "failed")], [])
 
 
+@pytest.mark.parametrize(
+    "renew", [lambda store: crash(store, 3), lambda store: store.next_epoch(Watermark(3))]
+)
+def test_a_new_executor_is_told_the_times_from_before_its_lease(renew):
+    store = with_steps(0, 1, 2, 3, depth=1)
+    store.follow([2, 3], reached=4, watermark=Watermark(3))
+    store.fed(Timestamp)
+    renew(store)
+    assert {each.step for each in store.fed(Timestamp)} == {0, 1, 2, 3}
+
+
 def test_a_step_that_overran_its_deadline_gets_no_second_try():
     store = with_steps(0)
     crash(store, 0, final=True)
