@@ -1,6 +1,6 @@
 # 1248: A new cluster takes the last checkpoint away from a later rollback
 
-State: open. Harm: lost. Found by the operations tester.
+State: fixed. Harm: lost. Found by the operations tester.
 
 ## How it showed
 
@@ -17,16 +17,16 @@ The first run has a second entry for the same state, as its latest. That hides t
 
 ## Fix
 
-None yet.
+The run is part of what tells two entries apart, so both stay. They share one folder.
 
 ## Test
 
-`test_the_last_checkpoint_before_a_new_cluster_still_serves_a_rollback` in `tests/cluster/campaign/test_sequel_rollback.py` is expected to fail.
+`test_the_last_checkpoint_before_a_new_cluster_still_serves_a_rollback` in `tests/cluster/campaign/test_sequel_rollback.py`.
 
 ## Cost
 
-None.
+Such a checkpoint counts twice towards the default of 100, though not towards the size.
 
 ## What did not work
 
-Nothing was tried.
+Nothing else was tried.

@@ -114,7 +114,8 @@ async def _with_folders(
 ) -> History:
     """Adds states to the directory's own history, and gives each a folder there."""
     order = {segment.run: place for place, segment in enumerate(own.segments)}
-    merged = {(s.id, s.step, s.is_checkpoint): s for s in (*own.snapshots, *others)}
+    # A state may serve one checkpoint in two runs, and a rollback to the earlier does not look at the later.
+    merged = {(s.id, s.run, s.step, s.is_checkpoint): s for s in (*own.snapshots, *others)}
     states = sorted(merged.values(), key=lambda each: (order.get(each.run, -1), each.state_version))
     folders = {each.id: each.folder for each in own.snapshots}
     sizes = {each.id: each.size_bytes for each in own.snapshots if each.size_bytes}

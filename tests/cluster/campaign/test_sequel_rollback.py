@@ -3,7 +3,6 @@
 from contextlib import contextmanager
 
 import numpy as np
-import pytest
 
 import tailrace
 from tests.cluster.batch_jobs import RECIPE, bridge_at, put, simulate
@@ -11,7 +10,6 @@ from tests.cluster.commands import Command
 from tests.system import eventually
 
 
-@pytest.mark.xfail(strict=True, reason="bug 1248")
 def test_the_last_checkpoint_before_a_new_cluster_still_serves_a_rollback(tmp_path):
     contact, recipe, kept = tmp_path / "contact.json", tmp_path / "edge.py", tmp_path / "kept"
     recipe.write_text(RECIPE)
