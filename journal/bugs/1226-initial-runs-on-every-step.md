@@ -12,8 +12,7 @@ An initial value that needs data was an ordinary input of the task that recalls 
 
 ## Fix
 
-If it has an analyst's own function, the scan carries one more flag, and that function waits for a gate which is open only until a step has been taken in.
-The flag is no part of a saved state, so the function is also called on the first step after a restart. Its value is not used there.
+If it has an analyst's own function, that function waits for a gate which is open only while the scan has no state.
 
 ## Test
 
@@ -21,8 +20,10 @@ The flag is no part of a saved state, so the function is also called on the firs
 
 ## Cost
 
-On each step of such a scan, the gate travels from the coordinator to the workers. That was not timed.
+On each step of such a scan, the gate travels from one worker to the others. That was not timed.
 
 ## What did not work
 
 Evaluating the whole initial value where the state is recalled was rejected on paper. It would send the field there on every step, and call the function once for each chunk of the state.
+
+At first the gate was a flag in a slot of its own, which no checkpoint held: see [1231](1231-initial-fails-after-a-restart.md).

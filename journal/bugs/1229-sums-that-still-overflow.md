@@ -12,11 +12,11 @@ Joins and histograms cast their inputs, and a cast ends the arithmetic that a su
 
 ## Fix
 
-A join's own cast lets the products through (`precision.promoted`), and weights are widened first. `fabs` and `hypot` count as arithmetic.
+A join's own cast lets the products through (`precision.promoted`), and weights are widened first. `fabs`, `hypot` and `polyval` count as arithmetic.
 
 ## Test
 
-`test_nothing_that_the_analyst_did_not_write_hides_a_product_from_a_sum` and the test after it, in `tests/unit/graph/test_precision.py`.
+`test_nothing_that_the_analyst_did_not_write_hides_a_product_from_a_sum` and the two tests after it, in `tests/unit/graph/test_precision.py`.
 
 ## Cost
 

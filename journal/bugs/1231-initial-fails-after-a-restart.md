@@ -1,6 +1,6 @@
 # 1231: A resumed scan fails every step if its initial function cannot take a later one
 
-State: open. Harm: stops. Found by the interfaces tester.
+State: fixed. Harm: stops. Found by the interfaces tester.
 
 ## How it showed
 
@@ -9,12 +9,20 @@ With a restart at step 3 it gave 1, 3, 6, and then `failed` for every step, alth
 
 ## Cause
 
-Since [bug 1226](1226-initial-runs-on-every-step.md), a flag keeps the function from running once the scan has taken a step in. The flag is no part of a saved state, so each run begins without it. A failed step does not set it.
+Since [bug 1226](1226-initial-runs-on-every-step.md), a flag kept the function from running once the scan has taken a step in. The flag is no part of a saved state, so each run begins without it. A failed step does not set it.
 
 ## Fix
 
-None yet. A resumed state would have to set the flag, which `State._first_step` in `graph/dask/scans.py` makes.
+The flag is gone. The gate looks whether the scan's first slot has a value, so a resumed state closes it too.
 
 ## Test
 
-`test_a_resumed_scan_needs_nothing_of_its_initial_function` in `tests/cluster/campaign/test_initial_state.py` is expected to fail.
+`test_a_resumed_scan_needs_nothing_of_its_initial_function` in `tests/cluster/campaign/test_initial_state.py`.
+
+## Cost
+
+None.
+
+## What did not work
+
+Setting the flag at a restart was rejected on paper. A state that was saved during a warm-up has no value yet, and the worker that holds the flag may not see that.

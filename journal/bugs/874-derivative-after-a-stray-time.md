@@ -23,6 +23,7 @@ Every worker also remembers the last 128 times that have expired, and gives them
 **What remains:** those times are not sent to a worker that joins. If the whole analysis moves to such workers between the stray step and the
 next, the slope is published as before. The same holds if an executor is replaced just then, while its run drains after a restart.
 
+Two times in a row that lie behind and advance are a new clock, as for `time_average`, and the next slope is taken against the second. So it is against a repeated time, since a simulation may put two steps at one time.
 A stray time that does not go back cannot be known on its own step, since 0, 1, 2, 100 are also the times of a simulation that takes a long step.
 
 ## Test

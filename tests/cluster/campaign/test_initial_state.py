@@ -1,13 +1,11 @@
 """A scan's initial function in a campaign of several runs."""
 
 import numpy as np
-import pytest
 
 import tailrace
 from tests.system import PATIENCE_S
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1231")
 def test_a_resumed_scan_needs_nothing_of_its_initial_function(cluster, client):
     def equilibrium(first):
         if first.max() > 1:

@@ -248,6 +248,12 @@ def test_nothing_that_the_analyst_did_not_write_hides_a_product_from_a_sum(total
     np.testing.assert_allclose(SIM.values(total(N * N, X)), true, rtol=1e-6)
 
 
+@pytest.mark.parametrize("reduction", [np.sum, np.max])
+def test_a_polynomial_with_float32_coefficients_counts_as_a_product(reduction):
+    found = SIM.values(reduction(np.polyval(np.float32([1, 0, 2]), N), SPACE))
+    np.testing.assert_allclose(found, reduction(DENSITY.astype(float) ** 2, SPACE), rtol=1e-6)
+
+
 def test_a_histogram_sums_the_true_weights():
     found = SIM.values(np.histogram(X, 1, (0, 3), weights=N * N)[0][:, 0])
     np.testing.assert_allclose(found, (DENSITY.astype(float) ** 2).sum(SPACE))

@@ -11,8 +11,7 @@ import numpy as np
 from dask.delayed import Delayed, delayed
 
 from tailrace.executor import nested
-from tailrace.executor.kernels import histories
-from tailrace.executor.program import ABSENT, ALWAYS, APPLY, CALL, INPUT, LITERAL, Formula
+from tailrace.executor.program import ABSENT, ALWAYS, APPLY, CALL, INPUT, LITERAL, RECALL, Formula
 from tailrace.graph.dask.chunks import map_chunks
 from tailrace.graph.dask.tracing import LAZY, Shaped, Trace, Traced, is_sized, lazy_leaves, stand_in, tracing
 from tailrace.graph.ir.expressions import Expression, Region, cells
@@ -42,13 +41,17 @@ class State(Shaped):
 
     def build(self, graph: Graph, region: Region, lag: int) -> Task:
         position = self.locate(region)
-        return graph.carry(
+        recall = graph.carry(
             *self._initial(graph, position),
             lambda: self.updates.task(graph, self._number, position, 0),
             gates=gates(graph, self.warmup),
             nbytes=self.nbytes(region),
             chunked=self.chunked,
         )
+        # A scan's chunks are saved all together, so the first one stands for them all.
+        if (probe := graph.known.get((self.trace, "probe"))) and probe not in graph.probes:
+            graph.probes[probe], probe.details = recall, (recall.details[0], (LITERAL, ABSENT))
+        return recall
 
     def _initial(self, graph: Graph, position: tuple[int, ...]) -> tuple[Formula, list[Task]]:
         """The formula of a chunk's initial value, and its inputs."""
@@ -56,23 +59,15 @@ class State(Shaped):
             first = self.trace.task(graph, self._number, position, 0)
             return (formula, []) if (formula := _deferred(first, {})) else ((INPUT, 0), [first])
         # Later steps have no such value, and the list keeps that from making the state ABSENT too.
-        first = self.trace.task(graph, self._number, position, 0, [self._first_step(graph)])
-        return (APPLY, itemgetter(0), [(INPUT, 0)], {}), [
-            graph.add(ALWAYS, (_listed,), [first], first.nbytes)
-        ]
+        first = self.trace.task(graph, self._number, position, 0, [self._while_empty(graph)])
+        listed = graph.add(ALWAYS, (_listed,), [first], first.nbytes)
+        return (APPLY, itemgetter(0), [(INPUT, 0)], {}), [listed]
 
-    def _first_step(self, graph: Graph) -> Task:
-        """A gate that is ABSENT once the scan has taken a step in."""
-        if (key := (self.trace, "first step")) not in graph.known:
-            has_begun = graph.carry(
-                (LITERAL, False),
-                (),
-                lambda: graph.add(CALL, (histories.tick,), [has_begun], 1),
-                gates=gates(graph, self.warmup),
-                nbytes=1,
-                chunked=False,
-            )
-            graph.known[key] = graph.add(CALL, (_unless,), [has_begun], 1)
+    def _while_empty(self, graph: Graph) -> Task:
+        """A gate that is ABSENT once the scan has a state, of this run or an earlier one."""
+        if (key := (self.trace, "gate")) not in graph.known:
+            probe = graph.known[self.trace, "probe"] = graph.add(RECALL, (), (), 0)
+            graph.known[key] = graph.add(ALWAYS, (_opposite,), [probe], 1)
         return graph.known[key]
 
 
@@ -80,8 +75,8 @@ def _listed(value: Any) -> list[Any]:
     return [value]
 
 
-def _unless(is_so: Any) -> Any:
-    return ABSENT if is_so else None
+def _opposite(value: Any) -> Any:
+    return None if value is ABSENT else ABSENT
 
 
 def _deferred(task: Task, done: dict[Task, Formula | None]) -> Formula | None:

@@ -11,7 +11,7 @@ import numpy as np
 from tailrace.executor import nested
 from tailrace.graph.api.array import VirtualArray
 from tailrace.graph.api.dispatch import apply_elementwise, refuse_where, virtual_among
-from tailrace.graph.ir.precision import Choice
+from tailrace.graph.ir.precision import Choice, Polynomial
 from tailrace.graph.rules.calls import USE_APPLY, constant, implements, refuse_argument, refuse_writing
 
 _KEEP_THE_SHAPE = (np.zeros_like, np.ones_like, np.full_like, np.nan_to_num)
@@ -56,7 +56,7 @@ def _selected(conditions: int, *operands: Any) -> Any:
 def _polyval(_: Any, p: Any, x: VirtualArray) -> VirtualArray:
     if virtual_among(p) or (coefficients := constant(p)).ndim != 1:
         raise TypeError(f"np.polyval takes its coefficients as a flat list of numbers: {USE_APPLY}")
-    return apply_elementwise(partial(np.polyval, coefficients.copy()), x)
+    return apply_elementwise(Polynomial(np.polyval, coefficients.copy()), x)
 
 
 @implements(np.copy)

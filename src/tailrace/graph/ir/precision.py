@@ -20,6 +20,10 @@ class Choice(partial[Any]):
     """A function that picks one of its operands for each element, as `np.clip` and `np.select` do."""
 
 
+class Polynomial(partial[Any]):
+    """A function that multiplies and adds its operand's elements, as `np.polyval` does."""
+
+
 class Divisor(partial[Any]):
     """The function that gives the time by which a derivative divides."""
 
@@ -106,7 +110,7 @@ def _is_arithmetic(x: Elementwise) -> bool:
     """A plus sign ends the arithmetic, except on a derivative of a product."""
     if x.function is np.positive:
         return bool(divisor_of(x.operands[0])) and multiplies(x.operands[0].operands[0])
-    return (x.function in _ARITHMETIC or isinstance(x.function, Choice)) and x.dtype.kind in "fc"
+    return (x.function in _ARITHMETIC or isinstance(x.function, Choice | Polynomial)) and x.dtype.kind in "fc"
 
 
 def _is_condition(operand: Any, of: Elementwise) -> bool:
@@ -136,7 +140,7 @@ def multiplies(x: Any, seen: set[int] | None = None) -> bool:
     if not isinstance(x, Elementwise) or id(x) in seen or not _is_arithmetic(x):
         return False
     seen.add(id(x))
-    narrow = x.function in _PRODUCTS and x.dtype != double(x.dtype)
+    narrow = (x.function in _PRODUCTS or isinstance(x.function, Polynomial)) and x.dtype != double(x.dtype)
     return narrow or _is_small_power(x) or any(multiplies(operand, seen) for operand in x.operands)
 
 

@@ -141,6 +141,8 @@ class Graph:
         """The gate of a hopping window that feeds a scan, with which the other windows fall in step."""
         self.tasks: list[Task] = []
         self.slots: list[Slot] = []
+        self.probes: dict[Task, Task] = {}
+        """For each recall that only finds out whether a slot has a value: that slot's own recall."""
         self.draws = Draws()
         self.uncopied: set[Task] = set()
         """The calls of an analyst's functions that are marked `without_copies`."""
@@ -230,6 +232,9 @@ class Graph:
             if len(unsettled) == len(before):
                 self._place_by_use({recall for recall, _ in unsettled})
                 unsettled = []
+            for probe, recall in self.probes.items():
+                if (partition := recall.fixed_partition) is not None:
+                    probe.pin(partition)
             for task in self.tasks:
                 if not task.pinned:
                     task.follow_inputs()
