@@ -100,15 +100,16 @@ settle_next_link() {
 }
 
 export warned=$PWD/tailrace-$SLURM_JOB_ID.warned
+export recorded=$PWD/tailrace-$SLURM_JOB_ID.recorded # Only this shows a good end: srun gives 0 for a lost node too.
 contact=$PWD/tailrace-$SLURM_JOB_ID.json
-rm -f "$contact" "$warned" # A job that was requeued may have left them.
+rm -f "$contact" "$warned" "$recorded" # A job that was requeued may have left them.
 
 # The steps are stopped through Slurm, because srun answers a SIGTERM by killing its tasks outright. The script
 # stays until they have ended, which at the time limit leaves the ranks time for a last checkpoint.
 stop_steps() {
     until scancel --signal=TERM "$SLURM_JOB_ID" 2>/dev/null || [[ $(about_job %T) != RUNNING ]]; do sleep 2; done
     until wait; do :; done
-    rm -f "$contact" "$PWD/.${contact##*/}".* "$warned"
+    rm -f "$contact" "$PWD/.${contact##*/}".* "$warned" "$recorded"
 }
 trap 'trap "" TERM; settle_next_link; stop_steps' EXIT
 trap 'trap "" TERM; if [[ -z $has_finished && $(about_job %r) == TimeLimit ]]; then goes_on=1; fi; exit 143' TERM
@@ -131,7 +132,7 @@ on_analysis_node() {
             if has_lost "$node" || [[ $(about_job %T) != RUNNING ]]; then break; fi
             say "the recorder was killed, and starts again"
         done
-        if [[ $name == analyst || ($name == recorder && $exit_code == 0) ]] || ! has_lost "$node"; then break; fi
+        if [[ $name == analyst || ($name == recorder && -e $recorded) ]] || ! has_lost "$node"; then break; fi
         say "node $node is lost, and the $name with it"
     done
     return "$exit_code"
@@ -181,7 +182,8 @@ step --mpi=none --job-name=workers --kill-on-bad-exit=0 --no-kill --nodelist="$(
     tailrace worker "$contact" --interface "$INTERFACE" --count "$WORKERS_PER_NODE" --memory-limit "$WORKER_MEMORY" &
 
 if [[ $KEEP ]]; then
-    on_analysis_node recorder tailrace submit "$contact" "$analysis" --keep "$KEEP" --until stopped &
+    on_analysis_node recorder bash -c 'trap : TERM; "$@" && : >"$recorded"' recorder \
+        tailrace submit "$contact" "$analysis" --keep "$KEEP" --until stopped &
 else
     on_analysis_node analyst python -u "$analysis" "$contact" &
 fi >>"analysis-$SLURM_JOB_ID.out"

@@ -27,3 +27,5 @@ None.
 In the case, the first fix ended the job 7 s after the controller's return, but as failed: the script asked Slurm about the node of a recorder that had ended well, and counted that wait as the analysis' own. It no longer asks.
 
 Repeating the signal until the steps have ended was rejected on paper: a second SIGTERM forces a worker out with what it holds.
+
+Taking the exit code 0 for a good end was wrong too. `srun` gives 0 when its node is lost, so a lost recorder was no longer started again, which the test of a lost analysis node caught. The recorder's step now writes a file as it ends well.
