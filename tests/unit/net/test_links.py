@@ -4,6 +4,7 @@ import asyncio
 import ctypes
 import os
 import queue
+import signal
 import socket
 import struct
 import threading
@@ -171,15 +172,14 @@ def test_the_kernel_does_not_give_a_control_link_up():
 @pytest.mark.filterwarnings("ignore:This process")
 def test_a_forked_child_does_not_keep_a_link_open(use, fork):
     link = Link(use)
-    theirs, mine = os.pipe()
     if (child := fork()) == 0:
-        ctypes.PyDLL(None).read(theirs, ctypes.create_string_buffer(1), 1)  # It keeps the GIL.
+        ctypes.PyDLL(None).pause()  # It keeps the GIL.
         os._exit(0)
     try:
         on_loop(link.connection.close)
         assert link.peer.recv(1) == b""
     finally:
-        os.write(mine, b"x")
+        os.kill(child, signal.SIGKILL)  # After a fork in C, its Python may wait for a thread that is gone.
         os.waitpid(child, 0)
 
 
