@@ -63,6 +63,23 @@ def test_workers_that_the_second_copies_need_return_soon_after_each_of_many_paus
     assert story.finish() == []
 
 
+def test_a_long_term_on_the_bench_ends_once_the_second_copies_need_that_worker():
+    story = Story(workers=3, machines=3)
+    world, (_, lost, paused) = story.world, story.cluster.workers
+    for _ in range(3):
+        assert world.run(15, lambda: len(story.scheduler.placement.members) == 3)
+        world.run(2)
+        paused.paused = True
+        world.run(3)
+        world.resume(paused)
+    world.run(5)
+    assert len(story.scheduler.placement.benched) == 1
+    world.kill(lost)
+    world.run(3)
+    assert status(story) == ("healthy", "")
+    assert story.finish() == []
+
+
 def test_a_hung_analysis_does_not_keep_a_paused_machine_on_the_bench():
     story = Story(workers=2, machines=2)
     world, paused = story.world, story.cluster.workers[1]

@@ -62,6 +62,8 @@ class Membership:
         self._history: dict[Dispute, int] = {}
         self._serving: list[str] = []
         self._newcomers: set[str] = set()
+        self._spare: set[str] = set()
+        """The benched workers that the second copies of this epoch do not need."""
 
     def find(self, member_id: str) -> Worker | None:
         return next((worker for worker in self.workers.values() if worker.member.id == member_id), None)
@@ -148,6 +150,16 @@ class Membership:
                 self._evict(name, ticks, "it did not answer the scheduler")
                 silenced.add(name)
         serving = self._fit(list(here.values()), ticks, priorities)
+        # A term that cost nothing when it began ends as soon as it would leave the data unsafe.
+        for name in sorted(self._spare - silenced):
+            if _is_needed_for_copies(self.find(name), serving):
+                self.blocklist.release(name, ticks)
+        serving = self._fit(list(here.values()), ticks, priorities)
+        self._spare = {
+            name
+            for name in self.blocklist.avoided(ticks)
+            if not _is_needed_for_copies(self.find(name), serving)
+        }
         # A silence may be over at any moment, and the data is not safe until such a worker serves again.
         for name in sorted(silenced):
             if _is_needed_for_copies(self.find(name), serving):
