@@ -41,7 +41,7 @@ Two tests in `tests/simulated/jobs/test_memory.py` asserted the loss. They now d
 and `test_the_next_run_has_room_beside_the_steps_of_a_hung_analysis`. `tests/simulated/priorities.py` allows no lost step either.
 `test_a_suspended_analysis_waits_for_a_silent_worker_that_has_the_only_copy_of_a_pending_step` has the pause.
 
-`tests/simulated/jobs/test_stranded_steps.py` has the backups and the two further waits. The stories of seeds 1 to 6 passed on real processes, and that of seed 4 twice.
+`tests/simulated/jobs/test_stranded_steps.py` has the backups and the two further waits. On real processes, seeds 1 to 6 passed while backups could fill the whole share for input. Since [1321](1321-backups-take-the-executors-memory.md) took part of that room away, seed 4 loses a pending step again: its workers have 230 MB.
 
 For what remains, `test_the_last_steps_of_a_hung_analysis_outlive_the_crash_of_a_worker` in `tests/simulated/jobs/test_memory.py` is expected to fail.
 
@@ -49,7 +49,7 @@ For what remains, `test_the_last_steps_of_a_hung_analysis_outlive_the_crash_of_a
 
 In one of the first test's four forms, the next run's equal job now skips until the hung task ends. It has Halden's ratio of room to step, a lag, and a suspension during the run. See [515](515-hung-job-blocks-the-next-run.md).
 A job with a lag may leave one more step `pending` at `close`.
-Backups cross the network once more. They can fill the share for input, so the running analyses may be left with their least share of memory.
+Backups cross the network once more. They stay out of the executors' share: see [1321](1321-backups-take-the-executors-memory.md).
 
 ## What did not work
 

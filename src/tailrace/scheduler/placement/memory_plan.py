@@ -275,7 +275,7 @@ class PresentLoads(NamedTuple):
     """Bytes by worker while none is lost. The jobs of earlier runs are left out."""
 
     room: Bytes
-    """What the states and the captures leave for steps."""
+    """What the states and the captures leave for steps, while the executors use all of their share."""
     lagged: Bytes
     first: Bytes
     """One step in one copy."""
@@ -284,9 +284,9 @@ class PresentLoads(NamedTuple):
 
 def present_loads(placement: Placement, demand: Demand) -> PresentLoads:
     loads = _Loads(placement, demand, with_cover=False)
-    state, tasks = loads.fixed()
+    state, _ = loads.fixed()
     return PresentLoads(
-        loads.data_beside(tasks) - state - loads.of_ranks(demand.reserved, copies=2),
+        loads.data_beside(loads.tasks) - state - loads.of_ranks(demand.reserved, copies=2),
         loads.of_ranks(demand.lagged() - demand.reserved, copies=2),
         loads.of_ranks(demand.whole, copies=1),
         loads.of_ranks(demand.whole, copies=2),
