@@ -4,6 +4,7 @@ import random
 
 import pytest
 
+from tailrace.worker.pipelines import Pipelines
 from tests.checker.judge import USED
 from tests.simulated.story import SIZE, Story
 
@@ -156,3 +157,21 @@ def test_no_step_is_lost_while_alerts_come_and_go_above_a_slow_job(seed):
     story.cancel(1000)
     finish(story)
     assert [got.step for got in story.results if got.status == "lost"] == []
+
+
+def test_a_cancel_during_a_failover_keeps_the_results_that_the_scheduler_had_yet_to_hear_of(monkeypatch):
+    """The coordinator commits nothing in the new epoch, as while the cluster is in doubt."""
+    story = Story(workers=3)
+    world, placement = story.world, story.scheduler.placement
+    coordinators = placement.pipelines()[100].coordinators
+    story.cluster.scheduler.paused = True
+    world.run(0.5)
+    world.kill(world.nodes[placement.members[coordinators[1]].address])
+    story.scheduler.seal()
+    canceller = story.cluster.cancel(100)
+    monkeypatch.setattr(Pipelines, "commit", lambda _: None)
+    world.resume(story.cluster.scheduler)
+    assert world.run(20, lambda: canceller.done and story.reader.done)
+    (late,) = story.cluster.read(100, ("total",), "late")
+    assert world.run(20, lambda: late.done)
+    assert [got.step for got in late.reading.results] == [got.step for got in story.results]

@@ -290,8 +290,10 @@ class JobRegistry:
                     and progress.revision >= job.revision
                     and all(n.id in progress.pipelines.stopped for n in job.pipelines)
                 )
-                if stopped or not self.has_started(job):
+                if not self.has_started(job):
                     self._end(job, "cancelled", watermarks)
+                elif stopped:  # A cursor may still be behind the step at which this epoch resumed.
+                    self._end(job, "cancelled", [run_state.watermark_of(each) for each in job.pipelines])
             elif all(cursors) and all(
                 watermark.step >= run_state.end_of(pipeline)
                 for watermark, pipeline in zip(watermarks, job.pipelines, strict=True)
