@@ -1,6 +1,7 @@
 """Logging from an event loop, which must go on while standard error is stalled, as on a hung file system."""
 
 import logging
+import select
 import threading
 from collections import deque
 from collections.abc import Callable
@@ -14,9 +15,9 @@ FLUSH_S = 2.0
 class BackgroundHandler(logging.Handler):
     """Passes records on from a thread, which lives only while there are any."""
 
-    def __init__(self, *targets: Callable[[logging.LogRecord], object]) -> None:
+    def __init__(self, target: Callable[[logging.LogRecord], object]) -> None:
         super().__init__()
-        self._targets = targets
+        self._target = target
         self._backlog: deque[logging.LogRecord] = deque(maxlen=BACKLOG_RECORDS)
         self._writer: threading.Thread | None = None
 
@@ -35,8 +36,7 @@ class BackgroundHandler(logging.Handler):
 
     def _write(self) -> None:
         while record := self._next():
-            for target in self._targets:
-                target(record)
+            self._target(record)
 
     def _next(self) -> logging.LogRecord | None:
         assert self.lock  # `emit` is called with it held.
@@ -50,7 +50,14 @@ class BackgroundHandler(logging.Handler):
 def move_to_background() -> BackgroundHandler:
     """Puts one handler in front of all that this process has set up."""
     root = logging.getLogger()
-    handler = BackgroundHandler(*(each.handle for each in root.handlers or [logging.StreamHandler()]))
+    targets = root.handlers or [logging.StreamHandler()]
+
+    def pass_on(record: logging.LogRecord) -> None:
+        for target in targets:
+            _wait_for_room(target)
+            target.handle(record)
+
+    handler = BackgroundHandler(pass_on)
     root.handlers = [handler]
     return handler
 
@@ -59,9 +66,28 @@ def in_background(logger: logging.Logger) -> logging.Logger:
     """Returns a stand-in for the logger, for a process whose handlers are the user's own."""
 
     def pass_on(record: logging.LogRecord) -> None:
-        if logger.isEnabledFor(record.levelno):
-            logger.handle(record)
+        for handler in _handlers_of(logger) or filter(None, [logging.lastResort]):
+            if record.levelno >= handler.level:
+                _wait_for_room(handler)
+        logger.handle(record)
 
     stand_in = logging.Logger(logger.name)
+    stand_in.addFilter(lambda record: logger.isEnabledFor(record.levelno))
     stand_in.addHandler(BackgroundHandler(pass_on))
     return stand_in
+
+
+def _handlers_of(logger: logging.Logger) -> list[logging.Handler]:
+    return logger.handlers + (_handlers_of(logger.parent) if logger.propagate and logger.parent else [])
+
+
+def _wait_for_room(handler: logging.Handler) -> None:
+    """Waits until the handler's stream, if it has one, can take a line.
+
+    A write that blocks holds the locks of the handler and of the stream, and Python needs both to exit.
+    """
+    if isinstance(handler, logging.StreamHandler):
+        with suppress(TypeError, ValueError, OSError):  # The stream is closed, or has no descriptor.
+            poll = select.poll()
+            poll.register(handler.stream, select.POLLOUT)
+            poll.poll()

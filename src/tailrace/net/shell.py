@@ -65,6 +65,7 @@ class Shell(Generic[M]):
         self._unproven: set[Link] = set()
         """The links to the scheduler that have not passed the handshake."""
         self._lock = lock or nullcontext()
+        self._log = logger
         self._watched_link: Link | None = None
         """A worker's latest link to the scheduler."""
         self._unanswered: dict[Link, bool] = {}
@@ -137,7 +138,7 @@ class Shell(Generic[M]):
             self._locator.failed()
         if link == self._scheduler_link and reason != self.trouble:
             self.trouble = reason
-            logger.info("waiting for the scheduler at %s: %s", self._scheduler, reason)
+            self._log.info("waiting for the scheduler at %s: %s", self._scheduler, reason)
         self.connections.pop(link, None)
         with self._lock:
             self.machine.lose(link, ending)
@@ -202,7 +203,7 @@ class Shell(Generic[M]):
                 elif type(action) is Hangup:
                     self.hangup(action.link)
             except OSError as error:
-                logger.warning("a connection is given up: %s", error)
+                self._log.warning("a connection is given up: %s", error)
                 if isinstance(action, Send | Dial):
                     self._fail(action.link, str(error))
         for link, to in written.items():

@@ -3,8 +3,12 @@
 import logging
 import os
 import signal
+import subprocess
+import sys
 import threading
 from contextlib import suppress
+
+import pytest
 
 import tailrace
 from tailrace.net import logs
@@ -27,14 +31,22 @@ def test_a_stalled_log_keeps_the_latest_records_in_order(monkeypatch):
     eventually(lambda: written == [0, 7, 8, 9])
 
 
-def test_a_scheduler_and_its_workers_go_on_while_their_log_is_stalled(tmp_path):
+@pytest.fixture
+def stalled(tmp_path):
+    """A pipe that is full, and that nobody reads."""
     os.mkfifo(log := tmp_path / "log")
-    filler, path = os.open(log, os.O_RDWR | os.O_NONBLOCK), tmp_path / "contact.json"
+    filler = os.open(log, os.O_RDWR | os.O_NONBLOCK)
     with suppress(BlockingIOError):
         while True:
             os.write(filler, bytes(4096))
+    with log.open("w") as pipe:
+        yield pipe
+    os.close(filler)
+
+
+def test_a_scheduler_and_its_workers_go_on_while_their_log_is_stalled(tmp_path, stalled):
+    path = tmp_path / "contact.json"
     with (
-        log.open("w") as stalled,
         Command("scheduler", "--contact-file", path, stderr=stalled),
         Command("worker", path, stderr=stalled),
         Command("worker", path, stderr=stalled) as victim,
@@ -43,4 +55,34 @@ def test_a_scheduler_and_its_workers_go_on_while_their_log_is_stalled(tmp_path):
         eventually(lambda: len(client.status().workers) == 2)
         victim.process.send_signal(signal.SIGKILL)
         eventually(lambda: [each.state for each in client.status().workers] == ["serving"])
-    os.close(filler)
+
+
+def test_a_scheduler_exits_while_its_log_is_stalled(tmp_path, stalled):
+    path = tmp_path / "contact.json"
+    with Command("scheduler", "--contact-file", path, stderr=stalled) as scheduler:
+        with tailrace.Client(path) as client:
+            client.status()
+        scheduler.process.terminate()
+        assert scheduler.process.wait(PATIENCE_S) == 0
+
+
+RANK = """
+import logging, sys, threading, tailrace
+from tailrace.net import logs, waiting
+
+if sys.argv[2]:
+    logging.basicConfig(level=sys.argv[2])
+waiting.GRACE_S, warned = 0, threading.Event()
+emit = logs.BackgroundHandler.emit
+logs.BackgroundHandler.emit = lambda handler, record: (emit(handler, record), warned.set())
+arrays = {"u": tailrace.Block((1,), (0,), (1,), "f8")}
+with tailrace.Bridge(sys.argv[1], rank=0, size=1, arrays=arrays) as bridge:
+    warned.wait()
+    bridge.wait_for_analysis(0.5)
+"""
+
+
+@pytest.mark.parametrize("level", ["", "WARNING", "INFO"])
+def test_a_rank_exits_while_its_log_is_stalled(tmp_path, stalled, level):
+    rank = [sys.executable, "-c", RANK, tmp_path / "absent.json", level]
+    assert subprocess.run(rank, stderr=stalled, timeout=PATIENCE_S, check=False).returncode == 0
