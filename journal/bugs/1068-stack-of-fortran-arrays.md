@@ -1,6 +1,6 @@
 # 1068: A stack of Fortran-ordered arrays overruns `put`
 
-State: partly fixed. Harm: promise. Found by the tester of the rank's and the client's fixes.
+State: fixed. Harm: promise. Found by the tester of the rank's and the client's fixes.
 
 ## How it showed
 
@@ -14,14 +14,26 @@ The neighbours in memory lie on a middle axis, with 4 MiB behind each index of i
 
 A plain copy is transposed straight into the piece, so its rows may have any length (see [1067](1067-band-slows-transposed-views.md)). The case's puts take 73 to 87 ms.
 
-What remains: if the rank summarises such a view for an alert, or narrows it, the pass still takes about 0.7 s, as in 0.5.0. It takes a view that is in neither C's nor Fortran's order, with over 2 MiB behind each index of its contiguous axis.
-Declare each array of the stack by itself, or raise `put_timeout`.
+For a summary or a narrowed copy, long rows pass through the band in strips. The stretches then come out of order, so each part is told where the next one lies.
+A survey already broke ties by place, for Fortran arrays. The pass over the view above takes this many ms of CPU, at best of four on a busy machine:
+
+| Parts | Without strips | With them |
+|---|---|---|
+| A summary | 745 | 55 |
+| A copy as float16 | 723 | 70 |
+| A summary and a plain copy | 746 | 73 |
 
 ## Test
 
-`test_a_stack_of_large_fortran_arrays_takes_about_as_long_as_one_of_small_ones` in `tests/unit/bridge/test_copy.py`. Its case with a summary is an expected failure.
-Cache misses cannot be counted there, so it compares CPU times: the ratio is 1.2 to 2 for a copy, and 7 to 20 for a summary. That depends on the caches and the load, so the mark is not strict.
+`test_a_stack_of_large_fortran_arrays_takes_about_as_long_as_one_of_small_ones` in `tests/unit/bridge/test_copy.py` compares CPU times, since cache misses cannot be counted there.
+`test_rows_that_pass_through_the_band_in_strips_keep_their_places_and_the_first_of_equal_extremes` checks the values.
+For 1,052 random views with ties, NaN and up to four parts, the pieces were the same to the byte with strips and without.
+
+## Cost
+
+None that showed: five other transposed views took within 2 ms of their earlier time, or less. Contiguous arrays get no band.
 
 ## What did not work
 
-The rest was not attempted. A survey takes its elements in order, so its band needs memory of its own, and here that would be half of the array. A survey that follows the order of memory would need no band, but must then break ties between extremes by index.
+The first fix covered only plain copies, on the belief that a survey must take its elements in order.
+Surveying each array of the stack by itself was not built. It would not have helped a narrowed copy.

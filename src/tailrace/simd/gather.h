@@ -23,11 +23,14 @@ typedef struct {
 } Axis;
 
 /* Some rows of a transposed array, copied out together. Each cache line of such an array has a run of each of
- * several rows, so a walk of one row at a time would fetch every line several times. */
+ * several rows, so a walk of one row at a time would fetch every line several times. Rows that are too long
+ * for the band's memory pass through it in several strips, side by side. */
 typedef struct {
     Axis *across; /* The axis that leads from row to row, or NULL if the array needs no band. */
     char *memory;
-    Py_ssize_t row_bytes, most_rows, pitch_bytes, rows, row, done_bytes;
+    Py_ssize_t row_bytes, most_rows, most_width_bytes, pitch_bytes;
+    Py_ssize_t first_row, rows, start_bytes, width_bytes; /* The strip that it holds. Rows count from the walk's start. */
+    Py_ssize_t row, done_bytes; /* How much of that strip has been taken. */
 } Band;
 
 /* One part: how it is made, and how far that has come. Its array is walked as runs of neighbouring bytes. */
@@ -39,7 +42,7 @@ typedef struct Move {
     int is_surveyed, is_fortran, is_streamed, depth;
     int is_prefetched; /* By a plain copy in this walk, which does so line by line, and so better than a burst. */
     const char *from; /* The next byte to be read. */
-    char *to;
+    char *to, *part; /* The next byte to be written, and the first. */
     Py_ssize_t run_bytes, run_done_bytes, left_bytes;
     Survey *survey; /* It is large, so only a surveyed part has one. */
     Band band;
@@ -122,13 +125,13 @@ static void plan_band(Move *move) {
     Py_ssize_t row_bytes = move->run_bytes * fastest->count;
     for (Axis *axis = fastest; axis-- > move->axes; row_bytes *= axis->count)
         if (llabs(axis->stride) < CACHE_LINE_BYTES) {
-            Py_ssize_t rows = BAND_WIDTH_BYTES / move->run_bytes;
-            if (move->real_bytes) rows = Py_MIN(rows, BAND_BYTES / row_bytes); /* A plain copy's band is the piece. */
+            Py_ssize_t rows = Py_MIN(BAND_WIDTH_BYTES / move->run_bytes, axis->count), width = row_bytes;
+            if (move->real_bytes) /* A plain copy's band is the piece. */
+                width = Py_MIN(width, BAND_BYTES / BAND_WIDTH_BYTES * move->run_bytes);
             /* Runs of one or two bytes take too long one by one, even from the cache. */
             int needs_squares = move->run_bytes <= 2 && axis->stride == move->run_bytes &&
                                 Py_MIN(axis->count, fastest->count) >= BAND_RUNS;
-            if (rows > 1 && (needs_squares || !stays_cached(axis, fastest)))
-                *band = (Band){axis, NULL, row_bytes, rows, row_bytes};
+            if (needs_squares || !stays_cached(axis, fastest)) *band = (Band){axis, NULL, row_bytes, rows, width, width};
             return;
         }
 }
@@ -148,7 +151,7 @@ static void begin_move(Move *move, char *piece, Axis *axes) {
     }
     move->run_bytes = source->itemsize;
     if (depth && axes[depth - 1].stride == source->itemsize) move->run_bytes *= axes[--depth].count;
-    move->depth = depth, move->from = source->buf, move->to = piece + move->offset, move->run_done_bytes = 0;
+    move->depth = depth, move->from = source->buf, move->to = move->part = piece + move->offset, move->run_done_bytes = 0;
     move->axes = axes;
     plan_band(move);
     int is_in_place = move->to == move->from && !depth && !move->real_bytes; /* The simulation computed it there. */
@@ -205,12 +208,16 @@ INLINE Py_ssize_t transpose_rows(char *to, Py_ssize_t pitch, const char *from, P
     return row;
 }
 
+/* Copies out the next strip: that to the right of the last one, or else the first of the next rows. */
 static void fill_band(Move *move) {
-    const Band band = move->band;
+    Band band = move->band;
+    if ((band.start_bytes += band.width_bytes) == band.row_bytes) band.first_row += band.rows, band.start_bytes = 0;
+    band.width_bytes = Py_MIN(band.most_width_bytes, band.row_bytes - band.start_bytes);
     const Axis *fastest = move->axes + move->depth - 1;
     Py_ssize_t count = Py_MIN(band.most_rows, band.across->count - band.across->index), run = move->run_bytes;
-    for (Py_ssize_t done = 0, runs; done < band.row_bytes; done += runs * run, skip_runs(move, runs)) {
+    for (Py_ssize_t done = 0, runs; done < band.width_bytes; done += runs * run, skip_runs(move, runs)) {
         runs = Py_MIN(BAND_RUNS, fastest->count - fastest->index);
+        if (done + runs * run > band.width_bytes) runs = (band.width_bytes - done) / run;
         for (Py_ssize_t n = BAND_RUNS; n < 2 * BAND_RUNS; n++) __builtin_prefetch(move->from + n * fastest->stride, 0, 2);
         Py_ssize_t row = 0;
 #define TRANSPOSE(size) transpose_rows(band.memory + done, band.pitch_bytes, move->from, fastest->stride, count, size)
@@ -219,16 +226,26 @@ static void fill_band(Move *move) {
         for (; row < count; row++)
             pick(band_row(&band, row) + done, move->from + row * band.across->stride, runs, fastest->stride, run);
     }
-    skip_along(move, band.across, count - 1); /* The loop has passed the first row. */
-    move->band.rows = count, move->band.row = 0;
+    if (band.start_bytes + band.width_bytes == band.row_bytes)
+        skip_along(move, band.across, count - 1); /* The loop has passed the first row. */
+    band.rows = count, band.row = 0;
+    move->band = band;
+}
+
+/* Tells a part that its next stretch lies this far into the walk. */
+INLINE void seek(Move *move, Py_ssize_t bytes) {
+    if (move->is_surveyed) move->survey->position = bytes / move->real_bytes;
+    else move->to = move->part + (move->real_bytes ? bytes / move->real_bytes * move->narrow_bytes : bytes);
 }
 
 INLINE const char *next_from_band(Move *move, Py_ssize_t *size_bytes) {
     Band *band = &move->band;
     if (band->row == band->rows) fill_band(move);
     const char *stretch = band_row(band, band->row) + band->done_bytes;
-    *size_bytes = Py_MIN(STRETCH_BYTES, band->row_bytes - band->done_bytes);
-    if ((band->done_bytes += *size_bytes) == band->row_bytes) band->row++, band->done_bytes = 0;
+    for (Move *part = move; part; part = part->follower)
+        seek(part, (band->first_row + band->row) * band->row_bytes + band->start_bytes + band->done_bytes);
+    *size_bytes = Py_MIN(STRETCH_BYTES, band->width_bytes - band->done_bytes);
+    if ((band->done_bytes += *size_bytes) == band->width_bytes) band->row++, band->done_bytes = 0;
     return stretch;
 }
 

@@ -20,6 +20,7 @@ typedef struct {
     uint64_t floor, quiet_keys; /* The first key within the levels, and how many there are. */
     const Py_buffer *fortran; /* The array, if it is walked in Fortran order. */
     Py_ssize_t size, row, sheet, seen;
+    Py_ssize_t position; /* Where the next stretch lies in the walk. A band's stretches come out of order. */
     int64_t keys[2], bars[2]; /* The extremes so far, and what a key must reach to tie with them. */
     Summary summary;
     int32_t ranks[2 * STRETCH_FLOATS]; /* Each position's C order in its row, times STRETCH_FLOATS, row after row. */
@@ -43,7 +44,7 @@ static void begin_survey(Survey *survey, const Py_buffer *source, int is_fortran
     for (int axis = 0; is_fortran && axis < source->ndim && sheet <= STRETCH_FLOATS; axis++)
         row = sheet, sheet *= source->shape[axis];
     survey->fortran = is_fortran ? source : NULL, survey->size = size, survey->row = row, survey->sheet = sheet;
-    survey->seen = survey->summary.outside = 0;
+    survey->seen = survey->position = survey->summary.outside = 0;
     for (Py_ssize_t i = 0; i < row; i++)
         survey->ranks[i] = place_in_c_order(survey, i) / (size / row) * STRETCH_FLOATS;
     for (Py_ssize_t i = row; i < Py_MIN(size, row + STRETCH_FLOATS); i++)

@@ -22,9 +22,9 @@ TARGET INLINE void TYPED(ties)(KEY key, KEY *low, KEY *high) {
 /* Returns the place of the stretch's first key from `low` to `high`, if that comes before `place` in C order. */
 TARGET INLINE int64_t TYPED(find)(const Survey *survey, const BITS *bits, Py_ssize_t size, KEY flip, KEY low,
                                   KEY high, int64_t place) {
-    if (!survey->fortran && place < survey->size) return place; /* A walk in C order comes to it first. */
+    if (!survey->fortran && place < survey->position) return place; /* It lies before the whole stretch. */
     for (Py_ssize_t start = 0, count; start < size && place; start += count) {
-        Py_ssize_t position = survey->seen + start;
+        Py_ssize_t position = survey->position + start;
         const int32_t *ranks = survey->ranks + position % survey->row;
         int32_t first = INT32_MAX;
         count = Py_MIN(size - start, survey->sheet - position % survey->sheet);
@@ -75,7 +75,7 @@ TARGET static void TYPED(survey)(Survey *survey, const char *stretch, Py_ssize_t
     survey->summary.outside += size - inside;
     if (least <= survey->bars[0]) TYPED(record)(survey, 0, least, bits, size, flip);
     if (most >= survey->bars[1]) TYPED(record)(survey, 1, most, bits, size, flip);
-    survey->seen += size;
+    survey->seen += size, survey->position += size;
 }
 
 #if LANES >= 8

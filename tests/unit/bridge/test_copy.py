@@ -80,6 +80,31 @@ def test_a_transposed_array_is_narrowed_and_surveyed_in_the_same_pass(length):
     assert piece[64:] == source.astype("float32").tobytes()
 
 
+@pytest.mark.parametrize("axes", [(0, 3, 2, 1), (1, 2, 3, 0), (2, 1, 3, 0), (0, 3, 1, 2)])
+@pytest.mark.parametrize("extreme", [9, np.nan])
+def test_rows_that_pass_through_the_band_in_strips_keep_their_places_and_the_first_of_equal_extremes(
+    axes, extreme
+):
+    random = np.random.default_rng(0)
+    source = random.integers(-3, 4, size=(2, 181, 190, 19), dtype="int8").astype("float64").transpose(axes)
+    # The second strip of an early row comes after the first strips of later rows.
+    memory = source.transpose(np.argsort(axes))
+    memory[0, -1, -1, 1] = memory[0, 0, 0, 2] = memory[1, 0, 0, 0] = extreme
+    spec = SummarySpec(LEVELS.pack(-2, 2), seeks_lowest=True, seeks_highest=True)
+    half = 64 + source.nbytes // 2
+    piece = memoryview(bytearray(half + source.nbytes))
+    parts = [
+        (source, 0, 0, native_reduction("float64", "", spec)),
+        (source, 64, 64, native_reduction("float64", "float32", None)),
+        (source, half, half, None),
+    ]
+    order = "CF"[_native.gather(piece, parts, True)[1]]
+    outside, lowest, highest = BoxSummary.unpack(piece, 0, ())[:3]
+    assert (outside, highest) == (np.count_nonzero(~(abs(source) <= 2)), source.argmax())
+    assert lowest == np.nanargmin(source)
+    assert piece[64:].tobytes() == source.astype("float32").tobytes(order) + source.tobytes(order)
+
+
 def cpu_ratio(first, second, size_bytes, tries=20):
     """How many times as long the first list of parts takes as the second, at best, in this thread's own time.
 
@@ -111,10 +136,7 @@ def test_a_transposed_array_of_bytes_is_not_copied_byte_by_byte():
     assert cpu_ratio([(small, 0, 0, None)], [(large, 0, 0, None)], memory.nbytes, tries=50) < 4
 
 
-# The mark is not strict, since a processor with other caches may hide the bug.
-@pytest.mark.parametrize(
-    "levels", [None, pytest.param((-2, 2), marks=pytest.mark.xfail(strict=False, reason="bug 1068"))]
-)
+@pytest.mark.parametrize("levels", [None, (-2, 2)])
 def test_a_stack_of_large_fortran_arrays_takes_about_as_long_as_one_of_small_ones(levels):
     large = np.ones((2, 64, 128, 72, 16), "float32")
     small = large.reshape(32, 64, 8, 72, 16)
