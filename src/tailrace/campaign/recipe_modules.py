@@ -41,7 +41,7 @@ class OpenRecipe:
         self._copies = {each.__name__: _Copy(each) for each in set(namespaces.COPIES) - earlier_copies}
         loaded = scopes.differing(sent)
         for name in self._newly_imported():
-            settings.note_as_imported(name, [each.variable for each in sent])
+            settings.note_as_imported(name, [variable for each in sent for variable in each.variables])
         for each in loaded:
             each.variable.set(each.value)
 

@@ -15,20 +15,25 @@ from weakref import WeakValueDictionary
 
 import numpy as np
 
+from tailrace.executor.sharing import Together
 from tailrace.executor.variables import Fingerprint, Variable, fingerprint
 
 
 class Setting(NamedTuple):
     """A variable as it was when a call was written."""
 
-    variable: Variable
+    variable: Variable | Together
     fingerprint: Fingerprint
     value: Callable[[], Any]
+
+    @property
+    def variables(self) -> Iterable[Variable]:
+        return self.variable if isinstance(self.variable, Together) else [self.variable]
 
 
 @dataclass
 class Loaded:
-    variable: Variable
+    variable: Variable | Together
     value: Any
 
     def swap(self) -> None:
@@ -45,7 +50,11 @@ def differing(settings: Iterable[Setting]) -> list[Loaded]:
     """Those that this process does not have already."""
     found = []
     for variable, wanted, value in settings:
-        if fingerprint(variable.get()) != wanted:
+        try:
+            present = variable.get()
+        except ImportError:  # The call may never need that module, and otherwise fails by itself.
+            continue
+        if fingerprint(present) != wanted:
             found.append(_LOADED.setdefault(repr((variable, wanted)), Loaded(variable, value())))
     return found
 

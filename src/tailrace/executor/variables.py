@@ -10,7 +10,7 @@ import pickle
 import re
 import sys
 from collections import defaultdict
-from collections.abc import Iterable, Iterator
+from collections.abc import Container, Iterable, Iterator, Set
 from contextlib import suppress
 from ctypes import CDLL
 from importlib import import_module
@@ -25,8 +25,12 @@ UNSET: Any = object()
 DEFAULTS = "__defaults__", "__kwdefaults__"
 MOST_KEYS = 100
 """A dict with more is one part of a fingerprint."""
+NESTED_SETS = 2
+"""A set that lies deeper in others counts only by its size, since sets may link all cells of a mesh."""
 HASHED_BYTES = 256 << 20
 """Of a larger array, which no job could take along, only the start counts."""
+_WHOLE = ".__getstate__"
+"""The step to a state without attributes, such as a random generator's. It is one part of a fingerprint."""
 _ATOMS = {type(None), bool, int, float, complex, str, bytes}
 
 Path: TypeAlias = tuple[str, ...]
@@ -64,11 +68,15 @@ class Fingerprint(NamedTuple):
     size_bytes: int
 
 
-def fingerprint(value: Any) -> Fingerprint:
-    """Code counts by its name. A pickle would not do, since it varies with the order of sets."""
+def fingerprint(value: Any, around: tuple[Container[int], ...] = ()) -> Fingerprint:
+    """Code counts by its name. A pickle would not do, since it varies with the order of sets.
+
+    For a set's member, `around` has the ids of what each walk further out has already seen.
+    """
     digests: dict[Path, Any] = defaultdict(hashlib.sha256)
     stack: list[tuple[Path, Any]] = [((), value)]
-    seen, size_bytes = {}, 0
+    seen: dict[int, Any] = {}
+    size_bytes = 0
     while stack:
         path, item = stack.pop()
         data: Any = b""
@@ -76,13 +84,21 @@ def fingerprint(value: Any) -> Fingerprint:
             data = item if type(item) is bytes else (hex(item) if type(item) is int else ascii(item)).encode()
         elif type(item) is pickle.PickleBuffer:
             data = item.raw()[:HASHED_BYTES]
-        elif type(item) is tuple or id(item) not in seen:
+        elif type(item) is tuple or not (id(item) in seen or any(id(item) in each for each in around)):
             seen[id(item)] = item
-            stack += [((*path, step) if step else path, part) for step, part in _parts(item)]
+            parts = _members(item, (*around, seen)) if isinstance(item, set | frozenset) else _parts(item)
+            stack += [((*path, step) if step and _WHOLE not in path else path, part) for step, part in parts]
         digests[path].update(f"{type(item).__name__} {len(data)} ".encode())
         digests[path].update(data)
         size_bytes += len(data)
     return Fingerprint({path: each.digest() for path, each in digests.items()}, size_bytes)
+
+
+def _members(items: Set[Any], around: tuple[Container[int], ...]) -> list[tuple[str, Any]]:
+    """The fingerprints of a set's members, in an order that every process finds."""
+    if len(around) > NESTED_SETS:
+        return [("", len(items))]
+    return sorted(("", repr(sorted(fingerprint(each, around).parts.items()))) for each in items)
 
 
 def _parts(item: Any) -> Iterable[tuple[str, Any]]:
@@ -95,8 +111,6 @@ def _parts(item: Any) -> Iterable[tuple[str, Any]]:
         parts = [len(item), *item]
     elif type(item) is dict:
         parts = item.items()
-    elif isinstance(item, set | frozenset):
-        parts = sorted(repr(sorted(fingerprint(each).parts.items())) for each in item)
     elif isinstance(item, ModuleType):
         parts = [item.__name__]
     elif isinstance(item, type):
@@ -123,6 +137,8 @@ def _reduced(item: Any) -> tuple[list[Any], dict[str, Any]]:
             return [reduced], {}
         make, arguments, state, items, pairs = (*reduced, None, None, None)[:5]
         parts = [make, arguments, list(items or ()), list(pairs or ())]
+        if state is not None and not (hasattr(item, "__dict__") or hasattr(item, "__slots__")):
+            return parts, {_WHOLE[1:]: state}
         return (parts, state or {}) if state is None or type(state) is dict else ([*parts, state], {})
     with suppress(Exception):
         return [re.sub("0x[0-9a-f]+", "", repr(item))], {}

@@ -135,9 +135,35 @@ CASES = {
         "H.ONE.options['g'] = 2",
     ),
     "doubled": Case(GAIN, "H.G *= 2"),
+    "shared_object": Case(
+        "import types\nGRID = types.SimpleNamespace(x=0)\nMODEL = types.SimpleNamespace(grid=GRID, g=5)\n"
+        "def f(x):\n    vars(GRID)['x'] = x\n    return MODEL.g * MODEL.grid.x",
+        "H.MODEL.g = 2",
+    ),
+    "same_object": Case(
+        "import types\nWALL = types.SimpleNamespace()\nC = dict(edge=WALL, g=5)\n"
+        "def f(x): return (C['edge'] is WALL) * C['g'] * x",
+        "H.C['g'] = 2",
+    ),
+    "linked_by_sets": Case(
+        "class Cell:\n    def __init__(self): self.near = set()\nA, B = Cell(), Cell()\n"
+        "A.near.add(B); B.near.add(A)\nG = 5\ndef f(x): return len(A.near) * G * x",
+        "H.G = 2",
+    ),
 }
 
 WITH_HANDLES = {
+    "work_array_and_view": Case(
+        "import numpy as np\nPADDED = np.zeros(3)\nINNER = PADDED[1:-1]\n"
+        "def f(x):\n    np.multiply(x, 2, out=INNER)\n    return PADDED.sum() * x",
+        "H.f(np.full(1, 7.0))",
+    ),
+    "prepared_for_a_size": Case(
+        "import threading\nN = 0\nMADE = {}\ndef prepare(n):\n    global N\n    N = n\n"
+        "    MADE['lock'] = threading.Lock()\n"
+        "def f(x):\n    if N != len(x): prepare(len(x))\n    return MADE['lock'] and x",
+        "H.f(np.ones(1))",
+    ),
     "lock": Case("import threading\nL = threading.Lock()\nG = 5\ndef f(x): return L and G * x", "H.G = 2"),
     "used_pool": Case(
         "from concurrent.futures import ThreadPoolExecutor\nPOOL = ThreadPoolExecutor(1)\nG = 5\n"

@@ -70,6 +70,10 @@ def test_each_call_has_the_setting_that_it_was_written_with(module, callable_, f
         "import numpy as np\nTABLE = np.full(1 << 20, 2)\ndef f(): return TABLE[0]",
         "import os, time\nWHERE = os.getpid(), time.time_ns()\ndef f(): return len(WHERE)",
         "import numpy as np\nRNG = np.random.default_rng()\ndef f(): return RNG.integers(2, 3)",
+        "import numpy as np\nW = np.zeros(2)\ndef f(x=1):\n    W[:] = x\n    return W.sum()",
+        "import numpy as np\nW = np.zeros(2)\ndef f(): return np.cos([0, 0], out=W).sum()",
+        "def g(n, made={}): return made.setdefault(n, 2)\ndef f(): return g(1)",
+        "T = None\ndef build(n):\n    global T\n    T = n\ndef f(): return T or build(2) or T",
         "WORDS = {'one', 'two'}\ndef f(): return len(WORDS)",
         "from os import environ\ndef f(): return len(environ.setdefault('OWN_WORD', 'ab'))",
     ],
@@ -121,6 +125,21 @@ def test_two_calls_draw_from_one_generator(module):
     pickles, expected = [sent(own.f), sent(own.f)], [own.f(), own.f()]
     calls = on_a_worker(pickles[0]), pickle.loads(pickles[1])
     assert [each() for each in calls] == expected
+
+
+def test_a_distribution_keeps_the_workers_generator_after_the_script_has_drawn_a_number(module):
+    own = module("from scipy import stats\nNOISE = stats.norm()\ndef f(): return NOISE.rvs()\n")
+    own.f()
+    assert not Scope([own.f], [])._settings
+
+
+def test_a_setting_in_a_module_that_the_worker_lacks_stops_no_call_that_does_without_it(module, monkeypatch):
+    module("DPI = 100\n").DPI = 300
+    f = eval("lambda plots: plots and DPI()", {"__name__": "__main__"})
+    exec("def DPI():\n    import own\n    return own.DPI", f.__globals__)
+    pickled = sent(f)
+    monkeypatch.undo()
+    assert on_a_worker(pickled)(False) is False
 
 
 @pytest.mark.xfail(strict=True, reason="bug 813")

@@ -8,11 +8,11 @@ from contextlib import suppress
 from types import ModuleType
 from typing import Any
 
-from tailrace.executor.variables import Path
+from tailrace.executor.variables import DEFAULTS, Path
 
 _GROWING = {"add", "append", "appendleft", "extend", "insert", "pop", "popitem", "remove", "setdefault"}
 """The methods whose outcome depends on what a container held before."""
-_CHANGING = {*_GROWING, "clear", "discard", "update"}
+_CHANGING = {*_GROWING, "clear", "discard", "fill", "update"}
 
 
 class ModuleText:
@@ -26,12 +26,16 @@ class ModuleText:
         """The variables that imports make, each with its module, and its name there if it has one."""
         self.memos: dict[str, set[Path]] = defaultdict(set)
         """By a function's name: what it keeps for itself. A path starts at a global variable or `self`."""
+        self.stored: dict[str, set[Path]] = defaultdict(set)
+        """Likewise all that it writes, even if it only stores what it is given."""
         self.defaults: dict[Path, Any] = {}
         """The constants that `setdefault` gives to options."""
         for node in ast.walk(self._tree):
             match node:
                 case ast.FunctionDef(name):
-                    self.memos[name] |= _memos_of(node)
+                    written, keeps_state = _written_by(node)
+                    self.stored[name] |= written
+                    self.memos[name] |= written if keeps_state else set()
                 case ast.Call(ast.Attribute(whole, "setdefault"), [ast.Constant(key), ast.Constant(default)]):
                     self.defaults[(*_path_of(whole), f"[{key!s}")] = default
 
@@ -59,18 +63,20 @@ class ModuleText:
                             yield name, ast.literal_eval(given)
 
 
-def _memos_of(function: ast.FunctionDef) -> set[Path]:
-    """All that a function writes, unless it only stores what it is given, as `configure(gain)` does."""
+def _written_by(function: ast.FunctionDef) -> tuple[set[Path], bool]:
+    """All that a function writes, and whether it is more than a setter, which stores what it is given."""
     nodes = list(ast.walk(function))
     parameters = {each.arg for each in nodes if isinstance(each, ast.arg)}
     declared = {name for each in nodes if isinstance(each, ast.Global) for name in each.names}
     assigned = {each.id for each in nodes if isinstance(each, ast.Name) and isinstance(each.ctx, ast.Store)}
     local = (assigned | parameters) - declared - {"self", "cls"}
-    writes = [
-        (path, target, grows)
-        for target, grows in _writes(nodes)
-        if (path := _path_of(target)) and path[0] not in local
-    ]
+    every_write = [(path, target, grows) for target, grows in _writes(nodes) if (path := _path_of(target))]
+    writes = [each for each in every_write if each[0][0] not in local]
+    changed_in_place = {
+        path[0] for path, target, grows in every_write if grows or type(target) is not ast.Name
+    }
+    if not changed_in_place.isdisjoint(_with_containers(function.args)):
+        writes += [((function.name, f".{name}"), ast.Name(function.name), True) for name in DEFAULTS]
     in_targets = {each for _, target, _ in writes for each in ast.walk(target)}
     reads = [
         (path, each.lineno)
@@ -82,10 +88,24 @@ def _memos_of(function: ast.FunctionDef) -> set[Path]:
         variable = written[: 2 if written[0] in ("self", "cls") else 1]
         return any(path == variable and at <= line for path, at in reads)
 
-    keeps_state = not parameters - {"self", "cls"} or any(
-        grows or is_read_first(path, target.lineno) for path, target, grows in writes
+    is_method = not parameters.isdisjoint({"self", "cls"})
+    has_result = any(isinstance(each, ast.Return) and each.value for each in nodes)
+    keeps_state = (
+        (has_result and not is_method)
+        or not parameters - {"self", "cls"}
+        or any(grows or is_read_first(path, target.lineno) for path, target, grows in writes)
     )
-    return {path for path, _, _ in writes if keeps_state and path not in (("self",), ("cls",))}
+    return {path for path, _, _ in writes if path not in (("self",), ("cls",))}, keeps_state
+
+
+def _with_containers(arguments: ast.arguments) -> list[str]:
+    """The parameters whose default is a dict or a list of their own, as in `def table(n, _made={})`."""
+    positional = reversed([*arguments.posonlyargs, *arguments.args])
+    pairs = [
+        *zip(positional, reversed(arguments.defaults), strict=False),
+        *zip(arguments.kwonlyargs, arguments.kw_defaults, strict=True),
+    ]
+    return [each.arg for each, default in pairs if isinstance(default, ast.Dict | ast.List | ast.Call)]
 
 
 def _writes(nodes: list[ast.AST]) -> Iterator[tuple[ast.expr, bool]]:
@@ -96,6 +116,8 @@ def _writes(nodes: list[ast.AST]) -> Iterator[tuple[ast.expr, bool]]:
                 yield target, True
             case ast.Name(ctx=ast.Store()) | ast.Attribute(ctx=ast.Store()) | ast.Subscript(ctx=ast.Store()):
                 yield node, False
+            case ast.keyword("out", target) | ast.Call(ast.Attribute(_, "copyto"), [target, *_]):
+                yield target, False
             case ast.Call(ast.Attribute(_, "setdefault"), [ast.Constant(str()), ast.Constant()]):
                 pass  # It gives an option its default, which the analyst may have set.
             case ast.Call(ast.Attribute(whole, "setdefault"), [ast.Constant(str()) as key, *_]):

@@ -18,7 +18,7 @@ from typing import Any, TypeAlias
 
 import numpy as np
 
-from tailrace.executor import bytecode, scopes, variables
+from tailrace.executor import bytecode, scopes, sharing, variables
 from tailrace.executor.kernels.elementwise import same
 from tailrace.executor.namespaces import names_in
 from tailrace.executor.own_modules import OwnModules
@@ -91,6 +91,27 @@ def settings_of(reach: Reach, copy: Callable[[Any], Any]) -> list[Setting]:
         # What differs between two imports is nobody's setting: a start time, or a generator without a seed.
         if changed and changed - _differences(fresh, _fresh(variable, 1, fresh) or {}):
             found += _sent(variable, value, now, changed, copy)
+    return _with_their_ties(found, reach)
+
+
+def _with_their_ties(found: list[Setting], reach: Reach) -> list[Setting]:
+    """Variables that share something with a setting go along in one pickle, unless they are large."""
+    changed = {variable for each in found for variable in each.variables}
+    if all(map(is_fixed, changed)):
+        return found
+    for group in sharing.groups(each for each in sorted(reach.variables) if not is_fixed(each)):
+        if changed.isdisjoint(group):
+            continue
+        group = sharing.Together(
+            each
+            for each in group
+            if each in changed or fingerprint(each.get()).size_bytes <= UNCOMPARED_BYTES
+        )
+        with suppress(Exception):  # Pickling runs the analyst's code, which may raise anything.
+            whole = Setting(
+                group, fingerprint(group.get()), partial(pickle.loads, sharing.dumps(group.get()))
+            )
+            found = [*(each for each in found if each.variable not in group), whole]
     return found
 
 
@@ -197,10 +218,14 @@ class Memos:
         self._attributes = {f".{name}" for name in reach.cached}
         functions = reach.functions if reach.variables else set()
         called = _called(functions, reach.bound)
+        own_calls = {(each.__module__, name) for each in called for name in names_in(each.__code__)}
         for function in called | {each for each in functions if each.__name__ in _CONSTRUCTORS}:
             module = function.__globals__.get("__name__")
             if module != "__main__" and module in sys.modules:
-                for root, *steps in _known(module).text.memos[function.__code__.co_name]:
+                text, name = _known(module).text, function.__code__.co_name
+                # A setter that the module calls itself is its set-up, as in `if n != N: prepare(n)`.
+                is_set_up = (module, _own_name(function)) in own_calls
+                for root, *steps in (text.stored if is_set_up else text.memos)[name]:
                     if root in ("self", "cls"):
                         self._attributes.update(steps[:1] if function in called else ())
                     elif steps and isinstance(other := function.__globals__.get(root), ModuleType):
