@@ -2,6 +2,7 @@
 
 import pytest
 
+from tailrace.client.cluster_status import degradation_of
 from tailrace.protocol.wire.messages import Kind
 from tests.simulated import users
 from tests.simulated.invariants import Invariants
@@ -135,3 +136,14 @@ def test_no_worker_overfills_if_ranks_move_while_the_next_run_goes_without_cover
         story.world.resume(worker)
         story.world.run(10)
     assert invariants.violations == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1324")
+@pytest.mark.usefixtures("without_spare_cover")
+def test_the_status_is_degraded_while_they_have_one_copy():
+    with tight_story(3.2) as story:
+        close_beside_a_hang(story)
+        story.world.run(3)
+        copies, scheduler = copies_by_piece(story), story.scheduler
+        degradation = degradation_of(scheduler.placement, scheduler.registry.admission.run_state)
+    assert degradation or 1 not in copies
