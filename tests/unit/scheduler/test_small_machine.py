@@ -1,8 +1,8 @@
 """Second copies move to a small machine only when it has room for what the cluster holds."""
 
 from tailrace.protocol.control.placement import Member
-from tailrace.scheduler.placement import assignment
-from tests.unit.scheduler.test_budget import MB, RANKS, placed
+from tailrace.scheduler.placement import assignment, memory_plan
+from tests.unit.scheduler.test_budget import MB, RANKS, placed, reading
 
 
 def test_they_stay_together_while_an_earlier_runs_steps_would_not_fit():
@@ -11,3 +11,10 @@ def test_they_stay_together_while_an_earlier_runs_steps_would_not_fit():
     crowded = demand.with_reserved(demand.reserved, {RANKS: RANKS * 10 * MB})
     assert assignment.arrange(placement, members, demand, {}).standbys[:2] == [2, 2]
     assert assignment.arrange(placement, members, crowded, {}).standbys[:2] == [1, 0]
+
+
+def test_they_stay_together_if_a_lone_worker_of_the_same_size_could_not_hold_them_all():
+    placement, demand = placed([reading(depth=20)], limits=[1000 * MB] * 7, machines="aaaaaab")
+    assert memory_plan.plan(placement, demand).fits and assignment.keeps_copies_together(placement)
+    placement, demand = placed([reading(depth=1)], limits=[1000 * MB] * 7, machines="aaaaaab")
+    assert memory_plan.plan(placement, demand).fits and not assignment.keeps_copies_together(placement)

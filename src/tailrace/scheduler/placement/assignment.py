@@ -65,7 +65,7 @@ def arrange(
     able = {w for w in roomiest if weights[w] >= 1} | {
         w for w in roomiest[:2] if weights[w] >= memory_plan.STANDBY_WEIGHT
     }
-    elsewhere = _on_a_second_machine(members, able)
+    elsewhere = _on_a_second_machine(members, able) or _on_the_smaller_of_two(members, able)
     apart = _spread(before, members, demand, barred, weights, able | elsewhere)
     if not (elsewhere and demand):
         return apart
@@ -73,7 +73,7 @@ def arrange(
     are_there = any(moved[standby] in elsewhere for standby in before.standbys)
     if memory_plan.plan(apart, demand.with_reserved(demand.reserved) if are_there else demand).fits:
         return apart
-    together = _spread(before, members, demand, barred, weights, able)
+    together = _spread(before, members, demand, barred, weights, able - elsewhere)
     return together if memory_plan.plan(together, demand).fits else apart
 
 
@@ -95,6 +95,14 @@ def _on_a_second_machine(members: Sequence[Member], able: Set[int]) -> set[int]:
         return set()
     least_bytes = PEER_SHARE * max(limits.values())
     return {worker for worker, limit_bytes in limits.items() if limit_bytes >= least_bytes}
+
+
+def _on_the_smaller_of_two(members: Sequence[Member], able: Set[int]) -> set[int]:
+    """If the `able` workers are on two machines, returns those of the one that has fewer of them."""
+    counts = Counter(members[worker].machine for worker in able).most_common()
+    if len(counts) != 2 or counts[0][1] == counts[1][1]:
+        return set()
+    return {worker for worker in able if members[worker].machine == counts[1][0]}
 
 
 def _spread(
