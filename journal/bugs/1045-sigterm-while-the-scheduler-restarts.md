@@ -24,6 +24,7 @@ A leaving worker without a scheduler looks for notes for 3 s, and asks their wri
 **What remains** are two forms that the old workers cannot tell from the stop of a whole cluster:
 
 - The new worker was given `tcp://`, or cannot write to the contact file's folder. It then shares nothing with the old ones but the address of a dead process, so they see exactly what they would if it had never started.
+  The tester of this fix lost the state in the same way if the old workers were given `tcp://`, or the new one a copy of the contact file.
 - The taker fell silent, the scheduler missed it and then ended, and the silence lasts for 10 s more. A batch job that has lost a node, and stops, gives the same events in the same order.
   Only the future differs. This form takes two faults, and the old workers say what they did, and exit with code 1.
 
