@@ -1,6 +1,6 @@
 # 1322: A rank waits for a step that another has skipped
 
-State: open. Harm: stops. Found by the tester of the fixes to votes, copies and memory. The fix of [116](116-accepted-after-cancel.md) caused it, and 0.5.0 passes the case.
+State: fixed. Harm: stops. Found by the tester of the fixes to votes, copies and memory. The fix of [116](116-accepted-after-cancel.md) caused it, and 0.5.0 passes the case.
 
 ## How it showed
 
@@ -16,16 +16,12 @@ Before recalls, a rank that had been told True could count on the step, so ranks
 
 ## Fix
 
-None yet. The wait should end with False once the schedule says that the step is past and not admitted.
+The wait ends with False once the schedule says that the step is past and not admitted.
 
 ## Test
 
-`test_a_rank_does_not_wait_for_a_step_that_another_has_skipped` in `tests/cluster/bridge/test_waiting_and_backlogs.py` is expected to fail.
-
-## Cost
-
-None yet.
+`test_a_rank_does_not_wait_for_a_step_that_another_has_skipped` in `tests/cluster/bridge/test_waiting_and_backlogs.py`.
 
 ## What did not work
 
-Nothing was tried.
+Nothing else was tried.

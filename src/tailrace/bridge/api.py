@@ -131,6 +131,7 @@ class Bridge:
     def wait_for_analysis(self, timeout: float | None = 60) -> bool:
         """True once the next step is admitted. Raises ValueError if the ranks' declarations clash.
 
+        It returns False at once if another rank has skipped that step.
         It releases earlier answers of `wants` for the next step, so ask again afterwards.
         """
         self._check_process()
@@ -138,7 +139,12 @@ class Bridge:
         with self._lock:
             if released := machine.release_wants():
                 self._loop.call_soon_threadsafe(self._shell.flush)
-        self._shell.wait(lambda: machine.is_ready or machine.waiting.fatal or bool(machine.closing), timeout)
+        self._shell.wait(
+            lambda: (
+                machine.is_ready or machine.is_passed_over or machine.waiting.fatal or bool(machine.closing)
+            ),
+            timeout,
+        )
         with self._lock:
             for name in released if machine.admitted else ():
                 machine.wants(name)  # Where the answer is still no, `put` must go on doing without the array.

@@ -92,6 +92,12 @@ class Rank(Machine):
         return self.admitted and self.session is not None and not self.session.schedule.preparing
 
     @property
+    def is_passed_over(self) -> bool:
+        """Whether another rank has skipped the next step, so that it can never be admitted."""
+        schedule = self.session.schedule if self.session else Schedule()
+        return schedule.is_past(self.position) and self.position not in schedule.admitted
+
+    @property
     def has_voted(self) -> bool:
         """Whether it has voted for the next step."""
         return self.session is not None and self.position in self.session.buffers.reserved

@@ -22,7 +22,6 @@ def submit_held_back(client, gate):
     return client.submit({"sum": total.apply(held_back, shape=(), dtype=float)}, name="slow")
 
 
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="bug 1322")
 def test_a_rank_does_not_wait_for_a_step_that_another_has_skipped(cluster, client, tmp_path):
     length, patience_s, gate = 1 << 20, 6, tmp_path / "gate"
     arrays = {"x": np.ones(length)}
