@@ -1,0 +1,80 @@
+"""Alerts' indices, assignments inside `map`, and extremes of float32 arithmetic."""
+
+import tracemalloc
+
+import numpy as np
+import pytest
+
+from tailrace import alert, open_results
+from tests.unit.campaign.test_recording import Job, ok, record
+from tests.unit.harness import Simulation
+
+HOT = np.zeros((2, 5, 7, 9))
+HOT[:, 1, 3, 6] = 9
+SIM = Simulation({"x": HOT, "w": np.ones((2, 9))})
+X, W = SIM["x"], SIM["w"]
+
+
+def is_numpys(f, data):
+    sim = Simulation({"x": data[None]})
+    return np.array_equal(sim.values(sim["x"].map(f))[0], f(data))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1381")
+@pytest.mark.parametrize(
+    ("y", "index"),
+    [(X.window(2).mean(1) * W[:, None, None], (1, 3, 6)), (X.max(1) - W[:, None], (3, 6))],
+    ids=["window", "maximum"],
+)
+def test_an_alerts_index_keeps_its_order_beside_a_profile_of_the_last_axis(y, index):
+    assert SIM.values(alert(y, above=1))[-1].index == index
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1383")
+def test_an_alert_on_a_rolled_and_reduced_transpose_has_its_index_in_the_simulations_order():
+    found = SIM.values(alert(np.roll(X.max(3).transpose(0, 2, 1), 2, 1), above=1))[-1]
+    assert (found.index, found.is_global) == ((1, 3), (True, True))
+
+
+@pytest.mark.xfail(strict=True, raises=TypeError, reason="bug 1382")
+def test_a_row_can_be_assigned_under_a_mask_of_the_data_inside_map():
+    def mend(a):
+        a = a.copy()
+        a[a.max(axis=1) > 50, :] = a.min(axis=0)
+        return a
+
+    assert is_numpys(mend, np.array([[1.0, 2], [90, 4], [2, 6]]))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1386")
+def test_an_assignment_to_a_reversed_slice_after_an_integer_is_numpys_inside_map():
+    def mirror(a):
+        a = a.copy()
+        a[0, ::-1] = a[1]
+        return a
+
+    assert is_numpys(mirror, np.arange(12.0).reshape(2, 2, 3))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1384")
+def test_one_tiny_element_leaves_a_recorded_profile_in_its_variable(tmp_path):
+    n = np.full((3, 4, 2), 3, "f4")
+    n[1, -1] = 2e-38
+    sim = Simulation({"n": n})
+    record(tmp_path, Job("a", {"profile": ok(sim.values((sim["n"] / 3).max(2)))}))
+    assert open_results(tmp_path)["profile"]["value"].values[:, 0].tolist() == [1, 1, 1]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1385")
+def test_the_maximum_of_a_gradient_of_a_quotient_takes_little_more_memory_than_in_float32():
+    sim = Simulation({"x": np.ones((1, 128, 128, 128), "f4")}, (1,))
+
+    def peak_bytes(y):
+        tracemalloc.start()
+        try:
+            sim.values(abs(np.gradient(y, axis=1)).max((1, 2, 3)))
+            return tracemalloc.get_traced_memory()[1]
+        finally:
+            tracemalloc.stop()
+
+    assert peak_bytes(sim["x"] / 3) <= 1.5 * peak_bytes(+(sim["x"] / 3))
