@@ -63,6 +63,11 @@ withdraw_next_link() {
             '$3 == chain && $2 ~ "^afterany:" job "([^0-9]|$)" { print $1 }' | xargs -r scancel
 }
 if [[ ${TAILRACE_CHAIN:-} ]]; then
+    # A link that is cancelled while it is suspended, or back in the queue, cannot withdraw the next.
+    if squeue --noheader --me --states=CANCELLED --format=%A | grep -xF "${TAILRACE_AFTER:-none}" >/dev/null; then
+        say "job $TAILRACE_AFTER was cancelled, so the chain ends"
+        exit 0
+    fi
     # Two jobs may start together. So each first says that it is starting, and then the lower number goes on.
     set_comment "$TAILRACE_CHAIN-starting"
     withdraw_next_link # This job has left one if it lost its first node, and was requeued.
@@ -90,7 +95,8 @@ time_limit=$(about_job %l)
 next_link='' goes_on='' has_finished=''
 queue_next_link() {
     [[ -z $next_link ]] || return 0
-    next_link=$(LINKS=$((LINKS - 1)) TAILRACE_CHAIN=$TAILRACE_CHAIN sbatch --parsable --comment="$TAILRACE_CHAIN" \
+    next_link=$(LINKS=$((LINKS - 1)) TAILRACE_CHAIN=$TAILRACE_CHAIN TAILRACE_AFTER=$SLURM_JOB_ID \
+        sbatch --parsable --comment="$TAILRACE_CHAIN" \
         --dependency="afterany:$SLURM_JOB_ID" --time="$time_limit" --nodes="${#nodes[@]}" "$0" "${arguments[@]}") &&
         say "job $next_link is the next link"
 }

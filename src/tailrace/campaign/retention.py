@@ -36,6 +36,8 @@ def to_keep(history: History, lines: Set[int], room_bytes: int | None) -> list[S
 
     spared = lineage.true_origins(history)
     for latest in history.segments[-1:]:
+        if latest.rivals:  # It is not yet known which states it supersedes.
+            return history.snapshots
         if not latest.clock.times and all(each.run != latest.run for each in states):
             spared.update(each for each in states if each.run in stops and not survives(each))
     places: dict[_Place, list[Snapshot]] = defaultdict(list)

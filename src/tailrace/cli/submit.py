@@ -1,7 +1,6 @@
 """`tailrace submit` and `tailrace cancel`."""
 
 import logging
-from collections.abc import Callable
 from importlib.util import find_spec
 from pathlib import Path
 from typing import NamedTuple
@@ -80,7 +79,7 @@ def submit_and_keep(client: Client, wanted: Submission, keep: Keep) -> None:
         earlier = _jobs_of_recording(client, before, states)
         for job in list(earlier):
             campaign = job.campaign()
-            if _has_gone_on_elsewhere(campaign, states, recorder.has_runs):
+            if _has_gone_on_elsewhere(campaign, states, before):
                 earlier.remove(job)
                 if campaign.is_active and job.name == wanted.name and _is_idle_and_noted(client, campaign):
                     wanted = wanted._replace(replace=True)
@@ -112,7 +111,11 @@ def submit_and_keep(client: Client, wanted: Submission, keep: Keep) -> None:
                 job = refused[0]
         earlier = [each for each in earlier if each.id != job.id]
         recorder.note(
-            job=wanted.name, recipe=digest, job_id=job.id, replaced_id=earlier[0].id if earlier else 0
+            job=wanted.name,
+            recipe=digest,
+            states=str(states),
+            job_id=job.id,
+            replaced_id=earlier[0].id if earlier else 0,
         )
         logger.info(
             "Recording job %r in %s. Ctrl-C stops the recording, and not the job.", job.name, keep.directory
@@ -184,16 +187,18 @@ def _jobs_of_recording(client: Client, contents: Contents, states: Path) -> list
     return found
 
 
-def _has_gone_on_elsewhere(campaign: Campaign, states: Path, has_runs: Callable[[list[str]], bool]) -> bool:
+def _has_gone_on_elsewhere(campaign: Campaign, states: Path, contents: Contents) -> bool:
     """Whether a copy of the directory has taken the job over, and it has had runs that this one lacks."""
-    is_elsewhere = campaign.saved not in ("", str(states)) and files.has_history(Path(campaign.saved))
-    return is_elsewhere and not has_runs([each.run for each in campaign.attempts])
+    was_renamed = contents.states in ("", campaign.saved) and not files.has_history(Path(campaign.saved))
+    has_runs = {each.id for each in contents.runs}.issuperset(each.run for each in campaign.attempts)
+    return not (campaign.saved in ("", str(states)) or was_renamed or has_runs)
 
 
 def _is_idle_and_noted(client: Client, campaign: Campaign) -> bool:
-    """Whether the job is between two runs, and its own directory has them all."""
+    """Whether the job is between two runs, and its own directory has them all or is gone."""
     noted = {each.run for each in files.read_history(Path(campaign.saved)).segments}
-    return _state(client, campaign.name) == "waiting" and noted.issuperset(a.run for a in campaign.attempts)
+    is_noted = not noted or noted.issuperset(each.run for each in campaign.attempts)
+    return _state(client, campaign.name) == "waiting" and is_noted
 
 
 def _goes_on_with(job: RecipeJob, wanted: Submission, contents: Contents, digest: str) -> bool:

@@ -56,6 +56,8 @@ class Contents(formats.Versioned, frozen=True):
     job_id: int = 0
     replaced_id: int = 0
     """A job before that one whose results may not all be recorded yet."""
+    states: str = ""
+    """Where the states lay when the job was last recorded. That tells a renamed directory from a copy."""
 
 
 def older_rows(attributes: Mapping[Any, Any], rows: int) -> int:

@@ -359,7 +359,8 @@ def test_a_killed_recorder_goes_on_although_the_file_was_edited_for_the_next_job
     assert code == 1 and ("pass --replace" in errors or "SyntaxError" in errors)
 
 
-def test_a_directory_and_its_copy_stay_two_campaigns_on_one_cluster(cluster, keeping, tmp_path):
+@pytest.mark.parametrize("moved_to", ["trial", "aside"])
+def test_a_directory_and_its_copy_stay_two_campaigns_on_one_cluster(cluster, keeping, tmp_path, moved_to):
     def link(name, steps, base=0):
         with keeping(keep=tmp_path / name) as command:
             simulate(cluster.address, steps, base=base)
@@ -368,9 +369,10 @@ def test_a_directory_and_its_copy_stay_two_campaigns_on_one_cluster(cluster, kee
     link("kept", range(4))
     shutil.copytree(tmp_path / "kept", tmp_path / "trial")
     link("trial", range(2, 4), base=1000)
+    (tmp_path / "trial").rename(tmp_path / moved_to)
     link("kept", range(4, 6))
     assert values(tmp_path / "kept") == sums(6)
-    assert values(tmp_path / "trial")[3] == sums(4)[3] + 2000
+    assert values(tmp_path / moved_to)[3] == sums(4)[3] + 2000
 
 
 def test_a_checkpoint_is_not_called_saved_if_a_state_had_gone_by_then(cluster, client, keeping, tmp_path):

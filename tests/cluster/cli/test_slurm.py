@@ -158,3 +158,12 @@ def test_a_chain_goes_on_after_its_recorder_and_then_its_script_have_been_killed
     eventually(lambda: slurm.jobs()[first] not in ("RUNNING", "COMPLETING"), "the job's end")
     wait_for_recorded_steps(folder)
     assert list(slurm.jobs().values())[1:] == ["RUNNING", "PENDING"]
+
+
+def test_cancelling_a_suspended_link_ends_its_chain(slurm, folder):
+    first = start_chain(slurm, folder)
+    wait_for_recorded_steps(folder)
+    slurm.run("scontrol", "suspend", first)
+    slurm.run("scancel", first)
+    eventually(lambda: set(slurm.jobs().values()) <= {"CANCELLED", "COMPLETED"}, "the chain's end")
+    assert len(slurm.jobs()) == 2

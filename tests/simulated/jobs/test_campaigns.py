@@ -30,6 +30,10 @@ def _without_history(self, original, old, new, partitions, with_history, is_unch
     original(self, old, new, partitions)
 
 
+def _without_definition(old, new, original=restore_sources._change):
+    return original(replace(old, scans=new.scans), new)
+
+
 def _without_coverage(old, new, original=restore_sources._change):
     return original(replace(old, coverage=""), new)
 
@@ -39,7 +43,7 @@ def _without_coverage(old, new, original=restore_sources._change):
     [
         (Coordinator, "_noting_checkpoints", lambda self, watermark, step: watermark),
         (snapshots, "surviving", lambda segments: {segment.run: 1 << 60 for segment in segments}),
-        (restore_sources, "_change", lambda old, new: ""),
+        (restore_sources, "_change", _without_definition),
         (restore_sources, "_change", _without_coverage),
         (Rechunk, "__init__", partialmethod(_without_history, Rechunk.__init__)),
         (retention, "to_keep", lambda history, lines, room_bytes: [*retention._latest(history.snapshots)]),

@@ -229,6 +229,12 @@ def test_a_state_that_serves_another_analysis_checkpoint_stays_once_its_line_has
     assert {each.line for each in kept if each.is_exact_for(10)} == {1, 2}
 
 
+def test_no_state_goes_while_it_is_not_known_which_run_the_latest_follows():
+    segments = [Segment("a", 0, 30), Segment("b", 20, 30, "a"), Segment("c", 30, 30, "a", rivals=("b",))]
+    states = [saved("a", 20), saved("a", 30), saved("b", 30)]
+    assert retention.to_keep(History(segments, states), {1}, 1) == states
+
+
 def timed_states(run, steps, shift=0):
     return [replace(saved(run, step), times=snapshots.Times(0, step - 1 + shift)) for step in steps]
 

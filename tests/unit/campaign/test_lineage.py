@@ -164,3 +164,29 @@ def test_a_restart_passes_over_a_mistaken_run_that_another_has_followed(first, f
     history = restarted(History(runs), 10)
     assert history.segments[-1].rivals
     assert lineage.predecessor_by_time(history, Moment(*first)) == follows
+
+
+@pytest.mark.parametrize(
+    ("abandoned", "times"),
+    [([min(step, 19) + 1e-6 * step for step in range(40)], range(20, 30)), ([0] * 10 + [1] * 30, [1] * 10)],
+)
+def test_a_rollback_is_believed_where_the_abandoned_runs_clock_stood_still(abandoned, times):
+    runs = [timed("a", 0, abandoned, (20, 30)), timed("b", 20, times, (30,), follows="a")]
+    latest = restarted(History(runs), 30).segments[-1]
+    assert (latest.follows, latest.rivals) == ("b", ())
+
+
+def test_a_run_that_ended_before_its_first_step_leaves_the_choice_to_the_next():
+    runs = [timed("a", 0, range(10), (10,)), timed("b", 0, range(10, 20), (10,)), Segment("d", 10, 10, "a")]
+    assert lineage.predecessor_by_time(restarted(History(runs), 10), Moment(10, 20)) == "b"
+
+
+def test_the_times_of_a_run_without_a_job_choose_whom_it_follows():
+    saved = History([timed("a", 0, range(10), (10,)), timed("b", 0, range(10, 20), (10,))])
+    refused = replace(timed("d", 10, range(20, 25)), unserved=True)
+    assert lineage.merged_segments(saved, [refused])[-1].follows == "b"
+
+
+def test_a_run_that_is_read_from_a_directory_before_its_first_time_has_its_rivals_again():
+    runs = [timed("a", 0, range(10), (10,)), timed("b", 0, range(10, 20), (10,)), Segment("c", 10, 10, "a")]
+    assert restarted(History(runs), 10).segments[-1].rivals == ("b",)

@@ -54,11 +54,13 @@ def with_run(history: History, new: Segment) -> History:
     """Adds a run after the one that it restarted from. A run that a job has served keeps its place."""
     known = next((each for each in history.segments if each.run == new.run), None)
     if known and not known.unserved:
-        return history
+        if known is not history.segments[-1] or _moments(history, known):
+            return history
+        # It has no time yet, and a directory does not keep its rivals.
+        before = History(history.segments[:-1], history.snapshots)
+        return History([*before.segments, replace(known, rivals=_rivals(before, known))], history.snapshots)
     earlier = [each for each in history.segments if each is not known]
-    before = History(earlier, history.snapshots)
-    new = replace(new, follows=_predecessor(before, new))
-    new = replace(new, rivals=_rivals(before, new))
+    new = _linked(History(earlier, history.snapshots), new)
     return History([*earlier, _merged(known, new) if known else new], history.snapshots)
 
 
@@ -71,23 +73,10 @@ def following(history: History, predecessor: str) -> History:
 def predecessor_by_time(history: History, first: Moment) -> str:
     """Of the runs that the latest may follow, the one whose clock leads nearest to its first known time."""
     latest = history.segments[-1]
-
-    def moments_of(run: str) -> list[Moment]:
-        return [each for s in history.segments if s.run == run for each in _moments(history, s)]
-
-    def error(run: str) -> float:
-        moments = moments_of(run)
-        if not (before := [each for each in moments if each.step < latest.first_step][-1:]):
-            return inf
-        # Between two known moments, the clock is taken to have run evenly.
-        after = [each for each in moments if each.step >= latest.first_step][:1]
-        pace = _time_step(before + after if after else moments)
-        if len(moments) == 1:  # One time shows no pace, so the others' stands in.
-            others = filter(None, map(moments_of, (latest.follows, *latest.rivals)))
-            pace = max(map(_time_step, others))
-        return abs(before[0].time + pace * (first.step - before[0].step) - first.time)
-
-    return latest.follows if error(latest.follows) == inf else min(latest.follows, *latest.rivals, key=error)
+    moments = {run: _moments_of(history, run) for run in (latest.follows, *latest.rivals)}
+    pace = max(map(_time_step, filter(None, moments.values())), default=0.0)
+    errors = {run: _clock_error(own, latest.first_step, first, pace) for run, own in moments.items()}
+    return latest.follows if errors[latest.follows] == inf else min(errors, key=errors.__getitem__)
 
 
 def merged_segments(older: History, newer: Sequence[Segment]) -> list[Segment]:
@@ -98,7 +87,7 @@ def merged_segments(older: History, newer: Sequence[Segment]) -> list[Segment]:
     for run in interleaved(list(known), [each.run for each in newer]):
         segment = by_run[run]
         if segment.unserved and not segment.follows:
-            segment = replace(segment, follows=_predecessor(History(merged, older.snapshots), segment))
+            segment = _linked(History(merged, older.snapshots), segment)
         merged.append(segment)
     return merged
 
@@ -231,6 +220,16 @@ def _ancestries(segments: Sequence[Segment]) -> Iterator[dict[str, int]]:
         segments = before_latest_start(segments)
 
 
+def _linked(before: History, new: Segment) -> Segment:
+    """The run with the one that it follows, and with any rivals of that unless its own times are known."""
+    new = replace(new, follows=_predecessor(before, new))
+    new = replace(new, rivals=_rivals(before, new))
+    if new.rivals and new.clock.times:
+        history = History([*before.segments, new], before.snapshots)
+        return replace(new, follows=predecessor_by_time(history, new.clock.times[0]), rivals=())
+    return new
+
+
 def _predecessor(history: History, new: Segment) -> str:
     """The run that put the step before the new run's first, as far as can be told without its own times."""
     step = new.first_step
@@ -243,6 +242,9 @@ def _predecessor(history: History, new: Segment) -> str:
 def _rivals(history: History, new: Segment) -> tuple[str, ...]:
     """The other runs that the new one would follow if every odd clock showed a mistake, or if none did."""
     step, segments = new.first_step, without_strangers(history.segments, new.arrays)
+    # A run that ended before its first time has only guessed whom it follows, and is no evidence.
+    while segments and segments[-1].first_step == step and not _moments(history, segments[-1]):
+        segments.pop()
     doubted: set[str] = set()
     for each in segments:
         if each.follows in doubted or _should_have_begun_at(history, each, step):
@@ -292,9 +294,38 @@ def _should_have_begun_at(history: History, segment: Segment, step: int) -> bool
                 # A true rollback that repeats the other run's last step gives it about the same time.
                 shortest = 0.0 if own[0].step < before[-1].step else _time_step(before) / 2
                 is_new_start = len(before) > 1 and own[0].time <= before[0].time
-                if longest and not is_new_start and shortest <= own[0].time - before[-1].time <= longest:
+                goes_on = (
+                    longest and not is_new_start and shortest <= own[0].time - before[-1].time <= longest
+                )
+                if goes_on and _fits_better(history, segment, other.run, step):
                     return True
     return False
+
+
+def _fits_better(history: History, segment: Segment, run: str, step: int) -> bool:
+    """Whether a first time fits a restart at that run's step clearly better than at the segment's own.
+
+    Where a clock has stood still it fits both, and the first step that was given is believed.
+    """
+    own = _moments(history, segment)
+    first, pace = own[0], _time_step(own)
+    as_given = _clock_error(_moments_of(history, segment.follows), segment.first_step, first, pace)
+    renumbered = Moment(first.step - segment.first_step + step, first.time)
+    return as_given - _clock_error(_moments_of(history, run), step, renumbered, pace) > pace / 2
+
+
+def _clock_error(moments: list[Moment], restart: int, first: Moment, other_pace: float) -> float:
+    """How far a restart's first known time is from where the clock with these moments leads."""
+    if not (before := [each for each in moments if each.step < restart][-1:]):
+        return inf
+    # Between two known moments, the clock is taken to have run evenly. One alone shows no pace.
+    after = [each for each in moments if each.step >= restart][:1]
+    pace = _time_step(before + after if after else moments) if len(moments) > 1 else other_pace
+    return abs(before[0].time + pace * (first.step - before[0].step) - first.time)
+
+
+def _moments_of(history: History, run: str) -> list[Moment]:
+    return [each for segment in history.segments if segment.run == run for each in _moments(history, segment)]
 
 
 def _moments(history: History, segment: Segment) -> list[Moment]:
