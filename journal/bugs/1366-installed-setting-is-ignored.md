@@ -1,0 +1,19 @@
+# 1366: A changed number in an installed package is still ignored
+
+State: open. Harm: wrong. Found by the tester of analysts' code.
+
+## How it showed
+
+After `lab.GAMMA = 1.4`, the workers computed with the file's `5 / 3`, as `ok`. They also missed a change to `GAIN = 5.0` in a package that has a setter for it. The manual says that changes to public numbers are sent. 0.5.0 has this bug too.
+
+## Cause
+
+`installed_settings` looks only at names that the file assigns just once, and with a literal.
+
+## Fix
+
+None yet.
+
+## Test
+
+`test_a_number_of_an_installed_package_arrives` in `tests/unit/graph/test_missed_settings.py` is expected to fail.

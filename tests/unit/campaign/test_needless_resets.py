@@ -1,0 +1,47 @@
+"""A state must go on if nothing has changed that its function uses."""
+
+import sys
+from unittest import mock
+
+import numpy as np
+import pytest
+
+from tests.unit.campaign.test_identity import restart, submitted
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1370")
+def test_an_installed_packages_constant_does_not_count_unless_it_is_read(tmp_path, monkeypatch):
+    (tmp_path / "site-packages").mkdir()
+    (tmp_path / "site-packages/labelled_lab.py").write_text("JOB = 0\ndef f(x): return x.sum()")
+    monkeypatch.syspath_prepend(tmp_path / "site-packages")
+
+    def batch_job(number):
+        with mock.patch.dict(sys.modules):
+            head = f"import labelled_lab as lab\nlab.JOB = {number}\nf = lab.f"
+            return submitted(tmp_path / str(number), head)
+
+    assert restart(batch_job(1), batch_job(2)).origin
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1371")
+def test_a_cache_does_not_count_whose_suffix_numpy_adds(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    head = (
+        "def f(x):\n    try:\n        return np.load('basis.npy') @ x\n    except OSError:\n"
+        "        np.save('basis', np.ones(4))\n        return x.sum()"
+    )
+    old = submitted(tmp_path / "old", head)
+    np.save("basis", np.ones(4))
+    assert restart(old, submitted(tmp_path / "new", head)).origin
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1371")
+def test_a_log_does_not_count_that_lies_among_the_tables(tmp_path):
+    head = (
+        f"import pathlib\nFOLDER = pathlib.Path({str(tmp_path)!r})\n"
+        "def f(x): return sum(np.loadtxt(p) for p in FOLDER.glob('*') if p.suffix == '.txt')"
+    )
+    (tmp_path / "gain.txt").write_text("2")
+    old = submitted(tmp_path / "old", head)
+    (tmp_path / "job.log").write_text("started")
+    assert restart(old, submitted(tmp_path / "new", head)).origin
