@@ -24,4 +24,4 @@ One more read of each array.
 
 ## What did not work
 
-The first design held.
+The first fix read a slice of time, which a reader with a file for each step cannot give. The tester of the language's fixes noticed that.

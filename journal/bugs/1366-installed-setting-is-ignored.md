@@ -1,6 +1,6 @@
 # 1366: A changed number in an installed package is still ignored
 
-State: open. Harm: wrong. Found by the tester of analysts' code.
+State: fixed. Harm: wrong. Found by the tester of analysts' code.
 
 ## How it showed
 
@@ -12,8 +12,16 @@ After `lab.GAMMA = 1.4`, the workers computed with the file's `5 / 3`, as `ok`. 
 
 ## Fix
 
-None yet.
+Arithmetic on literals counts as a literal. A setter that the module never calls itself does not count as a second assignment. A number that a package works out from other names is still left to the workers ([813](813-changed-module-setting-is-ignored.md)).
 
 ## Test
 
-`test_a_number_of_an_installed_package_arrives` in `tests/unit/graph/test_missed_settings.py` is expected to fail.
+`test_a_number_of_an_installed_package_arrives` in `tests/unit/graph/test_missed_settings.py` failed before the fix.
+
+## Cost
+
+None that was measured.
+
+## What did not work
+
+Nothing else was tried.

@@ -1,6 +1,6 @@
 # 1370: A constant that no function reads resets a state
 
-State: open. Harm: lost. Found by the tester of analysts' code.
+State: fixed. Harm: lost. Found by the tester of analysts' code.
 
 ## How it showed
 
@@ -12,8 +12,16 @@ A recipe set `lab.JOB` in a small installed package to a number that differs in 
 
 ## Fix
 
-None yet.
+A constant enters the digest only if the package's text leads to it from a name that the analyst's code uses, or from a decorated function. All are still sent. The case of `JOB` passes.
 
 ## Test
 
-`test_an_installed_packages_constant_does_not_count_unless_it_is_read` in `tests/unit/campaign/test_needless_resets.py` is expected to fail.
+`test_an_installed_packages_constant_does_not_count_unless_it_is_read` in `tests/unit/campaign/test_needless_resets.py` failed before the fix.
+
+## Cost
+
+A constant that such code does read, such as `VERBOSE`, is a change, since nothing shows that it leaves the answer alone.
+
+## What did not work
+
+Nothing else was tried.

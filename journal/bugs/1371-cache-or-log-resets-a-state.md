@@ -1,6 +1,6 @@
 # 1371: A cache or a log counts as a file that a function reads
 
-State: open. Harm: lost. Found by the tester of analysts' code.
+State: fixed. Harm: lost. Found by the tester of analysts' code.
 
 ## How it showed
 
@@ -12,8 +12,16 @@ A function tried `np.load("basis.npz")`, and otherwise made the file with `np.sa
 
 ## Fix
 
-None yet.
+A name that the code uses elsewhere counts as written with `.npy` and `.npz` too. If a pattern takes any ending and the code names some, only files with those count. Both cases pass.
 
 ## Test
 
-`test_a_cache_does_not_count_whose_suffix_numpy_adds` and `test_a_log_does_not_count_that_lies_among_the_tables` in `tests/unit/campaign/test_needless_resets.py` are expected to fail.
+`test_a_cache_does_not_count_whose_suffix_numpy_adds` and `test_a_log_does_not_count_that_lies_among_the_tables` in `tests/unit/campaign/test_needless_resets.py` failed before the fix.
+
+## Cost
+
+A file with another ending that such code does read is missed, as in 0.5.0.
+
+## What did not work
+
+Nothing else was tried.

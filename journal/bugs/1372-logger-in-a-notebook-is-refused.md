@@ -12,7 +12,7 @@ In a Jupyter kernel, after `logging.basicConfig()`, a job whose function called 
 
 ## Fix
 
-That of [bug 1365](1365-setting-in-an-unneeded-module.md): a worker passes over a setting whose module it cannot import. The walk through the kernel remains, and such a call took 3 to 5 s to write and submit, against 0.03 s in 0.5.0. See [bug 1368](1368-large-table-slows-each-call.md).
+That of [bug 1365](1365-setting-in-an-unneeded-module.md): a worker passes over a setting whose module it cannot import. The walk also stops at a logger, since going through the kernel took 3 to 5 s for each call.
 
 ## Test
 

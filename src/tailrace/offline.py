@@ -136,7 +136,10 @@ class _Recording:
         """That of the values which are read. A packed netCDF variable declares the type that it stores."""
         if name not in self._dtypes:
             x = self.arrays[name]
-            corner = x if hasattr(x, "dims") else np.asanyarray(x[*[slice(1)] * len(x.shape), ...])
+            key: list[int | slice] = [slice(1)] * len(x.shape)
+            if name not in self.static and len(self.times):  # Some readers can give only one step at a time.
+                key[0] = 0
+            corner = x if hasattr(x, "dims") else np.asanyarray(x[*key, ...])
             self._dtypes[name] = np.dtype(corner.dtype).newbyteorder("=")
         return self._dtypes[name]
 

@@ -14,7 +14,7 @@ from tailrace.campaign.digests import Digests, Texts, digest
 from tailrace.graph import VirtualArray
 from tailrace.graph.api.reactions import Reaction
 from tailrace.graph.rules.reach import Reach
-from tailrace.graph.rules.settings import installed_settings
+from tailrace.graph.rules.settings import read_installed_settings
 from tailrace.protocol.arrays.declaration import Layout
 
 WITH_STATE = {"scan": (), "time_average": (), "incremental_pca": ("components", "thin", "method")}
@@ -154,7 +154,7 @@ class Definitions:
     def _digest(self, digests: _Arguments, name: str, given: Mapping[Any, Any]) -> str:
         arguments = digests.of(dict(given))
         # A digest does not look into an installed package, where the analyst may have changed a setting.
-        if changed := installed_settings(Reach(functions_among(given.values()))):
+        if changed := read_installed_settings(Reach(functions_among(given.values()))):
             arguments = digests.of(
                 [arguments, *((str(variable), each) for variable, each in changed.items())]
             )

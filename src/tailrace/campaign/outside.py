@@ -37,6 +37,7 @@ _READING = re.compile(
 _WRITING = ("write", "save", "dump", "tofile", "to_csv", "to_netcdf", "to_zarr", "to_hdf", "FileHandler")
 _OPENING = {"open", "File", "Dataset", "memmap"}
 _WRITING_MODE = re.compile(r"[aw][bt]?\+?[bt]?|r[bt]?\+[bt]?")
+_ENDING = re.compile(r"\.\w+")
 _CALLS = "CALL", "CALL_KW"
 _VARIABLES = "LOAD_GLOBAL", "LOAD_DEREF"
 
@@ -91,9 +92,9 @@ class Words:
             return
         words = self.strings | self.constants
         folders = self._folders(_as_paths(words))
-        names = _as_paths(
-            self.read_from - self.otherwise_used if _writes(self.names, self.constants) else words
-        )
+        # NumPy adds these endings to the name of a file that it saves.
+        written = {name + ending for name in self.otherwise_used for ending in ("", ".npy", ".npz")}
+        names = _as_paths(self.read_from - written if _writes(self.names, self.constants) else words)
         joined = (f"{folder}/{name}" for folder, name in product(folders, names))
         for path in filter(
             os.path.isfile, [*names, *islice(chain(joined, self._matches(folders, names)), MOST_PATHS)]
@@ -120,8 +121,11 @@ class Words:
             for pattern in (name for name in names if "*" in name or "?" in name):
                 is_whole = os.path.isdir(os.path.dirname(pattern)) and _proper([os.path.dirname(pattern)])
                 places = [f"{escape(str(each))}/{depth}" for each in named if each not in outer]
+                # Code that takes any ending and names some picks by those, so the logs there do not count.
+                endings = tuple(filter(_ENDING.fullmatch, names)) if pattern.endswith("*") else ()
                 for place in [""] if is_whole or not places else places:
-                    yield from iglob(place + pattern, recursive=True)
+                    found = iglob(place + pattern, recursive=True)
+                    yield from (each for each in found if each.endswith(endings or ""))
 
 
 def _as_paths(words: Iterable[str]) -> list[str]:

@@ -5,6 +5,7 @@ Run as a program, it imports one module and writes down the fingerprints of its 
 
 import copyreg
 import hashlib
+import marshal
 import os
 import pickle
 import re
@@ -25,6 +26,7 @@ UNSET: Any = object()
 DEFAULTS = "__defaults__", "__kwdefaults__"
 MOST_KEYS = 100
 """A dict with more is one part of a fingerprint."""
+LONG_TABLE = 1000
 NESTED_SETS = 2
 """A set that lies deeper in others counts only by its size, since sets may link all cells of a mesh."""
 HASHED_BYTES = 256 << 20
@@ -84,6 +86,8 @@ def fingerprint(value: Any, around: tuple[Container[int], ...] = ()) -> Fingerpr
             data = item if type(item) is bytes else (hex(item) if type(item) is int else ascii(item)).encode()
         elif type(item) is pickle.PickleBuffer:
             data = item.raw()[:HASHED_BYTES]
+        elif table := plain_table(item):
+            data = table
         elif type(item) is tuple or not (id(item) in seen or any(id(item) in each for each in around)):
             seen[id(item)] = item
             parts = _members(item, (*around, seen)) if isinstance(item, set | frozenset) else _parts(item)
@@ -92,6 +96,16 @@ def fingerprint(value: Any, around: tuple[Container[int], ...] = ()) -> Fingerpr
         digests[path].update(data)
         size_bytes += len(data)
     return Fingerprint({path: each.digest() for path, each in digests.items()}, size_bytes)
+
+
+def plain_table(item: Any) -> bytes:
+    """The bytes of a long container of numbers and strings, which would take seconds to walk. Else empty."""
+    if type(item) in (dict, list, tuple) and len(item) > LONG_TABLE:
+        sample = next(iter(item.values() if type(item) is dict else item))
+        if type(sample) in (*_ATOMS, tuple, list, dict):  # Arrays would be copied, and lose their shapes.
+            with suppress(ValueError):
+                return marshal.dumps(item, 2)  # Later formats depend on reference counts.
+    return b""
 
 
 def _members(items: Set[Any], around: tuple[Container[int], ...]) -> list[tuple[str, Any]]:

@@ -4,12 +4,10 @@ import sys
 from unittest import mock
 
 import numpy as np
-import pytest
 
 from tests.unit.campaign.test_identity import restart, submitted
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1370")
 def test_an_installed_packages_constant_does_not_count_unless_it_is_read(tmp_path, monkeypatch):
     (tmp_path / "site-packages").mkdir()
     (tmp_path / "site-packages/labelled_lab.py").write_text("JOB = 0\ndef f(x): return x.sum()")
@@ -23,7 +21,6 @@ def test_an_installed_packages_constant_does_not_count_unless_it_is_read(tmp_pat
     assert restart(batch_job(1), batch_job(2)).origin
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1371")
 def test_a_cache_does_not_count_whose_suffix_numpy_adds(tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
     head = (
@@ -35,7 +32,6 @@ def test_a_cache_does_not_count_whose_suffix_numpy_adds(tmp_path, monkeypatch):
     assert restart(old, submitted(tmp_path / "new", head)).origin
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1371")
 def test_a_log_does_not_count_that_lies_among_the_tables(tmp_path):
     head = (
         f"import pathlib\nFOLDER = pathlib.Path({str(tmp_path)!r})\n"

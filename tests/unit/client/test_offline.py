@@ -97,6 +97,7 @@ def test_a_packed_variable_has_the_type_of_the_values_that_it_gives():
         dtype, shape = np.dtype("int16"), (2, 3)
 
         def __getitem__(self, key):
+            assert isinstance(key[0], int), "a reader with a file for each step takes no slice of time"
             return np.ma.array(np.arange(6).reshape(2, 3)[key] / 4)
 
     results = tailrace.evaluate(lambda arrays: {"mean": arrays["x"].mean(axis=1)}, {"x": Packed()})

@@ -16,7 +16,6 @@ def imported(request):
     return request.getfixturevalue("module")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1366")
 @pytest.mark.parametrize("text", ["G = 5 / 3", "G = 5\ndef configure(g):\n    global G\n    G = g"])
 def test_a_number_of_an_installed_package_arrives(imported, text):
     own = imported(f"{text}\ndef f(): return G", "site-packages")
@@ -55,7 +54,6 @@ def test_a_setting_arrives_that_the_function_only_reads(imported, text, change):
     assert on_a_worker(sent(own.f))() == 2
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1368")
 def test_a_call_costs_little_more_than_a_pickle_of_the_helpers_table(imported):
     def cpu_s(function, argument):
         start = time.thread_time()

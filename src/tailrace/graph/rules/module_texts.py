@@ -5,6 +5,7 @@ import inspect
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 from contextlib import suppress
+from functools import cached_property
 from types import ModuleType
 from typing import Any
 
@@ -13,6 +14,7 @@ from tailrace.executor.variables import DEFAULTS, Path
 _GROWING = {"add", "append", "appendleft", "extend", "insert", "pop", "popitem", "remove", "setdefault"}
 """The methods whose outcome depends on what a container held before."""
 _CHANGING = {*_GROWING, "clear", "discard", "fill", "update"}
+_ARITHMETIC = ast.Constant, ast.BinOp, ast.UnaryOp, ast.operator, ast.unaryop
 
 
 class ModuleText:
@@ -20,8 +22,6 @@ class ModuleText:
         self._tree = ast.Module([], [])
         with suppress(OSError, SyntaxError, TypeError, ValueError):
             self._tree = ast.parse(inspect.getsource(module))
-        self.literals = dict(self._literals())
-        """The variables that importing the module assigns just once, and with a literal."""
         self.imported = dict(self._imported())
         """The variables that imports make, each with its module, and its name there if it has one."""
         self.memos: dict[str, set[Path]] = defaultdict(set)
@@ -39,6 +39,32 @@ class ModuleText:
                 case ast.Call(ast.Attribute(whole, "setdefault"), [ast.Constant(key), ast.Constant(default)]):
                     self.defaults[(*_path_of(whole), f"[{key!s}")] = default
 
+    @cached_property
+    def literals(self) -> dict[str, Any]:
+        """The variables that importing the module assigns just once, with a literal or a sum such as 5/3."""
+        return dict(self._literals())
+
+    @cached_property
+    def uses(self) -> dict[str, set[str]]:
+        """By each name that the module defines: the names and strings in its definition.
+
+        A decorator may register a function, so that anything can call it. Those are under the empty name too.
+        """
+        found: dict[str, set[str]] = defaultdict(set)
+        for node in ast.walk(self._tree):
+            match node:
+                case ast.FunctionDef(name) | ast.ClassDef(name):
+                    names = [name, ""] if node.decorator_list and node in self._tree.body else [name]
+                case ast.Assign(targets):
+                    names = [path[0] for each in targets if (path := _path_of(each))]
+                case ast.AnnAssign(ast.Name(name)) | ast.alias(_, str(name)):
+                    names = [name]
+                case _:
+                    continue
+            for name in names:
+                found[name].update(_words_in(node))
+        return dict(found)
+
     def _imported(self) -> Iterator[tuple[str, tuple[str, str]]]:
         for node in ast.walk(self._tree):
             match node:
@@ -49,7 +75,9 @@ class ModuleText:
 
     def _literals(self) -> Iterator[tuple[str, Any]]:
         stores: Counter[str] = Counter()
-        for node in ast.walk(self._tree):
+        for node in (
+            node for each in self._tree.body if not self._is_setter(each) for node in ast.walk(each)
+        ):
             match node:
                 case ast.Name(name, ast.Store()) | ast.alias(name, None) | ast.alias(_, str(name)):
                     stores[name] += 1
@@ -58,9 +86,31 @@ class ModuleText:
                 case ast.Assign([ast.Name(name)], given) | ast.AnnAssign(
                     ast.Name(name), _, ast.expr() as given
                 ):
-                    with suppress(ValueError, TypeError):
+                    with suppress(ValueError, TypeError, ArithmeticError):
                         if stores[name] == 1 and not stores["*"]:
-                            yield name, ast.literal_eval(given)
+                            yield name, _value_of(given)
+
+    def _is_setter(self, statement: ast.stmt) -> bool:
+        """Whether it defines a function that only stores its arguments, and that the module never calls."""
+        return (
+            isinstance(statement, ast.FunctionDef)
+            and not (statement.decorator_list or self.memos[statement.name])
+            and bool(self.stored[statement.name])
+            and statement.name not in _words_in(self._tree)
+        )
+
+
+def _value_of(given: ast.expr) -> Any:
+    if all(isinstance(each, _ARITHMETIC) for each in ast.walk(given)):
+        return eval(compile(ast.Expression(given), "<constant>", "eval"))
+    return ast.literal_eval(given)
+
+
+def _words_in(whole: ast.AST) -> Iterator[str]:
+    for node in ast.walk(whole):
+        match node:
+            case ast.Name(word) | ast.Attribute(_, word) | ast.alias(word) | ast.Constant(str(word)):
+                yield word
 
 
 def _written_by(function: ast.FunctionDef) -> tuple[set[Path], bool]:

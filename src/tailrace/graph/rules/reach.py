@@ -2,6 +2,7 @@
 
 import dis
 import gc
+import logging
 import sys
 from collections.abc import Iterable
 from contextlib import suppress
@@ -11,7 +12,7 @@ from types import CodeType, FunctionType, MethodType, ModuleType
 from typing import Any
 
 from tailrace.executor import namespaces
-from tailrace.executor.variables import DEFAULTS, Variable, is_found_by_name, is_special
+from tailrace.executor.variables import DEFAULTS, Variable, is_found_by_name, is_special, plain_table
 from tailrace.graph.rules.libraries import is_library
 
 _LEAVES = {type(None), bool, int, float, complex, bytes}
@@ -34,6 +35,8 @@ class Reach:
         """The names of the modules that its functions import as they run."""
         self.packages: set[str] = set()
         """The installed packages that the code uses. What goes on in those is not followed."""
+        self.entries: set[str] = set()
+        """The names of those packages' functions and classes that were met."""
         self.bound: set[str] = set()
         """The names of the bound methods."""
         self.cached: set[str] = set()
@@ -74,7 +77,9 @@ class Reach:
                 self.classes[item] = None
                 self._holders.add((item, is_imported))
                 parts = [*item.__bases__, *(each for each in vars(item).values() if _is_method(each))]
-        else:
+            else:
+                self.entries.add(item.__name__)
+        elif not (issubclass(kind, logging.Logger) or plain_table(item)):  # A logger's handlers stay behind.
             if kind is MethodType:
                 self.bound.add(getattr(item, "__name__", ""))
             elif kind is cached_property:
@@ -90,6 +95,7 @@ class Reach:
             home
         ):  # A library's decorator may wrap a function of the analyst's.
             self._stack.append((vars(function).get("__wrapped__"), is_imported))
+            self.entries.update(function.__qualname__.split("."))
             return
         home = home if home and vars(home) is scope and home.__name__ != "__main__" else None
         is_imported &= home is not None

@@ -120,17 +120,36 @@ def installed_settings(reach: Reach) -> dict[Variable, Any]:
 
     Its lists and dicts are mostly registries, which its other modules fill.
     """
-    packages = set(filter(_is_small, reach.packages))
     return {
         variable: value
-        for module in (sorted(sys.modules) if packages else ())
-        if module.partition(".")[0] in packages and type(sys.modules[module]) is ModuleType
+        for module in _installed_modules(reach)
         for name, literal in _known(module).text.literals.items()
         if not name.startswith("_")
         and _is_immutable(literal)
         and _is_data(value := (variable := Variable(module, "", name)).get())
         and fingerprint(value) != fingerprint(literal)
     }
+
+
+def read_installed_settings(reach: Reach) -> dict[Variable, Any]:
+    """Only those to which the packages' texts lead, from the names that the analyst's code uses."""
+    if not (settings := installed_settings(reach)):
+        return {}
+    texts = [_known(module).text for module in _installed_modules(reach)]
+    names, more = set[str](), {"", *reach.names, *reach.entries}
+    while more:
+        names |= more
+        more = {word for text in texts for name in more for word in text.uses.get(name, ())} - names
+    return {variable: value for variable, value in settings.items() if variable.name in names}
+
+
+def _installed_modules(reach: Reach) -> list[str]:
+    packages = set(filter(_is_small, reach.packages))
+    return [
+        module
+        for module in (sorted(sys.modules) if packages else ())
+        if module.partition(".")[0] in packages and type(sys.modules[module]) is ModuleType
+    ]
 
 
 def _is_data(value: Any) -> bool:
