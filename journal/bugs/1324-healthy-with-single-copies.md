@@ -1,6 +1,6 @@
 # 1324: The status is healthy while pending steps have one copy
 
-State: open. Harm: promise. Found by the tester of the fixes to votes, copies and memory. 0.5.0 has it too.
+State: fixed. Harm: promise. Found by the tester of the fixes to votes, copies and memory. 0.5.0 has it too.
 
 ## How it showed
 
@@ -11,20 +11,20 @@ The loss is what remains of [114](114-suspended-analysis-loses-steps.md). More w
 
 ## Cause
 
-`degradation_of` in `client/cluster_status.py` does not look at the cursors' `single` steps.
+`degradation_of` in `client/cluster_status.py` did not look at the cursors' `single` steps.
 
 ## Fix
 
-None yet.
+The status is `degraded` while any cursor has such a step, and `degradation` says so.
 
 ## Test
 
-`test_the_status_is_degraded_while_they_have_one_copy` in `tests/simulated/jobs/test_stranded_steps.py` is expected to fail.
+`test_the_status_is_degraded_while_they_have_one_copy` in `tests/simulated/jobs/test_stranded_steps.py`.
 
 ## Cost
 
-None yet.
+`tests/promises/hanging.py` waited for a `healthy` cluster after each fault. It now also goes on with this one degradation.
 
 ## What did not work
 
-Nothing was tried.
+Nothing else was tried.

@@ -39,6 +39,13 @@ def goes_on(run: Company, label: str) -> None:
         run.step(label)
 
 
+def has_recovered(status) -> bool:
+    """The hung analysis' pending steps may have had one copy before the fault too."""
+    is_single = status.state == "degraded" and "left pending" in status.degradation
+    serving = sum(worker.state == "serving" for worker in status.workers)
+    return is_whole(status, len(MACHINES)) or (is_single and serving == len(MACHINES))
+
+
 def play_through_a_fault(site: Site, run: Company, chance: random.Random) -> None:
     kind, victim = chance.choice(KINDS), chance.randrange(len(MACHINES))
     print(f"{time.time():.3f} {kind}, worker {victim}")
@@ -47,7 +54,7 @@ def play_through_a_fault(site: Site, run: Company, chance: random.Random) -> Non
         while not striking.done():
             run.play(1, PERIOD_S)
         striking.result()
-    eventually(lambda: is_whole(run.client.status(), len(MACHINES)), "a whole cluster")
+    eventually(lambda: has_recovered(run.client.status()), "a whole cluster")
 
 
 def is_suspended(run: Company) -> bool:

@@ -138,7 +138,6 @@ def test_no_worker_overfills_if_ranks_move_while_the_next_run_goes_without_cover
     assert invariants.violations == []
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1324")
 @pytest.mark.usefixtures("without_spare_cover")
 def test_the_status_is_degraded_while_they_have_one_copy():
     with tight_story(3.2) as story:
