@@ -1,6 +1,6 @@
 # 1381: An alert's index is out of order beside a profile
 
-State: open. Harm: wrong. Found by the tester of the language's fixes.
+State: fixed. Harm: wrong. Found by the tester of the language's fixes.
 
 ## How it showed
 
@@ -13,11 +13,12 @@ A place's axis counts in whichever array has precedence on that axis, so `z` is 
 
 ## Fix
 
-None yet.
+A place lists every simulated array that lies along its axis, with that array's own number for the axis. The index takes the order of the one array
+that has most of the axes, and the other entries stay where they are.
 
 ## Test
 
-`test_an_alerts_index_keeps_its_order_beside_a_profile_of_the_last_axis` in `tests/unit/graph/test_indices_and_extremes.py` is expected to fail.
+`test_an_alerts_index_keeps_its_order_beside_a_profile_of_the_last_axis` in `tests/unit/graph/test_indices_and_extremes.py`.
 
 ## Cost
 
@@ -25,4 +26,4 @@ None.
 
 ## What did not work
 
-Nothing was tried.
+Sorting only among the axes on which one array has precedence was rejected on paper. After a transpose it would leave the profile's axis behind.

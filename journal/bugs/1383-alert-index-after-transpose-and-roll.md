@@ -1,6 +1,6 @@
 # 1383: A roll puts the index of an alert on a reduced transpose out of order
 
-State: open. Harm: wrong. Found by the tester of the language's fixes.
+State: fixed. Harm: wrong. Found by the tester of the language's fixes.
 
 ## How it showed
 
@@ -12,16 +12,16 @@ After a reduction a rolled axis has no place, and only its labels know the indic
 
 ## Fix
 
-None yet.
+A roll now gives the axis its place, with the indices rolled, also where the array has no origin.
 
 ## Test
 
-`test_an_alert_on_a_rolled_and_reduced_transpose_has_its_index_in_the_simulations_order` in `tests/unit/graph/test_indices_and_extremes.py` is expected to fail.
+`test_an_alert_on_a_rolled_and_reduced_transpose_has_its_index_in_the_simulations_order` in `tests/unit/graph/test_indices_and_extremes.py`.
 
 ## Cost
 
-None.
+After a reduction, an alert on a stencil of several rolls now has the global index of the stencil's centre, as it has without a reduction.
 
 ## What did not work
 
-Nothing was tried.
+Nothing else was tried.

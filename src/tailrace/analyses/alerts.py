@@ -1,6 +1,7 @@
 """Watching an array for values beyond a level."""
 
 import math
+from collections import defaultdict
 from functools import partial
 from numbers import Real
 from typing import Any
@@ -52,8 +53,15 @@ def _in_range(level: float, dtype: np.dtype[Any]) -> float:
 
 
 def _in_global_order(x: VirtualArray) -> list[int]:
-    """The axes of one step. Those that the simulation's array has too change places to be in its order."""
-    known = {n: place.axis for n, place in enumerate(x.places) if place}
+    """The axes of one step. Those that the simulation's array has too change places to be in its order.
+
+    If `x` is made of several arrays, that is the one which has most of them.
+    """
+    by_array: dict[str, dict[int, int]] = defaultdict(dict)
+    for n, place in enumerate(x.places):
+        for array, axis in place.axis_by_array.items() if place else ():
+            by_array[array][n] = axis
+    known = max(by_array.values(), key=len, default={})
     in_order = iter(sorted(known, key=known.__getitem__))
     return [next(in_order) if n in known else n for n in range(len(x.places))]
 

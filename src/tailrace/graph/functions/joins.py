@@ -76,6 +76,9 @@ def _rolled(x: VirtualArray, shifts: Iterable[tuple[Any, Any]]) -> VirtualArray:
             )
             origin = x.origin and x.origin.after_roll(spatial, -cut)
             joined = end_to_end([along(x, n, slice(cut, None)), along(x, n, slice(cut))], n, origin)
+            if place and not origin:
+                field = joined.expression.views[0].field
+                field.places = with_axis(joined.places, spatial, place.after_roll(-cut))
             x = x.derive(joined.step, labels)
     return x
 

@@ -361,7 +361,7 @@ class Selection(Expression):
         if whole is None:
             return None
         rolled = None if whole.rolled is None else whole.rolled[as_slice(self.ranges[axis])]
-        return Place(whole.axis, _within(whole.indices, self.ranges[axis]), rolled)
+        return replace(whole, indices=_within(whole.indices, self.ranges[axis]), rolled=rolled)
 
     def ranges_of(self, region: tuple[IndicesT, ...]) -> tuple[IndicesT | range, ...]:
         """Maps a region of the view to the field's indices.

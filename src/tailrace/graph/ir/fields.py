@@ -74,7 +74,7 @@ class Source(Field):
         edges, self._owner = tiling(layout.name, layout.shape, layout.rank_boxes())
         self.layout, self.static = layout, layout.static
         self.edges, self.dtype = tuple(map(tuple, edges)), np.dtype(layout.dtype)
-        self.origin = Origin(tuple(map(range, layout.shape)), tuple(range(len(layout.shape))))
+        self.origin = Origin(layout.name, tuple(map(range, layout.shape)), tuple(range(len(layout.shape))))
         self.places = self.origin.places
         self.read_bytes = 0 if self.static else layout.nbytes
         self._finders = [cache(partial(_find, axis)) for axis in self.edges]

@@ -14,6 +14,8 @@ class Place:
 
     axis: int
     indices: range
+    axis_by_array: Mapping[str, int]
+    """By the name of each simulated array that lies along this axis: which of that array's axes it is."""
     rolled: NDArray[Any] | None = None
     """If a roll has moved the elements: the indices that they came from."""
 
@@ -29,13 +31,20 @@ class Place:
 
     def beside(self, other: "Place") -> "Place":
         """As in `Origin`."""
-        return self if self.is_like(other) else replace(self, rolled=None)
+        rolled = self.rolled if self.is_like(other) else None
+        own = self.axis_by_array
+        return replace(self, axis_by_array={**own, **other.axis_by_array, **own}, rolled=rolled)
+
+    def after_roll(self, distance: int) -> "Place":
+        return replace(self, rolled=np.roll(self.sources, distance))
 
 
 @dataclass(frozen=True)
 class Origin:
     """Where the elements of a virtual array lie in the simulation's array."""
 
+    array: str = field(compare=False, repr=False)
+    """The name of that array."""
     ranges: tuple[range, ...]
     """The indices taken, on each axis of the global array."""
     axes: tuple[int | None, ...]
@@ -47,7 +56,9 @@ class Origin:
     def places(self) -> tuple[Place | None, ...]:
         """The global indices along each spatial axis of the virtual array."""
         return tuple(
-            None if axis is None else Place(axis, self.ranges[axis], self.rolled.get(axis))
+            None
+            if axis is None
+            else Place(axis, self.ranges[axis], {self.array: axis}, self.rolled.get(axis))
             for axis in self.axes
         )
 
@@ -74,6 +85,7 @@ class Origin:
         """Returns the origin of the slice `key` of the virtual array, with its axes arranged as in `axes`."""
         along = dict(zip(self.axes, key, strict=True))
         return Origin(
+            self.array,
             tuple(indices[along.get(axis, slice(None))] for axis, indices in enumerate(self.ranges)),
             tuple(None if n is None else self.axes[n] for n in axes),
             {axis: indices[along.get(axis, slice(None))] for axis, indices in self.rolled.items()},
