@@ -1,6 +1,6 @@
 # 1382: An assignment under a mask is refused inside `map`
 
-State: open. Harm: stops. Found by the tester of the language's fixes.
+State: fixed. Harm: stops. Found by the tester of the language's fixes.
 
 ## How it showed
 
@@ -12,11 +12,12 @@ State: open. Harm: stops. Found by the tester of the language's fixes.
 
 ## Fix
 
-None yet.
+Where the value is the same all along the mask, the mask is turned into lazy indices, along which Dask does broadcast.
 
 ## Test
 
-`test_a_row_can_be_assigned_under_a_mask_of_the_data_inside_map` in `tests/unit/graph/test_indices_and_extremes.py` is expected to fail.
+`test_a_row_can_be_assigned_under_a_mask_of_the_data_inside_map` in `tests/unit/graph/test_indices_and_extremes.py`. The next test there has masks that choose all, some and none.
+Of the tester's 745 random statements, all 522 that 0.5.0 gets right are right, and so are 49 more. The other 174 are refused, as in 0.5.0.
 
 ## Cost
 
@@ -24,4 +25,4 @@ None.
 
 ## What did not work
 
-Nothing was tried.
+Turning every lazy mask into indices let `a[mask, :] += 1` through, and then failed its steps. It is refused at once, as in 0.5.0.

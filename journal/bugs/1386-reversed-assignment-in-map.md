@@ -1,6 +1,6 @@
 # 1386: An assignment inside `map` mirrors the wrong axis
 
-State: open. Harm: wrong. Found by the tester of the language's fixes.
+State: fixed. Harm: wrong. Found by the tester of the language's fixes.
 
 ## How it showed
 
@@ -12,11 +12,11 @@ Dask miscounts the axes after an integer. The fix of [873](873-numpy-calls-insid
 
 ## Fix
 
-None yet.
+Integers are also turned into slices beside a negative step.
 
 ## Test
 
-`test_an_assignment_to_a_reversed_slice_after_an_integer_is_numpys_inside_map` in `tests/unit/graph/test_indices_and_extremes.py` is expected to fail.
+`test_an_assignment_to_a_reversed_slice_after_an_integer_is_numpys_inside_map` in `tests/unit/graph/test_indices_and_extremes.py`. Of the 700 random assignments none is wrong now, and 5 are refused, as in 0.5.0.
 
 ## Cost
 
@@ -24,4 +24,4 @@ None.
 
 ## What did not work
 
-Nothing was tried.
+Nothing else was tried.

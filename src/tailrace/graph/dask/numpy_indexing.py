@@ -1,7 +1,8 @@
 """Keeps NumPy's order of axes where an analyst indexes a Dask array with a list.
 
 In `a[1, :, [3, 0]]` a slice parts the list from the integer, so NumPy puts the list's axis first. Dask leaves
-it in its place, and mixes the two orders up in an assignment or beside a new axis.
+it in its place, and mixes the two orders up in an assignment or beside a new axis. In an assignment it also
+miscounts the axes after an integer, and then reverses the wrong one.
 """
 
 import sys
@@ -26,14 +27,22 @@ def get_item(array: da.Array, key: Any) -> Any:
 
 
 def set_item(array: da.Array, key: Any, value: Any) -> None:
-    if _has_one_list(key) and np.ndim(value):
-        ndim, value = _DASKS_GET(array, key).ndim, da.asanyarray(value)
-        value = da.moveaxis(
-            value[(None,) * (ndim - value.ndim)], -ndim, _axis_to_put_first(array, key) - ndim
-        )
+    has_list = _has_one_list(key)
+    if (has_list or _has_integer_and_reversal(key)) and np.ndim(value):
+        shape, value = _DASKS_GET(array, key).shape, da.asanyarray(value)
+        value = value[(None,) * (len(shape) - value.ndim)].squeeze(tuple(range(value.ndim - len(shape))))
+        if has_list:
+            value = da.moveaxis(value, 0, _axis_to_put_first(array, key))
+        if all(own == 1 for own, length in zip(value.shape, shape, strict=True) if np.isnan(length)):
+            key = tuple(map(_as_indices, key))
         value = value[tuple(None if _is_integer(x) else x if x is ... else _ALL for x in key)]
         key = tuple(slice(x, x + 1 or None) if _is_integer(x) else x for x in key)
     _DASKS_SET(array, key, value)
+
+
+def _as_indices(item: Any) -> Any:
+    """Dask broadcasts a value along lazy indices, but not along a lazy mask."""
+    return da.flatnonzero(item) if isinstance(item, da.Array) and item.dtype == bool else item
 
 
 def _places(key: tuple[Any, ...]) -> list[int]:
@@ -48,6 +57,12 @@ def _is_integer(item: Any) -> bool:
 def _has_one_list(key: Any) -> bool:
     is_list = isinstance(key, tuple) and sum(np.ndim(key[n]) for n in _places(key)) == 1
     return is_list and _caller() not in _WRITTEN_FOR_DASK
+
+
+def _has_integer_and_reversal(key: Any) -> bool:
+    if not isinstance(key, tuple) or not all(_is_integer(key[n]) for n in _places(key)):
+        return False
+    return bool(_places(key)) and any(type(item) is slice and (item.step or 1) < 0 for item in key)
 
 
 def _axis_to_put_first(array: da.Array, key: tuple[Any, ...]) -> int:
