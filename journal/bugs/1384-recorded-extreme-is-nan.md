@@ -1,6 +1,6 @@
 # 1384: One tiny element makes a recorded profile NaN
 
-State: open. Harm: wrong. Found by the tester of the language's fixes.
+State: fixed. Harm: wrong. Found by the tester of the language's fixes.
 
 ## How it showed
 
@@ -13,16 +13,17 @@ The result is float64 on each step where any element is under 1e-38. A recording
 
 ## Fix
 
-None yet.
+`open_results` fills the rows of a wider variable into the narrower one of the same field, shape and labels (`recording/widths.py`). The values are still
+read only when they are used. The stored format is unchanged, and `value#2` is still there for programs that read it.
 
 ## Test
 
-`test_one_tiny_element_leaves_a_recorded_profile_in_its_variable` in `tests/unit/graph/test_indices_and_extremes.py` is expected to fail.
+`test_one_tiny_element_leaves_a_recorded_profile_in_its_variable` in `tests/unit/graph/test_indices_and_extremes.py`. The next test there keeps a field of another shape apart.
 
 ## Cost
 
-None.
+Such a `value` is float64, and reading it reads both variables. Plain xarray or Zarr still shows those rows in `value#2` alone.
 
 ## What did not work
 
-Nothing was tried.
+Recording in float64 from the start was rejected on paper. It doubles the size of every such recording, and does not help one that 0.5.0 began in float32.
