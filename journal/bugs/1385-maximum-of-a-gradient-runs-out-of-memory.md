@@ -1,6 +1,6 @@
 # 1385: The maximum of a gradient runs out of memory
 
-State: open. Harm: stops. Found by the tester of the language's fixes.
+State: fixed. Harm: stops. Found by the tester of the language's fixes.
 
 ## How it showed
 
@@ -14,16 +14,17 @@ The extreme reads the gradient's float64 twin, and `ranges.stencil_in_range` hol
 
 ## Fix
 
-None yet.
+The kernel works on a few lines along the gradient's axis at a time. For a block of 8 MB the temporary arrays now take 5.3 times the block, against 5.0 in float32.
+The tester's case runs at 1 GB.
 
 ## Test
 
-`test_the_maximum_of_a_gradient_of_a_quotient_takes_little_more_memory_than_in_float32` in `tests/unit/graph/test_indices_and_extremes.py` is expected to fail.
+`test_the_maximum_of_a_gradient_of_a_quotient_takes_little_more_memory_than_in_float32` in `tests/unit/graph/test_indices_and_extremes.py`. The test before it compares the values with NumPy's.
 
 ## Cost
 
-None.
+An array with one axis is a single line, so its temporary arrays are as large as before. The speed was not measured.
 
 ## What did not work
 
-Nothing was tried.
+Nothing else was tried.

@@ -20,23 +20,24 @@ def is_numpys(f, data):
     return np.array_equal(sim.values(sim["x"].map(f))[0], f(data))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1381")
 @pytest.mark.parametrize(
     ("y", "index"),
-    [(X.window(2).mean(1) * W[:, None, None], (1, 3, 6)), (X.max(1) - W[:, None], (3, 6))],
-    ids=["window", "maximum"],
+    [
+        (X.window(2).mean(1) * W[:, None, None], (1, 3, 6)),
+        (X.max(1) - W[:, None], (3, 6)),
+        ((W[:, None, None] * X).max(1).transpose(0, 2, 1), (3, 6)),
+    ],
+    ids=["window", "maximum", "transposed"],
 )
 def test_an_alerts_index_keeps_its_order_beside_a_profile_of_the_last_axis(y, index):
     assert SIM.values(alert(y, above=1))[-1].index == index
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1383")
 def test_an_alert_on_a_rolled_and_reduced_transpose_has_its_index_in_the_simulations_order():
     found = SIM.values(alert(np.roll(X.max(3).transpose(0, 2, 1), 2, 1), above=1))[-1]
     assert (found.index, found.is_global) == ((1, 3), (True, True))
 
 
-@pytest.mark.xfail(strict=True, raises=TypeError, reason="bug 1382")
 def test_a_row_can_be_assigned_under_a_mask_of_the_data_inside_map():
     def mend(a):
         a = a.copy()
@@ -46,7 +47,16 @@ def test_a_row_can_be_assigned_under_a_mask_of_the_data_inside_map():
     assert is_numpys(mend, np.array([[1.0, 2], [90, 4], [2, 6]]))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1386")
+@pytest.mark.parametrize("level", [-1, 12, 99])
+def test_a_mask_of_the_data_may_choose_all_some_or_none_of_a_middle_axis(level):
+    def mend(a):
+        a = a.copy()
+        a[:, a[0, :, -1] > level] = -a[0, 0]
+        return a
+
+    assert is_numpys(mend, np.arange(60.0).reshape(2, 5, 6))
+
+
 def test_an_assignment_to_a_reversed_slice_after_an_integer_is_numpys_inside_map():
     def mirror(a):
         a = a.copy()
@@ -56,7 +66,6 @@ def test_an_assignment_to_a_reversed_slice_after_an_integer_is_numpys_inside_map
     assert is_numpys(mirror, np.arange(12.0).reshape(2, 2, 3))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1384")
 def test_one_tiny_element_leaves_a_recorded_profile_in_its_variable(tmp_path):
     n = np.full((3, 4, 2), 3, "f4")
     n[1, -1] = 2e-38
@@ -65,7 +74,22 @@ def test_one_tiny_element_leaves_a_recorded_profile_in_its_variable(tmp_path):
     assert open_results(tmp_path)["profile"]["value"].values[:, 0].tolist() == [1, 1, 1]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1385")
+def test_a_recorded_field_is_read_whole_only_across_widths_of_floats(tmp_path):
+    rows = [np.float32([1, np.nan]), np.array([2, 1e-50]), np.zeros(3), np.float32([4, 5])]
+    record(tmp_path, Job("a", {"x": ok(rows)}))
+    found = open_results(tmp_path)["x"]["value"]
+    np.testing.assert_array_equal(found, [[1, np.nan], [2, 1e-50], [np.nan] * 2, [4, 5]])
+    assert (found[1, 1].item(), found[[3, 1], 0].values.tolist()) == (1e-50, [4, 2])
+
+
+@pytest.mark.parametrize("axis", [1, 2, 3])
+def test_a_gradient_that_is_taken_a_few_lines_at_a_time_is_numpys(axis):
+    x = np.random.default_rng(0).random((1, 50, 60, 70), "f4")
+    sim = Simulation({"x": x}, (1,))
+    found = sim.values(np.gradient(sim["x"] / 3, axis=axis).max(2))
+    np.testing.assert_array_equal(found, np.gradient(x / 3, axis=axis).max(2))
+
+
 def test_the_maximum_of_a_gradient_of_a_quotient_takes_little_more_memory_than_in_float32():
     sim = Simulation({"x": np.ones((1, 128, 128, 128), "f4")}, (1,))
 

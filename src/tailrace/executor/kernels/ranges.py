@@ -6,6 +6,8 @@ from typing import Any
 
 import numpy as np
 
+from tailrace.executor.kernels.tiles import ROW_ELEMENTS, TILE_ELEMENTS, tiles
+
 
 def in_range(function: Callable[..., Any], types: Sequence[np.dtype[Any] | None], *operands: Any) -> Any:
     """One operation on float64 arrays that stand for narrower `types`. A plain number has None."""
@@ -25,8 +27,25 @@ def in_range(function: Callable[..., Any], types: Sequence[np.dtype[Any] | None]
     return np.where(are_in_range | is_same, unless_out_of_range(narrow, wide), wide)
 
 
-def stencil_in_range(stencil: Callable[..., Any], dtype: np.dtype[Any], values: Any, *others: Any) -> Any:
-    """The same for a linear function of neighbouring `values`, which stand for this narrower type."""
+def stencil_in_range(
+    stencil: Callable[..., Any], axis: int, dtype: np.dtype[Any], values: Any, *others: Any
+) -> Any:
+    """The same for a linear function of neighbours along an axis. The `values` stand for this narrower type.
+
+    It takes a few lines along the axis at a time, since its temporaries are several times their size.
+    """
+    before, length, after = values.shape[:axis], values.shape[axis], values.shape[axis + 1 :]
+    result = None
+    for tile in tiles((*before, 1, *after), max(ROW_ELEMENTS, TILE_ELEMENTS // length), values.strides):
+        lines = (*tile[:axis], slice(None), *tile[axis + 1 :])
+        part = _lines_in_range(stencil, dtype, values[lines], *others)
+        if result is None:
+            result = np.empty_like(values, part.dtype, shape=(*before, part.shape[axis], *after))
+        result[lines] = part
+    return result
+
+
+def _lines_in_range(stencil: Callable[..., Any], dtype: np.dtype[Any], values: Any, *others: Any) -> Any:
     given = values.astype(dtype)
     narrow, wide = stencil(given, *others), stencil(values, *others)
     kept = unless_out_of_range(narrow, wide)

@@ -210,5 +210,5 @@ class Gradient(Shifting):
         wider = gather(graph, self._argument, with_axis(region, self._axis, range(start, stop)), lag)
         details: Any = (elementwise.gradient, self._axis, self._order, start, as_slice(along, start))
         if self.original and self.rounds_as_original:
-            details = (ranges.stencil_in_range, partial(*details), self.original.dtype)
+            details = (ranges.stencil_in_range, partial(*details), self._axis, self.original.dtype)
         return graph.add(CALL, details, [wider, whole(graph, self._spacing, lag)], self.nbytes(region))
