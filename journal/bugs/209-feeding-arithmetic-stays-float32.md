@@ -32,7 +32,7 @@ and now checks what [1127](1127-upgrade-drops-steps-behind-a-lagged-maximum.md) 
 ## Cost
 
 Sums of quotients take float64 arithmetic. A lag or window behind an extreme is float64 too: see [1007](1007-jobs-need-several-times-the-memory.md).
-A recording puts the float64 steps of a float32 result in a second variable.
+A recording puts the float64 steps of a float32 result in a second variable, which `open_results` merges: see [1384](1384-recorded-extreme-is-nan.md).
 
 Through `evaluate`, on a busy machine, a step of 32 MB took 27 ms for the mean of `x / 3` (22 ms in 0.5.0). A step of 8 MB took
 4 ms of CPU for the maximum of `x / 3`, as in 0.5.0, and 9 ms for that of a rolled product (5 ms).
