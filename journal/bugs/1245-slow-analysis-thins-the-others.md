@@ -12,7 +12,7 @@ The slow analysis' latest states had to stay, but the others' beside them could 
 
 ## Fix
 
-The checkpoints that have a running analysis' latest states stay whole. One that lacks the state of an analysis which has passed it goes before any whole one, and does not count for the spread. The tester's case now keeps 10, 50, 100, 160 and 210 to 250.
+The checkpoints that have a running analysis' latest states stay whole. The gap that a checkpoint would leave is judged for each analysis, and the longest counts. So one that lacks a state goes before the whole ones beside it.
 
 ## Test
 
@@ -24,4 +24,5 @@ Where the room is too small even for those, the directory exceeds it by the othe
 
 ## What did not work
 
+Dropping every checkpoint that lacks a state first caused [1405](1405-thinning-empties-a-stretch.md).
 Keeping every checkpoint that a slow analysis has yet to reach was rejected on paper. Beside one that hangs, the directory would grow without limit.

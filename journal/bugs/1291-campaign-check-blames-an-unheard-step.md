@@ -13,7 +13,7 @@ It said that the steps between were left out, and its lags warmed up again. The 
 
 ## Fix
 
-The check notes the steps that no result covers. For a restart just after one, it allows that remark, and expects the lags to warm up again. Every value must still be exact.
+The check notes a killed run's last steps that no result covers, and asserts that no rank had heard `accepted` for them. For a restart just after one, it allows that remark, and expects the lags to warm up again. Every value must still be exact.
 
 ## Test
 
@@ -26,3 +26,4 @@ None.
 ## What did not work
 
 Allowing the remark alone was not enough, since the model of the lags then disagreed.
+The first version took any step after the last result for such a step, and let two analyses go on from any older state after it. A reader of the test changes found that too loose.

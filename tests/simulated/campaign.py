@@ -194,7 +194,7 @@ class Run:
         """The simulation's time is `clock` more than the step's number."""
         self.clock = clock
         self.world, self.period_s, self.position, self.stop = world, period_s, first_step, None
-        self.weights, self.checkpoints, self.nodes = {}, [], []
+        self.weights, self.checkpoints, self.nodes, self.receipts = {}, [], [], {}
         self._edges = [0, *sorted(world.rng.sample(range(1, LENGTH), world.rng.choice([0, 1, 2, 4]))), LENGTH]
         for rank, (start, stop) in enumerate(pairwise(self._edges)):
             blocks = {"x": tailrace.Block((LENGTH,), (start,), (stop - start,), "int64")}
@@ -213,7 +213,8 @@ class Run:
         if checkpoint := (step + 1) % CHECKPOINT_EVERY == 0:
             self.checkpoints.append(step + 1)
         for rank, node in enumerate(self.nodes):
-            _, reservation = node.machine.begin(checkpoint)
+            receipt, reservation = node.machine.begin(checkpoint)
+            self.receipts.setdefault(step, []).append(receipt)
             if reservation:
                 arrays = {"x": weight * PLACES[self._edges[rank] : self._edges[rank + 1]]}
                 piece = reservation.cut.copy(arrays, reservation.piece, step, rank)
@@ -312,7 +313,7 @@ class Campaign:
         assert world.run(300, lambda: self.cluster.is_repaired() and not self._unfinished()), (
             f"{name} never ended"
         )
-        self._check(run, first_step, counted)
+        self._check(run, first_step, counted, killed)
         if disturbed:
             self.save()
         return run, killed
@@ -347,7 +348,7 @@ class Campaign:
             self.world.run(0.5)
             assert self.world.run(300, self.cluster.is_repaired), "the cluster was never repaired"
 
-    def _check(self, run, first_step, counted):
+    def _check(self, run, first_step, counted, killed):
         errors = [attempt.error for each in self.placement.campaigns for attempt in each.attempts]
         assert not any(errors), errors
         jobs = [job for job in self.placement.jobs if job.run == self.placement.run]
@@ -378,17 +379,19 @@ class Campaign:
                         value = expected_across(gaps, name, weights, self.editions[job.campaign])
                         assert got.value == value, (name, got, note)
                         assert reader.since[got.step] == min(weights), (name, got, note)
-        if counted is self.counted:  # The last analysis asks for every step.
-            self.unheard.update(range(steps[-1] + 1, run.position))
+        if counted is self.counted and killed:  # The last analysis asks for every step.
+            for step in range(steps[-1] + 1, run.position):
+                assert all(each.status != "accepted" for each in run.receipts[step]), f"{step} has no result"
+                self.unheard.add(step)
 
     def _held_before(self, name, got, states, note, gaps):
         """The weights in the state that a step starts from. Only an edit may drop some, and must say so."""
         is_first_value = name == "lagged" and len(states) == LAG  # It remarks on how its warm-up began.
         is_after_gap = any(f"none after step {gap - 1}:" in got.reason for gap in gaps)
-        if not got.reason or is_first_value or (is_after_gap and name not in ("sliced", "changed")):
-            return states[max(states)] if states else {}
         was_edited = name in ("sliced", "changed") and len(set(self.editions.values())) > 1
-        assert was_edited or not states or is_after_gap, (name, got, note)
+        if not got.reason or is_first_value or (is_after_gap and not was_edited):
+            return states[max(states)] if states else {}
+        assert was_edited or not states, (name, got, note)
         state_version = re.search(r"state after step (\d+), since", got.reason)
         return states[int(state_version[1])] if state_version else {}
 

@@ -48,12 +48,15 @@ def to_keep(history: History, lines: Set[int], room_bytes: int | None) -> list[S
     # A restart needs the other analyses' states beside a slow one's latest.
     latest_places = {(each.step, each.run) for each in fixed if each.line in lines}
     fixed.update(each for each in states if (each.step, each.run) in latest_places and survives(each))
-    partial = _partial_places([each for each in states if each.line in lines and survives(each)], places)
+    # The place that a slow analysis comes to next goes last, or its latest state would stand alone.
+    fronts = {each.line: each.step for each in sorted(fixed, key=lambda s: s.step) if each.line in lines}
+    ahead = [place for place, own in places.items() if any(map(survives, own))]
+    awaited = {p for front in fronts.values() for p in [p for p in ahead if p[0] > front][:1]}
     gone: set[Snapshot] = set()
     while not _fits(places, room_bytes) and (spare := [p for p in places if not fixed.issuperset(places[p])]):
-        useless = [place for place in spare if not any(map(survives, places[place]))]
-        useless += [place for place in spare if place in partial]
-        place = useless[0] if useless else _least_missed(spare, [p for p in places if p not in partial])
+        superseded = [place for place in spare if not any(map(survives, places[place]))]
+        spare = [place for place in spare if place not in awaited] or spare
+        place = superseded[0] if superseded else _least_missed(spare, places)
         gone |= set(places[place]) - fixed
         places[place] = [each for each in places[place] if each in fixed]
         if not places[place]:
@@ -102,19 +105,6 @@ def _latest(states: Iterable[Snapshot]) -> set[Snapshot]:
     return {each for own in by_line.values() for each in snapshots.furthest(own, KEPT_CHECKPOINTS)}
 
 
-def _partial_places(states: list[Snapshot], places: dict[_Place, list[Snapshot]]) -> set[_Place]:
-    """The places that lack the state of an analysis which has passed them, and so serve no restart whole."""
-    steps: dict[int, list[int]] = defaultdict(list)
-    for state in states:
-        steps[state.line].append(state.step)
-    return {
-        (step, run)
-        for line, own in steps.items()
-        for step, run in places
-        if min(own) < step < max(own) and step not in own
-    }
-
-
 def _fits(places: dict[_Place, list[Snapshot]], room_bytes: int | None) -> bool:
     size_bytes = sum({each.id: each.size_bytes for own in places.values() for each in own}.values())
     if room_bytes is None:
@@ -122,10 +112,17 @@ def _fits(places: dict[_Place, list[Snapshot]], room_bytes: int | None) -> bool:
     return size_bytes <= room_bytes
 
 
-def _least_missed(spare: list[_Place], ascending: list[_Place]) -> _Place:
-    """The place that leaves the shortest stretch of steps without a state. The oldest goes last."""
-    gaps = {
-        place: after[0] - before[0]
-        for before, place, after in zip(ascending, ascending[1:], ascending[2:], strict=False)
-    }
+def _least_missed(spare: list[_Place], places: dict[_Place, list[Snapshot]]) -> _Place:
+    """The place whose loss leaves the shortest stretch of steps without a state. The oldest goes last.
+
+    That is judged for each analysis, since one may lack states where the others have them.
+    """
+    by_line: dict[int, list[_Place]] = defaultdict(list)
+    for place, states in places.items():
+        for line in {each.line for each in states}:
+            by_line[line].append(place)
+    gaps: dict[_Place, int] = {}
+    for own in by_line.values():
+        for before, place, after in zip(own, own[1:], own[2:], strict=False):
+            gaps[place] = max(gaps.get(place, 0), after[0] - before[0])
     return min((place for place in spare if place in gaps), key=gaps.__getitem__, default=spare[0])

@@ -235,6 +235,15 @@ def test_no_state_goes_while_it_is_not_known_which_run_the_latest_follows():
     assert retention.to_keep(History(segments, states), {1}, 1) == states
 
 
+def test_the_checkpoints_stay_even_where_one_analysis_has_none():
+    kept = []
+    for step in range(10, 1001, 10):
+        other = [] if 100 < step < 700 else [replace(saved("a", step, line=2), analysis="y", pipeline=1)]
+        states = [*kept, saved("a", step), *other]
+        kept = retention.to_keep(History([Segment("a", 0, step)], states), {1, 2}, 20_000)
+    assert max(np.diff([0, *(each.step for each in kept if each.line == 1)])) <= 2.5 * 1000 / 10
+
+
 def timed_states(run, steps, shift=0):
     return [replace(saved(run, step), times=snapshots.Times(0, step - 1 + shift)) for step in steps]
 

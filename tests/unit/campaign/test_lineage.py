@@ -190,3 +190,10 @@ def test_the_times_of_a_run_without_a_job_choose_whom_it_follows():
 def test_a_run_that_is_read_from_a_directory_before_its_first_time_has_its_rivals_again():
     runs = [timed("a", 0, range(10), (10,)), timed("b", 0, range(10, 20), (10,)), Segment("c", 10, 10, "a")]
     assert restarted(History(runs), 10).segments[-1].rivals == ("b",)
+
+
+def test_a_rollback_is_believed_though_the_time_step_had_collapsed_just_after_its_checkpoint():
+    abandoned = timed("a", 0, [min(step, 29) + 1e-6 * max(0, step - 29) for step in range(40)], (30, 40))
+    runs = [abandoned, timed("b", 30, range(30, 40), (40,), follows="a")]
+    latest = restarted(History(runs), 40).segments[-1]
+    assert (latest.follows, latest.rivals) == ("b", ())

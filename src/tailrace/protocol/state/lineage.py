@@ -309,7 +309,10 @@ def _fits_better(history: History, segment: Segment, run: str, step: int) -> boo
     """
     own = _moments(history, segment)
     first, pace = own[0], _time_step(own)
-    as_given = _clock_error(_moments_of(history, segment.follows), segment.first_step, first, pace)
+    followed = _moments_of(history, segment.follows)
+    # What a rollback abandons may have had another pace, so the clock may also go on at the run's own.
+    last_kept = [each for each in followed if each.step < segment.first_step][-1:]
+    as_given = min(_clock_error(each, segment.first_step, first, pace) for each in (followed, last_kept))
     renumbered = Moment(first.step - segment.first_step + step, first.time)
     return as_given - _clock_error(_moments_of(history, run), step, renumbered, pace) > pace / 2
 
