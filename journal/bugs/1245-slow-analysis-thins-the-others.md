@@ -13,6 +13,7 @@ The slow analysis' latest states had to stay, but the others' beside them could 
 ## Fix
 
 The checkpoints that have a running analysis' latest states stay whole. The gap that a checkpoint would leave is judged for each analysis, and the longest counts. So one that lacks a state goes before the whole ones beside it.
+In the tester's case, with room for ten, the widest gap was 145 steps. In three runs it is now 50, 70 and 70, where the case asks for 60, and 50 without the slow analysis. That one's latest checkpoints take some of the room.
 
 ## Test
 

@@ -24,5 +24,5 @@ None that was measured.
 
 ## What did not work
 
-The gaps alone failed 1245's test: the checkpoints that a slow analysis had yet to reach went, so its latest states stood alone. The next one before it now goes last.
-Sparing the next two left too little of a room for ten, and a gap of 80 steps in 1245's case.
+The gaps alone failed 1245's test: the checkpoints that a slow analysis had yet to reach went, so its latest states stood alone. The next one before it now goes last, unless the latest states take a third of the places.
+Sparing one or two in any room left gaps of 70 to 90 steps in 1245's case, whose room is for ten.

@@ -55,7 +55,8 @@ def to_keep(history: History, lines: Set[int], room_bytes: int | None) -> list[S
     gone: set[Snapshot] = set()
     while not _fits(places, room_bytes) and (spare := [p for p in places if not fixed.issuperset(places[p])]):
         superseded = [place for place in spare if not any(map(survives, places[place]))]
-        spare = [place for place in spare if place not in awaited] or spare
+        if 3 * len(spare) > 2 * len(places):  # In a tighter room the older checkpoints need that place more.
+            spare = [place for place in spare if place not in awaited] or spare
         place = superseded[0] if superseded else _least_missed(spare, places)
         gone |= set(places[place]) - fixed
         places[place] = [each for each in places[place] if each in fixed]
