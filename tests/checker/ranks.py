@@ -125,7 +125,8 @@ class Ranks:
             timing = watch.took_s, watch.started_at, watch.queued_s, watch.fresh_pages
             for name in arrays.keys() - ({"phi"} if self._lend else set()):
                 arrays[name].fill(SCRIBBLE)
-            made.append((rank, Put(receipt.step, label, status, status, receipt.nbytes, *timing), receipt))
+            put = Put(receipt.step, label, status, status, receipt.distinct_bytes, *timing)
+            made.append((rank, put, receipt))
         self._log.write(Puts([(rank, put) for rank, put, _ in made]))
         self._receipts += made
         self._pending += made
@@ -145,7 +146,7 @@ class Ranks:
             if (status := receipt.status) != put.final:
                 # A verdict that follows another verdict is shown to the judge as a broken receipt.
                 put.returned = put.returned if put.final == "pending" else put.final
-                put.final, put.nbytes = status, receipt.nbytes
+                put.final, put.nbytes = status, receipt.distinct_bytes
                 changed.append((rank, put))
         if changed:
             self._log.write(Puts(changed))

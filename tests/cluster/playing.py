@@ -37,7 +37,7 @@ class Ranks:
             for receipt in receipts:
                 receipt.wait(60)
             assert {receipt.status for receipt in receipts} == {"accepted" if admitted else "skipped"}
-            sent.append(sum(receipt.nbytes for receipt in receipts))
+            sent.append(sum(receipt.distinct_bytes for receipt in receipts))
         self.step += steps
         return sent
 

@@ -20,13 +20,15 @@ def limit_s(timeout: float | None) -> float | None:
 class Receipt:
     """One step on one rank. A pending status turns into the step's verdict in the background."""
 
-    __slots__ = ("_settled", "hurry", "nbytes", "status", "step")
+    __slots__ = ("_settled", "distinct_bytes", "hurry", "nbytes", "status", "step")
 
-    def __init__(self, step: int, status: PutStatus, nbytes: int = 0) -> None:
+    def __init__(self, step: int, status: PutStatus, nbytes: int = 0, distinct_bytes: int = 0) -> None:
         self.step = step
         self.status = status
         self.nbytes = nbytes
-        """The contracted bytes, counted once. 0 once the step is known to be skipped."""
+        """The bytes of elements and summaries that the step sends. 0 once it is known to be skipped."""
+        self.distinct_bytes = distinct_bytes
+        """The same without the second copies that some pipelines get, so just what the contracts ask for."""
         self.hurry: Callable[[int], None] | None = None
         """Asks for the quickest way to the step's verdict, which costs a second transfer."""
         self._settled = threading.Lock()  # Held while pending: far cheaper than an Event.
@@ -44,7 +46,7 @@ class Receipt:
 
     def settle(self, status: PutStatus) -> None:
         if status == "skipped":
-            self.nbytes = 0
+            self.nbytes = self.distinct_bytes = 0
         self.status, self.hurry = status, None
         self._settled.release()
 

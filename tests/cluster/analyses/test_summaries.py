@@ -1,6 +1,7 @@
 """Ranks that send summaries and narrower floats, on a cluster of real processes."""
 
 import numpy as np
+import pytest
 from numpy.testing import assert_array_equal
 
 import tailrace
@@ -59,3 +60,12 @@ def test_put_makes_no_pass_over_a_lent_block_for_a_summary(cluster, client, monk
     alerts = published(job)["alert"]
     assert len(alerts) == len(PHI)
     assert_alerts(alerts, PHI[:, :30], 3)
+
+
+@pytest.mark.xfail(strict=True, reason="bug 522")
+def test_a_contract_counts_a_lagging_analysis_own_copy(cluster, client):
+    with run(cluster, {"phi": PHI}, {"phi": ([7, 30], 2)}) as ranks:
+        x = client.array("phi")
+        job = client.submit({"sum": x.sum(axis=ALL), "change": (x - x.lag(3))[:, :7].sum(axis=ALL)})
+        ranks.put(1)
+        assert sum(bridge.statistics().sent_bytes for bridge in ranks.bridges) == job.contract.nbytes

@@ -63,7 +63,7 @@ def play(bridges, make=lambda bridge, arrays: arrays):
         for receipt in receipts:
             receipt.wait(60)
             assert receipt.status == "accepted"
-    return sum(receipt.nbytes for receipt in receipts)
+    return sum(receipt.distinct_bytes for receipt in receipts)
 
 
 def in_buffers(bridge, arrays):

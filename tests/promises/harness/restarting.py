@@ -107,7 +107,7 @@ def play(address: str, log: Path, plan: Plan, process: int) -> None:
 
     def log_verdicts() -> None:
         for told, receipt in pending:
-            told.status, told.nbytes = receipt.status, receipt.nbytes
+            told.status, told.nbytes = receipt.status, receipt.distinct_bytes
         write([told for told, _ in pending if told.status != "pending"])
         pending[:] = [entry for entry in pending if entry[0].status == "pending"]
 

@@ -174,11 +174,10 @@ def test_a_pipeline_that_is_crowded_out_of_sharing_still_gets_each_element_once(
         assert_each_gets_its_own_once(terms)
 
 
-@pytest.mark.xfail(strict=True, reason="bug 522")
 def test_nbytes_counts_a_lagging_pipelines_own_copy():
     half = Read("x", ((0, SIDE // 2, 1), (0, SIDE, 1)))
     cut = RankContract([term(1, [WHOLE]), term(2, [half], depth=3)], BLOCKS).largest
-    assert cut.nbytes == cut.bulk_bytes
+    assert cut.nbytes == cut.bulk_bytes == 1.5 * cut.distinct_bytes
 
 
 def test_pipelines_that_read_the_same_boxes_share_them_however_many_there_are():

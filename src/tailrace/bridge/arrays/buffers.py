@@ -107,7 +107,8 @@ class Buffers:
         else:
             self.deferred_task = self.deferred_task or self._grow
             return False
-        entry = OutboxEntry(Receipt(step, "pending", cut.nbytes), takes_slot=cut.bulk_bytes > 0)
+        receipt = Receipt(step, "pending", cut.nbytes, cut.distinct_bytes)
+        entry = OutboxEntry(receipt, takes_slot=cut.bulk_bytes > 0)
         self.reserved[step] = Reservation(cut, piece, withheld, entry)
         return True
 

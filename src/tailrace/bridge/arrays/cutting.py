@@ -57,7 +57,9 @@ class Cut:
         blocks = first_blocks(declared)
         reads = [read for tile in divided for read in tile.reads]
         self.arrays = {read.array for read in reads}
-        self.nbytes = tiles.read_bytes(tiles.counted_once(divided), blocks)
+        self.nbytes = tiles.read_bytes(reads, blocks)
+        """The bytes of all the tiles' elements and summaries."""
+        self.distinct_bytes = tiles.read_bytes(tiles.counted_once(divided), blocks)
         """The contracted bytes, each counted once."""
         self.bulk_bytes = tiles.read_bytes([read for read in reads if not read.summary], blocks)
         """The bytes of elements, with the separate copies that some pipelines get. Summaries do not count."""
