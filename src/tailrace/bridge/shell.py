@@ -72,6 +72,8 @@ class RankShell(Shell[Rank]):
         self._last_put = (0, -inf)
         """The latest step that had something to send, and when its put began."""
         self._catch_ups_asked = self._catch_ups_done = 0
+        self._turn_ended_at = -inf
+        """When `finish_failover` last returned."""
         self._log, self._last_error = logs.in_background(logger), ""
         self._waiting = Waiting("Tailrace's bridge", self._log)
 
@@ -119,9 +121,21 @@ class RankShell(Shell[Rank]):
         )
 
     def finish_failover(self, timeout_s: float) -> None:
-        """Prolongs `catch_up` while the rank is connecting to new holders, which would take another step."""
-        if self.machine.is_reaching_holders:
-            self.wait(lambda: not self.machine.is_reaching_holders, timeout_s)
+        """Prolongs `catch_up` while the rank is connecting to new holders, which would take another step.
+
+        That includes a handshake from an earlier put, if the holder has been heard since.
+        """
+
+        def is_done() -> bool:
+            to_holders = (
+                each for link, each in self.connections.copy().items() if link not in self._unproven
+            )
+            is_shaking = any(not each.proven and each.greeted_at > self._turn_ended_at for each in to_holders)
+            return not (is_shaking or self.machine.is_reaching_holders)
+
+        if not is_done():
+            self.wait(is_done, timeout_s)
+        self._turn_ended_at = perf_counter()
 
     def wait(self, until: Callable[[], bool], timeout: float | None) -> None:
         with self._changed:

@@ -12,6 +12,8 @@ from collections import deque
 from collections.abc import Sequence
 from dataclasses import dataclass
 from itertools import accumulate
+from math import inf
+from time import perf_counter
 from typing import Protocol, cast
 
 from tailrace.errors import ClusterError
@@ -70,6 +72,8 @@ class Connection(asyncio.BufferedProtocol):
         """Set by every byte from a proven peer, for the owner to clear."""
         self.proven = False
         """Whether the handshake has passed."""
+        self.greeted_at = -inf
+        """When the latest bytes of the handshake were read, by `perf_counter`."""
         self.traffic = Traffic()
         self.fillers: Fillers | None = None
         """Set it to have large payloads received in threads."""
@@ -233,6 +237,8 @@ class Connection(asyncio.BufferedProtocol):
     def _count(self, size_bytes: int) -> None:
         """Notes bytes that have come. Whoever reads the socket calls it: the event loop, or else a thread."""
         self.heard = self.proven
+        if not self.proven:
+            self.greeted_at = perf_counter()
         self.traffic.bytes_in += size_bytes
 
     def _digest(self, size_bytes: int) -> None:

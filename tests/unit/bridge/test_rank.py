@@ -2,6 +2,7 @@
 
 import os
 import weakref
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
@@ -10,6 +11,7 @@ from msgspec.structs import replace
 from tailrace.bridge.arrays.arguments import PutArguments
 from tailrace.bridge.arrays.buffers import Buffers, Promise
 from tailrace.bridge.run import run_session
+from tailrace.bridge.shell import RankShell
 from tailrace.bridge.state_machine import Rank
 from tailrace.net.system import pages
 from tailrace.protocol.arrays.declaration import Block
@@ -575,6 +577,37 @@ def test_a_turn_waits_for_a_handshake_that_was_given_up_but_not_again_for_a_sile
     rank.lose(dial.link, ending)
     rank.prepare_for_pause()
     assert rank.is_reaching_holders == waits
+
+
+def dial_slowly(driven):
+    """Returns a new primary's link, whose handshake has outlasted the rank's wait."""
+    driven.hear("spare", m.Route(2, ["new", "spare"]))
+    (dial,) = (action for action in driven.rank.flush(0.0) if isinstance(action, Dial))
+    driven.tick(TIMEOUTS.retry)
+    assert not driven.rank.is_reaching_holders
+    return dial.link
+
+
+def test_a_turn_waits_again_once_a_slow_handshake_has_passed(driven):
+    driven.rank.opened(dial_slowly(driven))
+    assert driven.rank.is_reaching_holders
+
+
+def test_a_holder_that_has_given_a_slow_handshake_up_is_dialled_in_the_same_turn_but_only_once(driven):
+    rank = driven.rank
+    rank.lose(dial_slowly(driven), Ending.CLOSED)
+    (dial,) = (action for action in rank.flush(0.0) if isinstance(action, Dial))
+    assert rank.is_reaching_holders
+    rank.lose(dial.link, Ending.CLOSED)
+    assert not any(isinstance(action, Dial) for action in rank.flush(0.0))
+
+
+@pytest.mark.parametrize(("greeted_at", "waits"), [(1.0, False), (3.0, True)])
+def test_a_turn_waits_for_an_earlier_handshake_only_if_it_has_moved_on(driven, greeted_at, waits):
+    shell = Mock(machine=driven.rank, _unproven=set(), _turn_ended_at=2.0)
+    shell.connections = {dial_slowly(driven): Mock(proven=False, greeted_at=greeted_at)}
+    RankShell.finish_failover(shell, 0.15)
+    assert shell.wait.called == waits
 
 
 def test_a_turn_waits_for_the_assignment_of_a_primary_that_needs_no_dial(driven):

@@ -38,7 +38,7 @@ class Links:
         self._awaits_answer = False
         """Whether the primary has yet to say which of the offered copies it wants."""
         self._asked_at = 0
-        """The tick of the latest dial, offer or change of primary."""
+        """The tick of the latest dial, opening, offer or change of primary."""
         self._disconnected = False
         """The control link to the primary has broken, and no other has taken its place."""
         self._refusing: set[str] = set()
@@ -140,6 +140,7 @@ class Links:
                 self.halted_ticks = 0
 
     def opened(self, link: Link) -> None:
+        self._asked_at = self._machine.ticks  # What was sent on the link leaves only now.
         if link == self.bulk:
             self._bulk_is_open = True
         elif control_link := self._control_links.get(link):
@@ -160,7 +161,9 @@ class Links:
             self._unanswering.add(control_link.address)
         elif control_link:
             self._unanswering.discard(control_link.address)
-        if was_open:  # The next heartbeat may be minutes away, for a solver that holds the GIL.
+        # The next heartbeat may be minutes away, for a solver that holds the GIL. Its holders also give up a
+        # handshake that spans a long step. One that hangs up at once is not dialled again in the same tick.
+        if was_open or (ending is Ending.CLOSED and self._machine.ticks > self._asked_at):
             self.dial_missing()
 
     def watch(self, end_marker: list[m.Copy]) -> None:
