@@ -18,7 +18,7 @@ from tailrace.bridge.arrays.cutting import Arrays, Orders
 from tailrace.bridge.state_machine import Rank
 from tailrace.bridge.timing import StarvationDetector
 from tailrace.net import logs, loops
-from tailrace.net.connection import Connection
+from tailrace.net.connection import REJECTED, Connection
 from tailrace.net.shell import Shell
 from tailrace.net.waiting import Waiting, logger
 from tailrace.protocol.state_machine import TICK_S, Ending, Link, Message, Payload
@@ -73,7 +73,8 @@ class RankShell(Shell[Rank]):
         """The latest step that had something to send, and when its put began."""
         self._catch_ups_asked = self._catch_ups_done = 0
         self._turn_ended_at = -inf
-        """When `finish_failover` last returned."""
+        self._earlier_links = NO_LINKS
+        """When `finish_failover` last returned, and the links that the rank then had."""
         self._log, self._last_error = logs.in_background(logger), ""
         self._waiting = Waiting("Tailrace's bridge", self._log)
 
@@ -135,7 +136,7 @@ class RankShell(Shell[Rank]):
 
         if not is_done():
             self.wait(is_done, timeout_s)
-        self._turn_ended_at = perf_counter()
+        self._turn_ended_at, self._earlier_links = perf_counter(), frozenset(self.connections)
 
     def wait(self, until: Callable[[], bool], timeout: float | None) -> None:
         with self._changed:
@@ -158,6 +159,8 @@ class RankShell(Shell[Rank]):
 
     def lost(self, link: Link, reason: str, ending: Ending) -> None:
         self._end_rest()
+        if reason == REJECTED and link in self._earlier_links:  # The peer is alive, and has tired of waiting.
+            ending = Ending.CLOSED
         super().lost(link, reason, ending)
 
     def schedule_tick(self) -> None:

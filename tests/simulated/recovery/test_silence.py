@@ -39,6 +39,12 @@ def test_results_resume_with_the_next_put_of_ranks_that_run_only_inside_it(rank)
     assert {got.status for got in story.results} == {"ok"}
 
 
+@pytest.mark.xfail(strict=True, reason="bug 128")
+def test_results_resume_with_the_next_put_though_it_ends_before_the_holders_answer(monkeypatch):
+    monkeypatch.setattr("tests.simulated.users.TURN_ROUNDS", 0)
+    test_results_resume_with_the_next_put_of_ranks_that_run_only_inside_it(0)
+
+
 @pytest.mark.parametrize("beside", range(4))
 def test_a_scheduler_on_the_small_side_of_a_long_cut_gives_nothing_up(beside):
     story = Story(workers=4, analysis="chunked")

@@ -1,7 +1,9 @@
 """A rank's state machine: events in and actions out, in orders that real processes meet only now and then."""
 
 import os
+import threading
 import weakref
+from math import inf
 from unittest.mock import Mock
 
 import numpy as np
@@ -13,6 +15,8 @@ from tailrace.bridge.arrays.buffers import Buffers, Promise
 from tailrace.bridge.run import run_session
 from tailrace.bridge.shell import RankShell
 from tailrace.bridge.state_machine import Rank
+from tailrace.net import loops
+from tailrace.net.connection import REJECTED
 from tailrace.net.system import pages
 from tailrace.protocol.arrays.declaration import Block
 from tailrace.protocol.arrays.summaries import LEVELS, SummarySpec
@@ -608,6 +612,24 @@ def test_a_turn_waits_for_an_earlier_handshake_only_if_it_has_moved_on(driven, g
     shell.connections = {dial_slowly(driven): Mock(proven=False, greeted_at=greeted_at)}
     RankShell.finish_failover(shell, 0.15)
     assert shell.wait.called == waits
+
+
+@pytest.mark.parametrize("spans_a_step", [False, True])
+def test_a_handshake_that_is_given_up_between_two_puts_is_no_sign_of_a_silent_holder(driven, spans_a_step):
+    link = dial_slowly(driven)
+
+    async def hang_up():
+        shell = RankShell(driven.rank, "tcp://127.0.0.1:1", threading.RLock())
+        shell.flush_soon = lambda: None
+        shell.connections[link] = Mock(proven=False, greeted_at=-inf)
+        if spans_a_step:
+            shell.finish_failover(0)
+        shell.lost(link, REJECTED, Ending.UNKNOWN)
+        os.close(shell._alarm)
+        os.close(shell._rest_alarm)
+
+    loops.call(hang_up())
+    assert driven.rank.is_reaching_holders == spans_a_step
 
 
 def test_a_turn_waits_for_the_assignment_of_a_primary_that_needs_no_dial(driven):
