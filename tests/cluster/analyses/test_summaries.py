@@ -64,8 +64,8 @@ def test_put_makes_no_pass_over_a_lent_block_for_a_summary(cluster, client, monk
 
 @pytest.mark.xfail(strict=True, reason="bug 522")
 def test_a_contract_counts_a_lagging_analysis_own_copy(cluster, client):
-    with run(cluster, {"phi": PHI}, {"phi": ([7, 30], 2)}) as ranks:
+    with run(cluster, {"phi": np.ones((1, 1000, 500, 2))}, {"phi": (1, 1)}) as ranks:
         x = client.array("phi")
-        job = client.submit({"sum": x.sum(axis=ALL), "change": (x - x.lag(3))[:, :7].sum(axis=ALL)})
+        job = client.submit({"sum": x.sum(axis=ALL), "change": (x - x.lag(3))[:, :500].sum(axis=ALL)})
         ranks.put(1)
         assert sum(bridge.statistics().sent_bytes for bridge in ranks.bridges) == job.contract.nbytes
