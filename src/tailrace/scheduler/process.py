@@ -17,7 +17,7 @@ from tailrace.net.contact import Contact
 from tailrace.net.shell import Shell
 from tailrace.net.system import hosts
 from tailrace.protocol.state_machine import SCHEDULER, TICK_S, Ending, Link, Message, Payload
-from tailrace.protocol.wire.messages import Counted, Join, Wait
+from tailrace.protocol.wire.messages import Counted, Join, Seal, Wait
 from tailrace.scheduler import history, succession
 from tailrace.scheduler.audit import AuditLog
 from tailrace.scheduler.recovery.takeover import Predecessor
@@ -60,7 +60,7 @@ def serve(
         if contact_file:
             own = replace(own, path=str(contact_file.parent.resolve() / contact_file.name))
             machine.ended_clusters = history.add(own, found_no_file=begins_empty)
-        shell = _SchedulerShell(machine, token, file_limit)
+        shell = _SchedulerShell(machine, own, file_limit)
         # Those who have no contact file cannot know its name.
         shell.names = [own.name, own.address, SCHEDULER]
         shell.start()
@@ -84,9 +84,9 @@ def serve(
 
 
 class _SchedulerShell(Shell[Scheduler]):
-    def __init__(self, machine: Scheduler, token: str, file_limit: int) -> None:
-        super().__init__(machine, token=token)
-        self._file_limit = file_limit
+    def __init__(self, machine: Scheduler, own: Contact, file_limit: int) -> None:
+        super().__init__(machine, token=own.token)
+        self._own, self._file_limit = own, file_limit
         self._traffic = Traffic()
         self._audit = AuditLog(machine)
         self._said = ""
@@ -116,6 +116,8 @@ class _SchedulerShell(Shell[Scheduler]):
     def send(self, link: Link, to: Connection, message: Message, payload: Payload) -> None:
         if isinstance(message, Counted):
             message = replace(message, statistics=replace(message.statistics, **vars(self._traffic)))
+        elif isinstance(message, Seal):
+            message = replace(message, contact_file=self._own.path, first_epoch=self._own.epoch)
         self._audit.sent(link, message)
         to.send(message, payload)
 

@@ -38,6 +38,7 @@ from tailrace.protocol.wire.messages import (
     Dismissed,
     Padding,
     Register,
+    Seal,
     ShardCopy,
     StateCopy,
     Stuck,
@@ -114,16 +115,15 @@ def serve(
             shell.accept, sock=listener, backlog=loops.BACKLOG
         )
         logger.info("listening at %s", own)
-        notes = Notes(scheduler, member)
-        noting = asyncio.create_task(shell.exchange_notes(notes))
+        if "://" not in scheduler:
+            shell.exchange_notes_beside(scheduler)
         stopping: asyncio.Future[bool] = asyncio.create_task(stop.wait())
         await asyncio.wait([stopping, shell.cluster_ended], return_when=asyncio.FIRST_COMPLETED)
         stopping.cancel()
         failure = await shell.hand_over(stop) if stop.is_set() else ""
         server.close()
         shell.stop()
-        noting.cancel()
-        await notes.withdraw()
+        await shell.withdraw_notes()
         if error := shell.machine.refusal or failure:
             raise ClusterError(error)
 
@@ -168,6 +168,10 @@ class _StoreShell(Shell[Store]):
         """Why the scheduler last could not take this worker on."""
         self._executor_bytes = 0
         """The memory of all the executors, as last measured."""
+        self._noting: dict[str, tuple[Notes, asyncio.Task[None]]] = {}
+        """By contact file. Each has its own task, so that a stalled folder does not hold up another."""
+        self._first_epoch = 0
+        """That of the latest scheduler to seal this worker. An address that is no file does not give it."""
 
     @property
     def _limit_bytes(self) -> int:
@@ -183,18 +187,30 @@ class _StoreShell(Shell[Store]):
         """Idle buffers are given back above this, so that they never take memory that executors are using."""
         return min(self._shares.data_bytes, self._shares.common_bytes - self._executor_bytes)
 
-    async def exchange_notes(self, notes: Notes) -> None:
+    def exchange_notes_beside(self, contact_file: str) -> None:
+        if contact_file and contact_file not in self._noting:
+            notes = Notes(contact_file, self.machine.member)
+            self._noting[contact_file] = notes, asyncio.create_task(self._exchange_notes(notes))
+
+    async def withdraw_notes(self) -> None:
+        for _, task in self._noting.values():
+            task.cancel()
+        await asyncio.gather(*(notes.withdraw() for notes, _ in self._noting.values()))
+
+    async def _exchange_notes(self, notes: Notes) -> None:
         """While the scheduler is away, a new worker leaves a note, and a leaving one looks for such notes."""
         store = self.machine
-        while "://" not in self._scheduler:
+        while True:
             await asyncio.sleep(TIMEOUTS.beat * TICK_S)
             if store.view.epoch:
                 await notes.withdraw()
             if (known := self._locator.known) and store.departure.lacks_scheduler:
+                self.exchange_notes_beside(known.path)
+                epoch = known.epoch or self._first_epoch
                 if not store.view.epoch:
-                    await notes.post(known.epoch)
+                    await notes.post(epoch)
                 elif store.leaving:
-                    store.departure.hear_of(await notes.read(known.epoch))
+                    store.departure.hear_of(await notes.read(epoch))
 
     async def hand_over(self, stop: asyncio.Event) -> str:
         """Waits until the store may leave, or `stop` is set again. Returns what went wrong, if anything."""
@@ -244,6 +260,9 @@ class _StoreShell(Shell[Store]):
         elif isinstance(message, Dismissed) and not self.cluster_ended.done():
             logger.warning("the scheduler leads a new cluster, so this worker starts again, empty")
             self.cluster_ended.set_result(True)
+        elif isinstance(message, Seal):
+            self._first_epoch = message.first_epoch
+            self.exchange_notes_beside(message.contact_file)
         if isinstance(message, Attach) and not message.bulk:
             self.connections[link].make_control_link()
             self.watch_peers_machine(link)

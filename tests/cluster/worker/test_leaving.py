@@ -1,6 +1,7 @@
 """SIGTERM on real processes: how long a worker stays, and what its exit code says."""
 
 import os
+import shutil
 import signal
 import subprocess
 from contextlib import ExitStack
@@ -9,6 +10,7 @@ from types import SimpleNamespace
 import pytest
 
 import tailrace
+from tailrace.net.contact import read
 from tests.cluster.commands import Command, one_rank
 from tests.system import eventually
 
@@ -16,12 +18,22 @@ WAITING = "signal again to stop at once"
 
 
 @pytest.fixture
-def cluster(tmp_path):
+def given():
+    """What the old workers and the new one are given, if that is not the contact file."""
+    return ""
+
+
+@pytest.fixture
+def cluster(tmp_path, given, monkeypatch):
     """Two workers, of which each has a copy of a finished job's result."""
-    contact = tmp_path / "contact.json"
+    address = contact = tmp_path / "contact.json"
     with ExitStack() as stack:
         scheduler = stack.enter_context(Command("scheduler", "--contact-file", contact))
-        workers = [stack.enter_context(Command("worker", contact)) for _ in range(2)]
+        if given == "tcp to the old":
+            eventually(contact.exists)
+            address = read(contact).address
+            monkeypatch.setenv("TAILRACE_TOKEN", read(contact).token)
+        workers = [stack.enter_context(Command("worker", address)) for _ in range(2)]
         client = stack.enter_context(tailrace.Client(contact))
         eventually(lambda: len(client.status().workers) == 2)
         with one_rank(contact) as put:
@@ -56,13 +68,29 @@ def notes(cluster):
 
 
 @pytest.fixture
-def newcomer(cluster):
+def newcomer(cluster, given, tmp_path_factory):
     """A worker that has started after the scheduler's crash."""
     cluster.scheduler.process.kill()
     cluster.scheduler.wait()
-    with Command("worker", cluster.contact) as worker:
+    address = cluster.contact
+    if given == "a copy to the new":
+        address = shutil.copy(cluster.contact, tmp_path_factory.mktemp("elsewhere"))
+    with Command("worker", address) as worker:
         eventually(lambda: notes(cluster))
         yield worker
+
+
+@pytest.mark.parametrize("given", ["tcp to the old", "a copy to the new"])
+def test_workers_wait_for_a_new_one_that_was_given_the_cluster_in_another_way(cluster, newcomer):
+    for worker in cluster.workers:
+        worker.process.terminate()
+    for worker in cluster.workers:
+        worker.line(WAITING)
+    with pytest.raises(subprocess.TimeoutExpired):  # Without a taker they go just after that line.
+        cluster.workers[0].process.wait(2)
+    newcomer.process.terminate()
+    assert [worker.wait() for worker in (*cluster.workers, newcomer)] == [0, 0, 0]
+    assert not notes(cluster)
 
 
 def test_workers_wait_for_a_new_one_that_no_scheduler_has_seen(cluster, newcomer):

@@ -1,7 +1,8 @@
 """How a new worker makes itself known while the scheduler is away: by a hidden note beside the contact file.
 
 Workers that are told to stop would otherwise see nobody who stays, and leave with the only copies. A note
-only says whom to ask, so one that its writer has left behind holds nobody up.
+only says whom to ask, so one that its writer has left behind holds nobody up. A worker may have been
+given a copy of the file, or `tcp://`, so there are also notes beside the file that the scheduler wrote.
 """
 
 import asyncio
