@@ -31,6 +31,8 @@ class Locator:
         self._address = address
         self._longest_pause_s = longest_pause_s
         self.known: Contact | None = None
+        self.known_at = 0.0
+        """When the latest read that gave `known` began."""
         self._unreadable = ""
         """Why the last read failed, if it did."""
         self._reading: asyncio.Future[None] | None = None
@@ -75,18 +77,21 @@ class Locator:
         return f"{reason}. Is the contact file {self._address} left over from a scheduler that has ended?"
 
     def _read(self, loop: asyncio.AbstractEventLoop) -> None:
+        began = time.monotonic()
         try:
             found, unreadable = contact.read(self._address), ""
         except (ClusterError, ValueError) as error:
             found, unreadable = None, str(error)
         with suppress(RuntimeError):  # The loop has been closed meanwhile.
-            loop.call_soon_threadsafe(self._finish, found, unreadable)
+            loop.call_soon_threadsafe(self._finish, found, unreadable, began)
 
-    def _finish(self, found: Contact | None, unreadable: str) -> None:
+    def _finish(self, found: Contact | None, unreadable: str, began: float) -> None:
         assert self._reading
         if found and found.is_out_of_reach and self.known and not self.known.is_out_of_reach:
             found = None  # A cluster on another machine uses the same file, and replaces nothing here.
-        self.known, self._unreadable = found or self.known, unreadable
+        if found:
+            self.known, self.known_at = found, began
+        self._unreadable = unreadable
         self._pause_s = min(self._longest_pause_s, self._pause_s * PAUSE_GROWTH)
         self._read_at = time.monotonic()
         self._next_read = self._read_at + self._pause_s * _random.uniform(0.5, 1)

@@ -69,9 +69,12 @@ def serve(
         )
         successor = asyncio.Future[Contact]()
         if contact_file:
+            shell.note_led_at(time.monotonic())
             contact.write(contact_file, own)
             # A link on the way may later lead to another cluster's folder, so the real path is watched.
-            successor = asyncio.create_task(succession.await_successor(Path(own.path), own))
+            successor = asyncio.create_task(
+                succession.await_successor(Path(own.path), own, shell.note_led_at)
+            )
             successor.add_done_callback(lambda _: stop.set())
         logger.info("listening at %s", own.address)
         await stop.wait()
@@ -90,6 +93,9 @@ class _SchedulerShell(Shell[Scheduler]):
         self._traffic = Traffic()
         self._audit = AuditLog(machine)
         self._said = ""
+
+    def note_led_at(self, time_s: float) -> None:
+        self.machine.led_at = time_s
 
     def connect(self, link: Link, token: str | None, *, dialled: bool) -> Connection:
         made = super().connect(link, token, dialled=dialled)

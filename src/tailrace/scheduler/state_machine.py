@@ -9,6 +9,7 @@ and the next placement is installed. A restarted scheduler begins here, and lear
 
 from collections.abc import Set
 from dataclasses import dataclass, field
+from math import inf
 
 from msgspec.structs import replace
 
@@ -50,6 +51,8 @@ class Running:
     """The leaving workers whose handover has stalled. They may go once all copies are in their places."""
     drained: set[str] = field(default_factory=set)
     """The ids of the benched workers that have handed over all that they held."""
+    rank_died_at: float = inf
+    """When the workers first reported `RankSummary.died`."""
 
 
 class Scheduler(Machine):
@@ -71,6 +74,8 @@ class Scheduler(Machine):
         """Set by the shell if that file did not exist, which is how an operator asks for an empty cluster."""
         self.ended_clusters = frozenset[str]()
         """Set by the shell: the clusters that are known to have had that file before it was removed."""
+        self.led_at = inf
+        """Set by the shell, if there is such a file: the latest time at which it named this scheduler."""
         self._epoch = incarnation
         self._rank_timeout_ticks = rank_timeout_ticks
         self._run_state = RunState()
@@ -392,7 +397,14 @@ class Scheduler(Machine):
         if admission.progress and admission.progress.present:
             self._is_run_forming = False
         admission.give_up_ranks(self._ranks_given_up)
-        admission.review_doubt(self.placement, self.absences.absent, phase.drained)
+        if admission.progress and admission.progress.ranks.died:
+            phase.rank_died_at = min(phase.rank_died_at, now)
+        admission.review_doubt(
+            self.placement,
+            self.absences.absent,
+            phase.drained,
+            has_rank_died=phase.rank_died_at < self.led_at,
+        )
         registry.end_jobs()
         # A recipe would erase the jobs of a run that is only heard of, as a new run would.
         if not (self._has_heard_of_a_run or admission.run_state.is_in_doubt):

@@ -9,6 +9,7 @@ import hashlib
 import logging
 import os
 import secrets
+from collections.abc import Callable
 from contextlib import closing, suppress
 from pathlib import Path
 
@@ -89,17 +90,19 @@ def succeed(earlier: Contact | None, host: str, port: int, token: str) -> Contac
     )
 
 
-async def await_successor(contact_file: Path, own: Contact) -> Contact:
+async def await_successor(contact_file: Path, own: Contact, note_led_at: Callable[[float], None]) -> Contact:
     """Returns once another scheduler has taken the file. If a copy has replaced it, it is written again.
 
     A scheduler that is known to be a later one need not be in reach. Any other must answer, since the file
     may be an old copy. It may also be a newer cluster's, so it is left alone unless something rules that out.
+    `note_led_at` is told of each time at which the file is known to have named this scheduler.
     """
     locator = Locator(str(contact_file.absolute()), longest_pause_s=0)
     locator.known = left_alone = own
     while True:
         await asyncio.sleep(WATCH_S)
         if (found := await locator.find_again()).epoch == own.epoch:
+            note_led_at(locator.known_at)
             continue
         successors = await asyncio.to_thread(history.count_successors, own)
         if successors or (found.cluster == own.cluster and found.epoch > own.epoch):

@@ -8,10 +8,8 @@ from tests.simulated.scenario import LONG_S
 from tests.simulated.story import Story
 from tests.simulated.world import both_ways
 
-BUG = pytest.mark.xfail(strict=True, reason="bug 1342")
 
-
-@pytest.mark.parametrize("is_reached", [False, pytest.param(True, marks=BUG)])
+@pytest.mark.parametrize("is_reached", [False, True])
 def test_the_death_of_a_rank_that_had_stayed_with_the_successor_changes_no_result(is_reached):
     story = Story(analysis="salted", waits=True)
     world, cluster, rank = story.world, story.cluster, story.simulation.nodes[0]
@@ -35,3 +33,21 @@ def test_the_death_of_a_rank_that_had_stayed_with_the_successor_changes_no_resul
     world.run(LONG_S)
     values = [got.value for got in local.reading.results]
     assert values == [got.value for got in story.results[: len(values)]]
+
+
+def test_a_death_ends_the_doubt_only_once_the_contact_file_has_been_read_since():
+    """A successor may have written the file meanwhile, and every rank may have stayed with it."""
+    story = Story(waits=True)
+    world, scheduler = story.world, story.scheduler
+    world.task_s = 0.5
+    world.run(2)
+    scheduler.led_at = world.now
+    world.lose_power(story.cluster.workers[1])
+    for rank in story.simulation.nodes:
+        world.kill(rank)
+    world.run(LONG_S)
+    scheduler.seal()
+    world.run(5)
+    assert scheduler.registry.admission.run_state.is_in_doubt
+    scheduler.led_at = world.now
+    assert world.run(1, lambda: not scheduler.registry.admission.run_state.is_in_doubt)

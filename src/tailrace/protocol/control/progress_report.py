@@ -32,6 +32,8 @@ class RankSummary(Struct, frozen=True, array_like=True):
     """What a rank said as it closed because of an error."""
     came: bool = False
     """Some rank has taken up this epoch. It is reported only under `RunState.is_in_doubt`."""
+    died: bool = False
+    """Some rank is gone, and had not been cut off before its link closed. It is reported like `came`."""
 
     def merge(self, other: "RankSummary") -> "RankSummary":
         return RankSummary(
@@ -42,6 +44,7 @@ class RankSummary(Struct, frozen=True, array_like=True):
             gone=some_ranks(self.gone | other.gone),
             failure=self.failure or other.failure,
             came=self.came or other.came,
+            died=self.died or other.died,
         )
 
 

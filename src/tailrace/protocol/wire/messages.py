@@ -352,7 +352,7 @@ class LinkReport(Message):
     open: frozenset[int]
     closed: frozenset[int]
     unanswered: frozenset[int] = frozenset()
-    """Those of `open` whose machines have stopped answering."""
+    """Those of `open` whose machines have stopped answering, and those of `closed` whose machines had."""
 
 
 class Padding(Message):

@@ -195,7 +195,7 @@ class Admission:
             complete=False,
             rerouted=FOREVER,
             is_in_doubt=bool(placement.run)
-            and not before.vacated
+            and (before.is_in_doubt or not before.vacated)
             and _misses_a_machine(placement, placement.absent),
         )
         self._fit_stranded_copies()
@@ -289,14 +289,20 @@ class Admission:
         if ranks_given_up != self.run_state.ranks_given_up:
             self._run_state = replace(self.run_state, ranks_given_up=ranks_given_up)
 
-    def review_doubt(self, placement: Placement, absent: Sequence[Member], drained: Set[str]) -> None:
+    def review_doubt(
+        self, placement: Placement, absent: Sequence[Member], drained: Set[str], *, has_rank_died: bool
+    ) -> None:
         """The doubt ends once a rank has come to this epoch or died, or the other machines' workers are dead.
 
         A successor goes on only if every rank has stayed with it, so one rank is enough to rule that out.
+        A rank can stay first and die later, so `has_rank_died` means that it died before any successor began.
         It also notes whether any worker is absent, or is benched and not among those that have `drained`.
         """
-        progress = self.progress
-        has_ranks = progress is not None and (progress.present or progress.ranks.came or progress.ranks.gone)
+        has_ranks = has_rank_died
+        if progress := self.progress:
+            # Ranks that are gone count as present. Giving them up must end the doubt, for the next run.
+            is_given_up = self.run_state.ranks_given_up is not GivenUp.NONE
+            has_ranks |= progress.ranks.came or (is_given_up if progress.ranks.gone else progress.present)
         if self.run_state.is_in_doubt and (has_ranks or not _misses_a_machine(placement, absent)):
             self._run_state = replace(self.run_state, is_in_doubt=False)
         misses_workers = bool(absent) or any(each.id not in drained for each in placement.benched)

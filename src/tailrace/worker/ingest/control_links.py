@@ -21,6 +21,8 @@ class ControlLinks:
         self._latest: dict[tuple[str, int], Link] = {}
         """By run and rank, the rank's latest control link."""
         self._closed: set[tuple[str, int]] = set()
+        self._closed_in_silence: set[tuple[str, int]] = set()
+        """Those of `_closed` whose machines had stopped answering before."""
         self._unanswered: set[Link] = set()
         """The links whose machines have stopped answering, which a busy rank's does not."""
         self._complaints: dict[int, tuple[int, m.Complaint]] = {}
@@ -55,6 +57,9 @@ class ControlLinks:
         """Whether the rank's machine closed its latest control link."""
         return (self._view.placement.run, rank) in self._closed
 
+    def was_closed_in_silence(self, rank: int) -> bool:
+        return (self._view.placement.run, rank) in self._closed_in_silence
+
     def open(self) -> dict[int, Link]:
         """The latest control link of each rank of the present run that has one."""
         return {rank: link for (run, rank), link in self._latest.items() if run == self._view.placement.run}
@@ -71,6 +76,7 @@ class ControlLinks:
         self._moved = {run: epoch for run, epoch in self._moved.items() if run == view.placement.run}
         self._view, self._told, self._changed = view, {}, True
         self._closed = {(run, rank) for run, rank in self._closed if run == view.placement.run}
+        self._closed_in_silence &= self._closed
 
     def attach(self, link: Link, attach: m.Attach) -> Link:
         """Returns the rank's latest control link, which may be another if two dials overtook each other."""
@@ -80,6 +86,7 @@ class ControlLinks:
             self.detach(older)
         self._latest[who], self._changed = link, True
         self._closed.discard(who)
+        self._closed_in_silence.discard(who)
         return link
 
     def note_moved(self, link: Link, epoch: int) -> None:
@@ -91,13 +98,15 @@ class ControlLinks:
         self.closed(link, Ending.UNKNOWN)
 
     def closed(self, link: Link, ending: Ending) -> None:
-        attach = self.attached.pop(link)
+        attach, was_unanswered = self.attached.pop(link), link in self._unanswered
         self._unanswered.discard(link)
         if self._latest.get(who := (attach.run, attach.rank)) == link:
             del self._latest[who]
             self._changed = True
             if ending is Ending.CLOSED:
                 self._closed.add(who)
+                if was_unanswered:
+                    self._closed_in_silence.add(who)
 
     def refute(self, witness: int, ranks: frozenset[int]) -> None:
         self._machine.send(self._peers.link(witness), m.Alive(ranks))
@@ -108,6 +117,7 @@ class ControlLinks:
         Their primary has heard them since, so the cause was a connection reset.
         """
         self._closed -= {(self._view.placement.run, rank) for rank in ranks}
+        self._closed_in_silence &= self._closed
         self._changed = True
 
     def route(self, link: Link) -> bool:
@@ -178,7 +188,7 @@ class ControlLinks:
         run, primaries = view.placement.run, view.placement.primaries
         seen: dict[int, tuple[set[int], ...]] = defaultdict(lambda: (set(), set(), set()))
         unanswered = {who for who, link in self._latest.items() if link in self._unanswered}
-        for side, found in enumerate((self._latest, self._closed, unanswered)):
+        for side, found in enumerate((self._latest, self._closed, unanswered | self._closed_in_silence)):
             for rank in (rank for its_run, rank in found if its_run == run and rank < len(primaries)):
                 seen[primaries[rank]][side].add(rank)
         stands_by_for = {primary for primary in primaries if view.placement.standbys[primary] == view.me}

@@ -27,6 +27,8 @@ class RankSession:
     """The heartbeats that have come on its control link since anything came on its bulk link."""
     disconnected: bool = False
     """Whether the rank has no control link here, and its machine has closed one."""
+    was_cut_off: bool = False
+    """Whether its machine had stopped answering before that, so that its last words may be lost."""
     dead_ticks: int = 0
     """For how many ticks the rank has been disconnected, with no control link to another worker either."""
     status: m.RankStatus | None = None
@@ -129,12 +131,13 @@ def count_votes(
     disconnected = some_ranks({rank for rank, session in missing.items() if session.disconnected})
     gone = some_ranks({rank for rank, session in missing.items() if session.gone})
     came = run_state.is_in_doubt and any(session.status for session in sessions.values())
+    died = run_state.is_in_doubt and any(each.gone and not each.was_cut_off for each in missing.values())
     return ProgressReport(
         reached=reached,
         low=low,
         votes=Votes(yes, no & offers, admitted & offers, released, withdrawal),
         contracts=ContractSummary(answered, adopted, since),
-        ranks=RankSummary(putting, active, left, disconnected, gone, failure, came),
+        ranks=RankSummary(putting, active, left, disconnected, gone, failure, came, died),
         stall_s=stall_s,
         in_slots=in_slots,
     )

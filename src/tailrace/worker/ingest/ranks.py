@@ -270,6 +270,9 @@ class Ranks:
                 rank in s.closed for s in self._link_reports.values()
             )
             session.disconnected = closed and self._control_links.of(rank) is None
+            session.was_cut_off = self._control_links.was_closed_in_silence(rank) or any(
+                rank in each.closed and rank in each.unanswered for each in self._link_reports.values()
+            )
 
     def _detach_session(self, link: Link, rank: int) -> bool:
         session = self._sessions.get(rank)
