@@ -18,7 +18,7 @@ from numpy.typing import ArrayLike
 from tailrace.bridge import exits
 from tailrace.bridge.arrays.arguments import PutArguments
 from tailrace.bridge.arrays.blocks import all_blocks, blocks_of, checked_declaration
-from tailrace.bridge.launch import simulation_name
+from tailrace.bridge.launch import place_in_launch, simulation_name
 from tailrace.bridge.receipt import Receipt, limit_s
 from tailrace.bridge.shell import MIN_QUIET_S, RankShell
 from tailrace.bridge.state_machine import Rank
@@ -109,9 +109,11 @@ class Bridge:
             )
         budget = None if buffer_bytes is None else int(buffer_bytes)
         declaration = (self.rank, self.size, blocks, budget, self.put_timeout, socket.gethostname())
-        simulation = simulation_name(self.size, comm)
+        simulation, place = simulation_name(self.size), place_in_launch(self.size, comm)
         self._machine = Rank(
-            Join(secrets.token_hex(8), "", *declaration, index(first_step), simulation=simulation)
+            Join(
+                secrets.token_hex(8), "", *declaration, index(first_step), simulation=simulation, place=place
+            )
         )
         self._arguments = PutArguments(blocks, index(first_step))
         self._lock = threading.RLock()  # A signal handler may call `close` while its thread is inside `put`.

@@ -1,37 +1,59 @@
-"""A simulation's name depends on its ranks, and not on how each of them gives its communicator."""
+"""The simulations of one launch are kept apart and whole, however their ranks give the communicator."""
 
 import subprocess
 import sys
 
+import msgspec
 import pytest
 
+from tailrace.protocol.wire.messages import Join
+from tailrace.protocol.wire.places import Place
+from tailrace.scheduler.membership.rendezvous import Rendezvous
+from tailrace.scheduler.state_machine import Scheduler
 from tests.system import BIN
 
-SAY_PROCESS_AND_NAME = """
+SAY_JOIN = """
 import os
+import msgspec
 from mpi4py import MPI
 import tailrace
 world = MPI.COMM_WORLD
 comm = world.Split(world.rank // 2)
 block = tailrace.Block((2,), (comm.rank,), (1,), "i8")
 with tailrace.Bridge("absent.json", arrays={{"u": block}}, **({who})) as bridge:
-    os.write(1, f"{{world.rank}} {{bridge._machine.join.simulation}}\\n".encode())
+    join = msgspec.structs.replace(bridge._machine.join, instance=str(world.rank))
+    os.write(1, msgspec.msgpack.encode(join).hex().encode() + b"\\n")
 """
 
 
-def names(who):
+@pytest.mark.parametrize(
+    "who",
+    [
+        "dict(comm=MPI.Comm(comm))",
+        "dict(rank=1, size=2) if comm.rank else dict(comm=comm)",
+        "dict(comm=comm) if comm.rank else dict(rank=0, size=2)",
+        "dict(comm=comm) if world.rank >= 2 else dict(rank=comm.rank, size=2)",
+    ],
+)
+def test_two_simulations_of_one_launch_are_neither_split_nor_mixed(who):
     """Four processes, of which the first two and the last two each have a communicator."""
-    command = [BIN / "mpiexec", "-n", "4", sys.executable, "-c", SAY_PROCESS_AND_NAME.format(who=who)]
-    return [line[2:] for line in sorted(subprocess.check_output(command, text=True).splitlines())]
+    command = [BIN / "mpiexec", "-n", "4", sys.executable, "-c", SAY_JOIN.format(who=who)]
+    lines = subprocess.check_output(command, text=True).split()
+    joins = [msgspec.msgpack.decode(bytes.fromhex(line), type=Join) for line in lines]
+
+    def run_of(*processes):
+        rendezvous = Rendezvous(Scheduler(1, None, 50))
+        for link, join in enumerate(joins):
+            if int(join.instance) in processes:
+                rendezvous.enter(link, join)
+        run = rendezvous.form_run("run", "")
+        return run and run.instances
+
+    assert run_of(0, 3) is run_of(1, 2) is None
+    assert run_of(0, 1, 2) == run_of(0, 1, 3) == ["0", "1"]
+    assert run_of(0, 2, 3) == run_of(1, 2, 3) == ["2", "3"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1343")
-def test_a_simulation_is_not_split_if_only_some_of_its_ranks_give_the_communicator():
-    found = names("dict(rank=1, size=2) if comm.rank else dict(comm=comm)")
-    assert found[2] == found[3]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1344")
-def test_communicators_of_the_base_class_are_told_apart_too():
-    found = names("dict(comm=MPI.Comm(comm))")
-    assert found[0] == found[1] != found[2] == found[3]
+@pytest.mark.parametrize("processes", [[3], [1, 2, 3, 5, 6, 7], [7, 5, 3, 4]])
+def test_a_place_lists_the_communicators_processes(processes):
+    assert list(Place.of_communicator(processes).processes()) == processes

@@ -23,7 +23,8 @@ from mpi4py.MPI import COMM_WORLD as world
 import tailrace
 comm, block = world.Split(world.rank % 2), tailrace.Block((2,), (world.rank // 2,), (1,), "i8")
 with tailrace.Bridge("absent.json", comm=comm, arrays={"u": block}) as bridge:
-    os.write(1, f"{world.rank % 2} {bridge._machine.join.simulation}\\n".encode())
+    join = bridge._machine.join
+    os.write(1, f"{world.rank % 2} {join.simulation} {join.place.first}\\n".encode())
 """
 
 

@@ -16,6 +16,7 @@ from tailrace.protocol.control.steering import Numbers
 from tailrace.protocol.state_machine import Message
 from tailrace.protocol.wire import campaign_messages, tasks
 from tailrace.protocol.wire.blobs import BlobId
+from tailrace.protocol.wire.places import Place
 from tailrace.protocol.wire.tiles import Term
 
 MAX_RANKS = 1 << 20
@@ -188,6 +189,7 @@ class Join(Message):
     """Only ranks with the same name form a run together."""
     epoch: int = 0
     """The epoch of its latest assignment in that run."""
+    place: Place = Place()
 
 
 class Directions(Message):

@@ -4,7 +4,8 @@ They stay connected until a worker has taken them on, so a dead one drops out by
 """
 
 from collections import defaultdict
-from itertools import chain
+from collections.abc import Iterable
+from itertools import chain, islice
 
 from tailrace.protocol.arrays import declaration
 from tailrace.protocol.arrays.declaration import name_ranks
@@ -28,7 +29,7 @@ class Rendezvous:
         """The ranks that have been told where their workers are."""
         self._machine = machine
         self._told: dict[Link, tuple[bool, int]] = {}
-        self._judged: dict[tuple[str, str], tuple[list[Link], Run | Wait]] = {}
+        self._judged: dict[tuple[str, str, int | None], tuple[list[Link], Run | Wait]] = {}
 
     def has_rival(self, run: Run | None) -> bool:
         """Whether another whole simulation is waiting. The run's own ranks come here too, if lost.
@@ -67,10 +68,12 @@ class Rendezvous:
 
     def form_run(self, run_id: str, obstacle: str) -> Run | None:
         """Forms a run if one is complete and there is no obstacle. Tells the others why they wait."""
-        cohorts: dict[tuple[str, str], list[Link]] = defaultdict(list)
-        for link, join in self.joins.items():
-            if link not in self._unanswered:
-                cohorts[join.cohort, join.simulation].append(link)
+        cohorts: dict[tuple[str, str, int | None], list[Link]] = defaultdict(list)
+        joins = {link: join for link, join in self.joins.items() if link not in self._unanswered}
+        firsts = _first_processes(joins.values())
+        for link, join in joins.items():
+            first = firsts.get((join.simulation, join.rank, join.place.process), join.place.first)
+            cohorts[join.cohort, join.simulation, first].append(link)
         judged, self._judged = self._judged, {}
         self.state, self._waiting = Wait("a simulation"), []
         # Ranks that come from a run go first. Of new simulations, the one that has waited longest does.
@@ -84,7 +87,7 @@ class Rendezvous:
             if isinstance(verdict, Run):
                 self._waiting.append(verdict)
             self.state = Wait(obstacle) if isinstance(verdict, Run) else verdict
-            if isinstance(verdict, Wait) and any(other[1] != cohort[1] for other in cohorts):
+            if isinstance(verdict, Wait) and any(other[1:] != cohort[1:] for other in cohorts):
                 self.state = verdict if verdict.fatal else Wait(f"{verdict.reason} {_OTHER_LAUNCH}")
             for link in links:
                 fatal, told_at = self._told.get(link, (None, 0))
@@ -96,6 +99,16 @@ class Rendezvous:
 
 def is_rank_of(run: Run, join: Join) -> bool:
     return join.rank < run.size and run.instances[join.rank] == join.instance
+
+
+def _first_processes(joins: Iterable[Join]) -> dict[tuple[str, int, int | None], int | None]:
+    """By launch, rank and process: where the communicator that lists such a rank begins."""
+    listing = {(join.simulation, join.place.first): join for join in joins if join.place.strides}
+    return {
+        (launch, rank, process): first
+        for (launch, first), join in listing.items()
+        for rank, process in enumerate(islice(join.place.processes(), join.size))
+    }
 
 
 def _judge(run_id: str, joins: list[Join]) -> Run | Wait:
