@@ -21,10 +21,13 @@ For the first: a silent peer is abandoned only if the scheduler had stopped coun
 For the second: a new worker that finds no scheduler leaves a note beside the contact file, and removes it once it is placed (`worker/cluster/notes.py`).
 A leaving worker without a scheduler looks for notes for 3 s, and asks their writers as it asks its peers. The next scheduler lets nobody leave with the only copies in its first 3 s, in which the new worker finds it.
 
+The tester of that fix lost the state if the old workers were given `tcp://`, or the new one a copy of the contact file. Notes now also go beside the file that the scheduler wrote.
+A copy names that file, and the scheduler tells its workers of it in each `Seal`. Both cases pass, as does `test_workers_wait_for_a_new_one_that_was_given_the_cluster_in_another_way`.
+
 **What remains** are two forms that the old workers cannot tell from the stop of a whole cluster:
 
 - The new worker was given `tcp://`, or cannot write to the contact file's folder. It then shares nothing with the old ones but the address of a dead process, so they see exactly what they would if it had never started.
-  The tester of this fix lost the state in the same way if the old workers were given `tcp://`, or the new one a copy of the contact file.
+  The same holds if the old workers cannot read that folder.
 - The taker fell silent, the scheduler missed it and then ended, and the silence lasts for 10 s more. A batch job that has lost a node, and stops, gives the same events in the same order.
   Only the future differs. This form takes two faults, and the old workers say what they did, and exit with code 1.
 

@@ -14,6 +14,7 @@ The fix of 906 had a machine that serves alone publish nothing until every rank 
 
 The two sides of a cut must never both go on, so their conditions have to exclude each other. They were "all ranks have come or left" for the old scheduler, and "all have stayed or closed, and one has stayed" for a successor.
 They are now **one rank has come or died** (`Admission.review_doubt`), and **every rank has stayed** (`Takeover.may_be_outdated`).
+[1342](1342-late-death-ends-the-doubt.md) narrows which deaths count.
 
 **What remains has no fix.** If every rank was on the lost machine, the results still wait. The other machine then hears nobody, just as in 906, where it was itself cut off and a successor published other values.
 

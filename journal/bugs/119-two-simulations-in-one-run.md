@@ -24,13 +24,15 @@ Only ranks with the same name form a run (`bridge/launch.py`). Whole simulations
 | Any | `TAILRACE_SIMULATION`, which overrides the others | The tests |
 
 A launch with fewer processes than the simulation has ranks gives no name, so a simulation of several launches is not split. `prterun` does not give that number, so its name always counts.
-With an mpi4py `comm`, the name also has the place of its rank 0 in the launch. That tells apart the members of an ensemble that has split `COMM_WORLD`.
+With an mpi4py `comm`, ranks must also agree on the place of its rank 0 in the launch. That tells apart the members of an ensemble that has split `COMM_WORLD`.
 
 The first fix knew neither Intel MPI nor `prterun`. Under each of them the two simulations gave `[1, 2]` and `[2, 1]`, and they now give `[1, 1]` and `[2, 2]`.
 
 **What cannot be detected:** ranks that are started by hand, and two simulations within one launch that give only `rank` and `size`. No run forms while two of them claim one rank.
 But take two processes that one shell has started, as rank 0 and rank 1 of 2. They may be one simulation, which the manual says must run. They may be halves of two, whose other halves start an hour later.
 Their arguments, environments, parents and messages are the same in both cases, so no program can tell. The tester's case starts its ranks by hand, so it needs the variable.
+
+Worlds that one MPICH launch has spawned are still spliced, even with `comm`: two members gave `[1, 2]` and `[2, 1]`. Their launcher's variables name no world, and their proxy's `--pgid` was 0 for both.
 
 Other launchers, such as Flux and Cray's PALS, could be added. None was at hand to try, and a wrong guess at a variable would split a simulation.
 

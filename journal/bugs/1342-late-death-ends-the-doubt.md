@@ -1,6 +1,6 @@
 # 1342: A rank's later death lets a replaced scheduler publish
 
-State: open. Harm: wrong. Found by the tester of the fixes to membership.
+State: fixed. Harm: wrong. Found by the tester of the fixes to membership.
 
 ## How it showed
 
@@ -17,8 +17,28 @@ Its notice that it has moved is then lost with its socket, and the old worker se
 
 ## Fix
 
-None was tried. Only a rank that has come proves that no successor went on. Going by that alone would make results wait again where the launcher kills the other ranks at once.
+A death must show that the rank died before it could stay with a successor. It now ends the doubt only if both of these hold:
+
+- The scheduler has since read its contact file, and found it still its own (`Scheduler.led_at`). A successor that writes it later needs every rank to stay, and one is dead.
+- The rank's machine was still answering when its link closed (`RankSummary.died`). Otherwise its notice that it has moved may be lost.
+
+The doubt also ended once all ranks were gone, and with the next epoch after that. The same rule now covers both. Giving the ranks up still ends it, as does another simulation that takes their place.
 
 ## Test
 
-`test_the_death_of_a_rank_that_had_stayed_with_the_successor_changes_no_result` in `tests/simulated/recovery/test_replaced_side.py` is expected to fail once the rank's machine is reached.
+Both tests in `tests/simulated/recovery/test_replaced_side.py`, one for each condition. The tester's cases `reboots` and `dies` pass, in one run each, and so does the case of 1088.
+
+## Cost
+
+If one of two machines is lost with a rank, and the launcher kills the others, results wait up to 2 s longer. If the contact file is unreadable or gone as well, they wait until the silent workers return or are given up.
+The progress report has one more field.
+
+## What did not work
+
+These were rejected on paper:
+
+- The file alone. In the tester's case the machine that is cut off keeps a readable old copy, as it would with a file system that caches.
+- The link alone. A rank that reaches both sides can die just after it has stayed, before it has anything to tell the old worker.
+- Counting only ranks that have come. That brings 1088 back.
+
+Each condition covers the gap in the other. Both gaps at once, a stale file and such a death, would still let both sides publish. That was not tried.

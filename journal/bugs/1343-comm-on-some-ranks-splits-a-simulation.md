@@ -1,6 +1,6 @@
 # 1343: A simulation forms no run if only some ranks give `comm`
 
-State: open. Harm: stops. Found by the tester of the fixes to membership.
+State: fixed. Harm: stops. Found by the tester of the fixes to membership.
 
 ## How it showed
 
@@ -13,8 +13,20 @@ The second fix of [119](119-two-simulations-in-one-run.md) adds the place of the
 
 ## Fix
 
-None was tried.
+A rank with `comm` lists the processes of that communicator, and one without says which process of the launch it is (`protocol/wire/places.py`). The scheduler puts the second kind with the communicator that lists it.
+Ranks that no communicator lists go with each other. A communicator of all the launch's processes counts as none.
 
 ## Test
 
-`test_a_simulation_is_not_split_if_only_some_of_its_ranks_give_the_communicator` in `tests/cluster/bridge/test_communicators.py` is expected to fail.
+`tests/cluster/bridge/test_communicators.py` gives the scheduler's rendezvous the `Join` messages of four processes under MPICH. It replaces a test that compared names, which no longer decide alone. The tester's case passes.
+
+## Cost
+
+`Join` has one more field. Mixing both kinds of rank in part of a launch relies on the launcher's variable for the process's number, which was tried only with MPICH.
+If MPI numbers its processes otherwise, such a simulation waits for `TAILRACE_SIMULATION`.
+
+## What did not work
+
+Letting a rank without `comm` go with any rank of its launch was rejected. It would splice a member in C with a member in Python, which were kept apart.
+
+The first version listed no processes for a communicator that begins at process 0. The new test showed that it then took in a rank of the other member.

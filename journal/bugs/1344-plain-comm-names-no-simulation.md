@@ -1,6 +1,6 @@
 # 1344: Simulations with plain `MPI.Comm` objects are spliced
 
-State: open. Harm: wrong. Found by the tester of the fixes to membership.
+State: fixed. Harm: wrong. Found by the tester of the fixes to membership.
 
 ## How it showed
 
@@ -12,8 +12,8 @@ The fix of [119](119-two-simulations-in-one-run.md) looks only at instances of `
 
 ## Fix
 
-None was tried.
+Any `MPI.Comm` counts. [1343](1343-comm-on-some-ranks-splits-a-simulation.md) has the design.
 
 ## Test
 
-`test_communicators_of_the_base_class_are_told_apart_too` in `tests/cluster/bridge/test_communicators.py` is expected to fail.
+The first case of `test_two_simulations_of_one_launch_are_neither_split_nor_mixed` in `tests/cluster/bridge/test_communicators.py`. The tester's case passes.
