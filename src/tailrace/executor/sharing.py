@@ -35,7 +35,7 @@ class Together(tuple[Variable, ...]):
 
 
 def groups(variables: Iterable[Variable]) -> list[Together]:
-    """Returns the groups of two variables or more that share something."""
+    """Returns the groups of variables that share something. One alone counts if it holds a view."""
     found: list[tuple[set[int], list[Variable]]] = []
     for variable in variables:
         held, members = {id(each) for each in _held_by(variable.get())}, [variable]
@@ -43,7 +43,17 @@ def groups(variables: Iterable[Variable]) -> list[Together]:
             found.remove(other)
             held, members = held | other[0], members + other[1]
         found.append((held, members))
-    return [Together(sorted(members)) for _, members in found if len(members) > 1]
+    return [Together(sorted(each)) for _, each in found if len(each) > 1 or _has_views(each[0].get())]
+
+
+def memory_of(value: Any) -> int | None:
+    """An id that an array has in common with its views. None for anything else."""
+    return id(_base_of(value)) if type(value) is np.ndarray else None
+
+
+def _has_views(value: Any) -> bool:
+    memories = [memory_of(each) for each in _held_by(value, with_bases=False) if type(each) is np.ndarray]
+    return len(set(memories)) < len(memories)
 
 
 def dumps(values: list[Any]) -> bytes:

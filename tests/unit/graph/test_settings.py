@@ -3,6 +3,7 @@
 import pickle
 import sys
 from importlib import import_module
+from unittest import mock
 
 import cloudpickle
 import pytest
@@ -74,6 +75,7 @@ def test_each_call_has_the_setting_that_it_was_written_with(module, callable_, f
         "import numpy as np\nW = np.zeros(2)\ndef f(): return np.cos([0, 0], out=W).sum()",
         "def g(n, made={}): return made.setdefault(n, 2)\ndef f(): return g(1)",
         "T = None\ndef build(n):\n    global T\n    T = n\ndef f(): return T or build(2) or T",
+        "import numpy as np\nW = np.zeros(4)\nV = W[1:3]\ndef f():\n    V[:] = 1\n    return W.sum()",
         "WORDS = {'one', 'two'}\ndef f(): return len(WORDS)",
         "from os import environ\ndef f(): return len(environ.setdefault('OWN_WORD', 'ab'))",
     ],
@@ -125,6 +127,23 @@ def test_two_calls_draw_from_one_generator(module):
     pickles, expected = [sent(own.f), sent(own.f)], [own.f(), own.f()]
     calls = on_a_worker(pickles[0]), pickle.loads(pickles[1])
     assert [each() for each in calls] == expected
+
+
+def test_a_view_inside_a_setting_stays_a_view(module):
+    own = module(
+        "import numpy as np, types\nS = types.SimpleNamespace(gain=5, padded=np.zeros(3))\n"
+        "S.inner = S.padded[1:2]\ndef f():\n    S.inner.put(0, 1)\n    return S.gain * S.padded.sum()\n"
+    )
+    own.S.gain = 2
+    assert on_a_worker(sent(own.f))() == 2
+
+
+def test_a_flag_is_not_sent_whose_set_up_another_helper_calls(module, tmp_path):
+    own = module("N = 0\ndef prepare(n):\n    global N\n    N = n\n")
+    (tmp_path / "helpers/caller.py").write_text("import own\ndef f(): return own.N or own.prepare(2)\n")
+    with mock.patch.dict(sys.modules):
+        (f := import_module("caller").f)()
+        assert own.N == 2 and sent(f) == bytecode.dumps(f)
 
 
 def test_a_distribution_keeps_the_workers_generator_after_the_script_has_drawn_a_number(module):

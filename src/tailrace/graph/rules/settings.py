@@ -26,7 +26,7 @@ from tailrace.executor.scopes import Setting
 from tailrace.executor.variables import UNSET, Fingerprint, Path, Variable, fingerprint
 from tailrace.graph.rules.libraries import files_of_small_package
 from tailrace.graph.rules.module_texts import ModuleText
-from tailrace.graph.rules.reach import Reach, is_own
+from tailrace.graph.rules.reach import Reach, is_own, travels_by_name
 
 IMPORT_S = 60
 UNCOMPARED_BYTES = 16 << 20
@@ -76,8 +76,10 @@ def settings_of(reach: Reach, copy: Callable[[Any], Any]) -> list[Setting]:
         Setting(variable, fingerprint(value), partial(same, copy(value)))
         for variable, value in installed_settings(reach).items()
     ]
+    scratch = {sharing.memory_of(each.get()) for each in reach.variables if memos.cover(each, ())} - {None}
     for variable in sorted(reach.variables):
-        value = variable.get()
+        if sharing.memory_of(value := variable.get()) in scratch:  # The function writes it through a view.
+            continue
         if memos.cover(variable, ()) or _is_code(variable, value) or _is_a_librarys(variable, value):
             continue
         now = fingerprint(value)
@@ -237,13 +239,13 @@ class Memos:
         self._attributes = {f".{name}" for name in reach.cached}
         functions = reach.functions if reach.variables else set()
         called = _called(functions, reach.bound)
-        own_calls = {(each.__module__, name) for each in called for name in names_in(each.__code__)}
+        own_calls = set().union(*(names_in(each.__code__) for each in called if travels_by_name(each)))
         for function in called | {each for each in functions if each.__name__ in _CONSTRUCTORS}:
             module = function.__globals__.get("__name__")
             if module != "__main__" and module in sys.modules:
                 text, name = _known(module).text, function.__code__.co_name
-                # A setter that the module calls itself is its set-up, as in `if n != N: prepare(n)`.
-                is_set_up = (module, _own_name(function)) in own_calls
+                # A setter that a helper calls is that helper's set-up, as in `if n != N: prepare(n)`.
+                is_set_up = _own_name(function) in own_calls
                 for root, *steps in (text.stored if is_set_up else text.memos)[name]:
                     if root in ("self", "cls"):
                         self._attributes.update(steps[:1] if function in called else ())
