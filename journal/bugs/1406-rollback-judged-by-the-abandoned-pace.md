@@ -1,6 +1,6 @@
 # 1406: A rollback is judged by the pace of the steps that it abandons
 
-State: fixed. Harm: wrong. Found by the tester of the campaigns' fixes.
+State: partly fixed. Harm: wrong. Found by the tester of the campaigns' fixes.
 
 ## How it showed
 
@@ -14,7 +14,8 @@ The fix of [1402](1402-rollback-taken-for-a-mistake.md) expected the rollback's 
 
 A first step is also believed if the clock leads to the run's first time at the run's own pace.
 
-One case is left to the guess. A new phase counts from 0 with a clock that goes on, a link without any time begins at the old phase's last step number, and the next begins at yet another step. The manual asks for a new directory for a new start.
+One case is left to the guess. A new phase counts from 0 with a clock that goes on, a link without any time begins at the old phase's last step number, and the next begins at yet another step. That run goes on from the old phase's state. The manual asks for a new directory for a new start.
+`test_a_new_phase_outlasts_a_link_without_a_step` in `tests/unit/campaign/test_lineage.py` is expected to fail.
 
 ## Test
 

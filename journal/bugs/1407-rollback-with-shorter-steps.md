@@ -1,6 +1,6 @@
 # 1407: A rollback with shorter time steps is still doubted
 
-State: open. Harm: wrong. Found by the tester of the campaigns' fixes.
+State: fixed. Harm: wrong. Found by the tester of the campaigns' fixes.
 
 ## How it showed
 
@@ -14,11 +14,11 @@ The link without a time is then noted as following the abandoned run, and `_riva
 
 ## Fix
 
-None yet.
+A first step that is too low makes the first time late. So a run is doubted only for a time that is later than the fastest known pace explains: its own, or that of the run it follows, before or after the checkpoint.
 
 ## Test
 
-`test_a_rollback_with_shorter_steps_outlasts_a_link_without_a_step` in `tests/unit/campaign/test_shorter_steps.py` is expected to fail.
+`test_a_rollback_with_shorter_steps_outlasts_a_link_without_a_step` in `tests/unit/campaign/test_shorter_steps.py`.
 
 ## Cost
 
@@ -26,4 +26,4 @@ None.
 
 ## What did not work
 
-Nothing was tried.
+Trying one pace after another, in the fixes of 1402 and 1406, left a case each time.

@@ -197,3 +197,10 @@ def test_a_rollback_is_believed_though_the_time_step_had_collapsed_just_after_it
     runs = [abandoned, timed("b", 30, range(30, 40), (40,), follows="a")]
     latest = restarted(History(runs), 40).segments[-1]
     assert (latest.follows, latest.rivals) == ("b", ())
+
+
+@pytest.mark.xfail(strict=True, reason="bug 1406")
+def test_a_new_phase_outlasts_a_link_without_a_step():
+    runs = [timed("a", 0, range(10), (5, 10)), timed("b", 0, range(10, 20), (5, 10))]
+    history = lineage.with_run(History(runs), Segment("d", 10, 10))
+    assert lineage.predecessor_by_time(restarted(history, 5), Moment(5, 15)) == "b"

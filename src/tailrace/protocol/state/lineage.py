@@ -310,9 +310,12 @@ def _fits_better(history: History, segment: Segment, run: str, step: int) -> boo
     own = _moments(history, segment)
     first, pace = own[0], _time_step(own)
     followed = _moments_of(history, segment.follows)
-    # What a rollback abandons may have had another pace, so the clock may also go on at the run's own.
-    last_kept = [each for each in followed if each.step < segment.first_step][-1:]
-    as_given = min(_clock_error(each, segment.first_step, first, pace) for each in (followed, last_kept))
+    as_given = inf
+    if kept := [each for each in followed if each.step < segment.first_step]:
+        # The time step may change at a rollback, so the first time is late only by the fastest known pace.
+        last, abandoned = kept[-1], followed[len(kept) :][:1]
+        fastest = max(pace, _time_step(kept[-2:]), _time_step([last, *abandoned]))
+        as_given = max(0.0, first.time - last.time - fastest * (first.step - last.step))
     renumbered = Moment(first.step - segment.first_step + step, first.time)
     return as_given - _clock_error(_moments_of(history, run), step, renumbered, pace) > pace / 2
 
