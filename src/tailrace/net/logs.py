@@ -87,7 +87,7 @@ def _wait_for_room(handler: logging.Handler) -> None:
     A write that blocks holds the locks of the handler and of the stream, and Python needs both to exit.
     """
     if isinstance(handler, logging.StreamHandler):
-        with suppress(TypeError, ValueError, OSError):  # The stream is closed, or has no descriptor.
+        with suppress(Exception):  # A user's stream may raise anything when asked for its descriptor.
             poll = select.poll()
             poll.register(handler.stream, select.POLLOUT)
             poll.poll()

@@ -146,6 +146,16 @@ def test_a_flag_is_not_sent_whose_set_up_another_helper_calls(module, tmp_path):
         assert own.N == 2 and sent(f) == bytecode.dumps(f)
 
 
+def test_a_variable_that_differs_between_imports_stays_behind_though_it_is_tied_to_a_setting(module):
+    own = module(
+        "import os\nGRID = [0]\nMODEL = dict(grid=GRID, gain=5)\nHOST = dict(grid=GRID, id=os.urandom(8))\n"
+        "def f(): return MODEL['gain'], HOST['id']\n"
+    )
+    own.MODEL["gain"] = 2
+    gain, drawn = on_a_worker(sent(own.f))()
+    assert gain == 2 and drawn != own.HOST["id"]
+
+
 def test_a_distribution_keeps_the_workers_generator_after_the_script_has_drawn_a_number(module):
     own = module("from scipy import stats\nNOISE = stats.norm()\ndef f(): return NOISE.rvs()\n")
     own.f()

@@ -1,5 +1,6 @@
 """A log that takes no more bytes holds up no event loop."""
 
+import io
 import logging
 import os
 import signal
@@ -29,6 +30,17 @@ def test_a_stalled_log_keeps_the_latest_records_in_order(monkeypatch):
         stand_in.warning(number)
     thaw.set()
     eventually(lambda: written == [0, 7, 8, 9])
+
+
+def test_a_stream_that_cannot_name_its_descriptor_gets_the_records():
+    class Tee(io.StringIO):
+        def fileno(self):
+            raise NotImplementedError
+
+    logger = logging.Logger("teed")
+    logger.addHandler(logging.StreamHandler(stream := Tee()))
+    logs.in_background(logger).warning("why")
+    eventually(lambda: stream.getvalue() == "why\n")
 
 
 @pytest.fixture

@@ -18,3 +18,8 @@ def test_they_stay_together_if_a_lone_worker_of_the_same_size_could_not_hold_the
     assert memory_plan.plan(placement, demand).fits and assignment.keeps_copies_together(placement)
     placement, demand = placed([reading(depth=1)], limits=[1000 * MB] * 7, machines="aaaaaab")
     assert memory_plan.plan(placement, demand).fits and not assignment.keeps_copies_together(placement)
+
+
+def test_they_stay_together_beside_lone_workers_on_two_other_machines_too():
+    placement, demand = placed([reading(depth=36)], limits=[1000 * MB] * 10, machines="aaaaaaaabc")
+    assert memory_plan.plan(placement, demand).fits and assignment.keeps_copies_together(placement)

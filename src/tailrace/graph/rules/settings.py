@@ -76,6 +76,7 @@ def settings_of(reach: Reach, copy: Callable[[Any], Any]) -> list[Setting]:
         Setting(variable, fingerprint(value), partial(same, copy(value)))
         for variable, value in installed_settings(reach).items()
     ]
+    unsteady: set[Variable] = set()
     scratch = {sharing.memory_of(each.get()) for each in reach.variables if memos.cover(each, ())} - {None}
     for variable in sorted(reach.variables):
         if sharing.memory_of(value := variable.get()) in scratch:  # The function writes it through a view.
@@ -93,15 +94,17 @@ def settings_of(reach: Reach, copy: Callable[[Any], Any]) -> list[Setting]:
         # What differs between two imports is nobody's setting: a start time, or a generator without a seed.
         if changed and changed - _differences(fresh, _fresh(variable, 1, fresh) or {}):
             found += _sent(variable, value, now, changed, copy)
-    return _with_their_ties(found, reach)
+        elif changed:
+            unsteady.add(variable)
+    return _with_their_ties(found, reach.variables - unsteady)
 
 
-def _with_their_ties(found: list[Setting], reach: Reach) -> list[Setting]:
-    """Variables that share something with a setting go along in one pickle, unless they are large."""
+def _with_their_ties(found: list[Setting], candidates: set[Variable]) -> list[Setting]:
+    """The candidates that share something with a setting go along in one pickle, unless they are large."""
     changed = {variable for each in found for variable in each.variables}
     if all(map(is_fixed, changed)):
         return found
-    for group in sharing.groups(each for each in sorted(reach.variables) if not is_fixed(each)):
+    for group in sharing.groups(each for each in sorted(candidates) if not is_fixed(each)):
         if changed.isdisjoint(group):
             continue
         group = sharing.Together(

@@ -65,7 +65,7 @@ def arrange(
     able = {w for w in roomiest if weights[w] >= 1} | {
         w for w in roomiest[:2] if weights[w] >= memory_plan.STANDBY_WEIGHT
     }
-    elsewhere = _on_a_second_machine(members, able) or _on_the_smaller_of_two(members, able)
+    elsewhere = _on_a_second_machine(members, able) or _beside_the_largest(members, able)
     apart = _spread(before, members, demand, barred, weights, able | elsewhere)
     if not (elsewhere and demand):
         return apart
@@ -97,12 +97,12 @@ def _on_a_second_machine(members: Sequence[Member], able: Set[int]) -> set[int]:
     return {worker for worker, limit_bytes in limits.items() if limit_bytes >= least_bytes}
 
 
-def _on_the_smaller_of_two(members: Sequence[Member], able: Set[int]) -> set[int]:
-    """If the `able` workers are on two machines, returns those of the one that has fewer of them."""
+def _beside_the_largest(members: Sequence[Member], able: Set[int]) -> set[int]:
+    """If one machine has most of the `able` workers, returns the others, which must stand by for those."""
     counts = Counter(members[worker].machine for worker in able).most_common()
-    if len(counts) != 2 or counts[0][1] == counts[1][1]:
+    if not counts or 2 * counts[0][1] <= len(able):
         return set()
-    return {worker for worker in able if members[worker].machine == counts[1][0]}
+    return {worker for worker in able if members[worker].machine != counts[0][0]}
 
 
 def _spread(
