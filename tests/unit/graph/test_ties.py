@@ -1,0 +1,50 @@
+"""A setting or a trial call must leave the rest of a helper as the workers' own import makes it."""
+
+import pytest
+
+from tailrace.executor import bytecode
+from tests.unit.graph import test_settings
+from tests.unit.graph.test_settings import on_a_worker, sent
+
+module = test_settings.module
+
+
+@pytest.mark.xfail(strict=True, reason="bug 1452")
+def test_a_view_in_a_closure_stays_a_view(module):
+    own = module(
+        "import numpy as np\nPADDED = np.zeros(3)\n"
+        "load = (lambda view: lambda x: view.fill(x))(PADDED[1:-1])\n"
+        "def f(x): return load(x) or PADDED.sum()"
+    )
+    assert own.f(7) == 7
+    assert on_a_worker(sent(own.f))(2) == 2
+
+
+@pytest.mark.xfail(strict=True, reason="bug 1453")
+def test_a_flag_does_not_travel_without_what_was_prepared_through_an_argument(module):
+    own = module(
+        "import threading, types\nSTATE = types.SimpleNamespace(n=0, lock=None)\n"
+        "def prepare(state, n): state.n, state.lock = n, threading.Lock()\n"
+        "def f(n):\n    if STATE.n != n: prepare(STATE, n)\n    return STATE.lock is not None"
+    )
+    assert own.f(3)
+    assert on_a_worker(sent(own.f))(3)
+
+
+@pytest.mark.xfail(strict=True, reason="bug 1454")
+def test_a_work_array_that_is_filled_through_an_argument_is_no_setting(module):
+    own = module(
+        "import numpy as np\nWORK = np.zeros(2)\ndef load(work, x): work[:] = x\n"
+        "def f(x): return load(WORK, x) or WORK.sum()"
+    )
+    assert own.f(1) == 2
+    assert sent(own.f) == bytecode.dumps(own.f)
+
+
+@pytest.mark.xfail(strict=True, reason="bug 1457")
+def test_a_setting_arrives_though_it_lies_in_one_table_with_a_work_array(module):
+    own = module(
+        "import numpy as np\nGAIN, WORK = np.ones((2, 1))\ndef f(x):\n    WORK[:] = x\n    return GAIN @ WORK"
+    )
+    own.GAIN[:] = 2
+    assert on_a_worker(sent(own.f))(3) == 6
