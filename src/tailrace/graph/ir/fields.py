@@ -4,7 +4,7 @@ from bisect import bisect_right
 from collections.abc import Callable, Hashable, Mapping, Sequence
 from copy import copy
 from dataclasses import replace
-from functools import cache, partial
+from functools import cache, partial, reduce
 from itertools import accumulate, product
 from math import ceil, inf, isqrt, prod
 from operator import call
@@ -32,7 +32,7 @@ from tailrace.graph.ir.expressions import (
 from tailrace.graph.ir.fusing import kernel
 from tailrace.graph.ir.indices import IndexList, Indices
 from tailrace.graph.ir.lowering import KernelCall, compute, gather
-from tailrace.graph.ir.origins import Origin
+from tailrace.graph.ir.origins import Origin, Place
 from tailrace.graph.ir.precision import (
     cast,
     double,
@@ -432,7 +432,9 @@ class Joined(Shifting):
 def _common_places(parts: Sequence[Expression], axis: int) -> Places:
     by_axis = zip(*(_places_except(part, [axis]) for part in parts), strict=True)
     return tuple(
-        first if first and all(other and first.is_like(other) for other in others) else None
+        reduce(Place.beside, filter(None, others), first)
+        if first and all(other and first.is_like(other) for other in others)
+        else None
         for first, *others in by_axis
     )
 

@@ -25,13 +25,21 @@ class Place:
         return self.indices if self.rolled is None else self.rolled
 
     def is_like(self, other: "Place") -> bool:
-        if self.rolled is None or other.rolled is None:
-            return self.rolled is other.rolled and (self.axis, self.indices) == (other.axis, other.indices)
-        return self.axis == other.axis and np.array_equal(self.rolled, other.rolled)
+        """Whether both take the same indices of the same axis, whichever of their arrays has it."""
+        own, others = self.axis_by_array, other.axis_by_array
+        is_crossed = any(others.get(array, axis) != axis for array, axis in own.items())
+        if is_crossed or set(own.values()).isdisjoint(others.values()):
+            return False
+        if self.rolled is None and other.rolled is None:
+            return self.indices == other.indices
+        return self._is_rolled_like(other)
+
+    def _is_rolled_like(self, other: "Place") -> bool:
+        return not (self.rolled is None or other.rolled is None) and np.array_equal(self.rolled, other.rolled)
 
     def beside(self, other: "Place") -> "Place":
         """As in `Origin`."""
-        rolled = self.rolled if self.is_like(other) else None
+        rolled = self.rolled if self._is_rolled_like(other) else None
         own = self.axis_by_array
         return replace(self, axis_by_array={**own, **other.axis_by_array, **own}, rolled=rolled)
 
@@ -78,7 +86,16 @@ class Origin:
 
     def beside(self, other: "Origin") -> "Origin":
         """The origin of the two's combination. Where their rolls differ, that is a stencil's centre."""
-        alike = {n: own for n, own in self.rolled.items() if np.array_equal(own, other.rolled.get(n, ()))}
+        # Arrays number their axes differently, so the virtual array's axes pair them up. An axis that an
+        # index has taken out has a partner only where an array of the same rank was given the same index.
+        is_same_rank = len(self.ranges) == len(other.ranges)
+        paired = {n: n for n in self.rolled if is_same_rank and self.ranges[n] == other.ranges[n]}
+        paired |= {n: m for n, m in zip(self.axes, other.axes, strict=True) if not (n is None or m is None)}
+        alike = {
+            n: own
+            for n, own in self.rolled.items()
+            if n not in paired or np.array_equal(own, other.rolled.get(paired[n], ()))
+        }
         return replace(self, rolled=alike)
 
     def part(self, key: Sequence[slice], axes: Sequence[int | None]) -> "Origin":
