@@ -33,7 +33,8 @@ def completed(data: xr.Dataset) -> dict[str, xr.Variable]:
         for other in map(str, data.data_vars):
             if other != field == _field(other) and _is_wider(wide := data.variables[other], own):
                 lazy = indexing.LazilyIndexedArray(_Merged(merged.get(name, own), wide))
-                merged[name] = xr.Variable(own.dims, lazy, own.attrs, fastpath=True)
+                editable = indexing.MemoryCachedArray(indexing.CopyOnWriteArray(lazy))
+                merged[name] = xr.Variable(own.dims, editable, own.attrs, fastpath=True)
     return merged
 
 
