@@ -11,7 +11,7 @@ from tests.unit.harness import Simulation
 
 HOT = np.zeros((2, 5, 7, 9))
 HOT[:, 1, 3, 6] = 9
-SIM = Simulation({"x": HOT, "w": np.ones((2, 9))})
+SIM = Simulation({"x": HOT, "w": np.ones((2, 9)), "q": np.ones((2, 5, 9))})
 X, W = SIM["x"], SIM["w"]
 
 
@@ -102,3 +102,47 @@ def test_the_maximum_of_a_gradient_of_a_quotient_takes_little_more_memory_than_i
             tracemalloc.stop()
 
     assert peak_bytes(sim["x"] / 3) <= 1.5 * peak_bytes(+(sim["x"] / 3))
+
+
+def stacked(x, w):
+    return np.stack([x, w[:, None, None] * x], 1).max(1)
+
+
+@pytest.mark.parametrize(
+    "y",
+    [
+        stacked(X[..., 2:], W[..., 2:]),
+        stacked(np.roll(X, 1, 3), np.roll(W, 1, 1)).transpose(0, 3, 1, 2),
+        np.roll(X, (1, 2), (2, 3))[:, :, 4] * np.roll(SIM["q"], 2, 2),
+        np.roll(X, 1, 2)[:, :, 4] + np.roll(X, 1, 2)[:, :, 5] * np.roll(X, 2, 2)[:, :, 0],
+    ],
+    ids=["sliced", "rolled", "picked", "different planes"],
+)
+def test_an_alert_keeps_its_index_where_arrays_of_different_rank_meet(y):
+    found = SIM.values(alert(y, above=1))[-1]
+    assert (found.index, found.is_global) == ((1, 3, 6), (True,) * 3)
+
+
+@pytest.mark.parametrize("other", ["a", "b"])
+def test_an_alert_on_a_stack_with_a_transpose_has_no_global_index(other):
+    sim = Simulation({"a": HOT[:, :, :5, 6], "b": HOT[:, :, :5, 6]})
+    y = np.stack([sim["a"], sim[other].transpose(0, 2, 1)], 1).max(1)
+    assert sim.values(alert(y, above=1))[-1].is_global == (False, False)
+
+
+def test_a_value_of_length_one_fills_every_block_under_a_mask_that_is_the_whole_key():
+    def mend(a):
+        a = a.rechunk((3, 2)) if hasattr(a, "rechunk") else a.copy()
+        a[a[:, 0] > 0] = a[0, :1] + 100
+        return a
+
+    assert is_numpys(mend, np.arange(12.0).reshape(3, 4))
+
+
+def test_a_field_that_is_read_across_widths_of_floats_can_be_edited_in_memory(tmp_path):
+    record(tmp_path, Job("a", {"x": ok([np.float32([1, 2]), np.array([3, 1e-50])])}))
+    through_values, by_index = (open_results(tmp_path)["x"]["value"] for _ in range(2))
+    through_values.values[0] = 5
+    by_index[0] = 5
+    assert through_values.values.tolist() == by_index.values.tolist() == [[5, 5], [3, 1e-50]]
+    assert open_results(tmp_path)["x"]["value"].values[0].tolist() == [1, 2]

@@ -27,6 +27,8 @@ def get_item(array: da.Array, key: Any) -> Any:
 
 
 def set_item(array: da.Array, key: Any, value: Any) -> None:
+    if isinstance(key, da.Array) and key.ndim < array.ndim and np.ndim(value) and _has_one_list((key,)):
+        key = (key,)
     has_list = _has_one_list(key)
     if (has_list or _has_integer_and_reversal(key)) and np.ndim(value):
         shape, value = _DASKS_GET(array, key).shape, da.asanyarray(value)
