@@ -32,7 +32,7 @@ def completed(data: xr.Dataset) -> dict[str, xr.Variable]:
         own, field = data.variables[name], _field(name)
         for other in map(str, data.data_vars):
             if other != field == _field(other) and _is_wider(wide := data.variables[other], own):
-                lazy = indexing.LazilyIndexedArray(_Merged(merged.get(name, own), wide))
+                lazy: Any = indexing.LazilyIndexedArray(_Merged(merged.get(name, own), wide))
                 editable = indexing.MemoryCachedArray(indexing.CopyOnWriteArray(lazy))
                 merged[name] = xr.Variable(own.dims, editable, own.attrs, fastpath=True)
     return merged
