@@ -33,7 +33,7 @@ def completed(data: xr.Dataset) -> dict[str, xr.Variable]:
         for other in map(str, data.data_vars):
             if other != field == _field(other) and _is_wider(wide := data.variables[other], own):
                 lazy: Any = indexing.LazilyIndexedArray(_Merged(merged.get(name, own), wide))
-                editable = indexing.MemoryCachedArray(indexing.CopyOnWriteArray(lazy))
+                editable = indexing.MemoryCachedArray(indexing.CopyOnWriteArray(lazy))  # type: ignore[no-untyped-call]
                 merged[name] = xr.Variable(own.dims, editable, own.attrs, fastpath=True)
     return merged
 
