@@ -80,6 +80,24 @@ def test_a_long_term_on_the_bench_ends_once_the_second_copies_need_that_worker()
     assert story.finish() == []
 
 
+@pytest.mark.xfail(strict=True, reason="bug 1472")
+def test_a_term_on_the_bench_is_short_if_the_other_machine_is_too_small_for_the_copies():
+    story = Story(workers=2, machines=1)
+    story.cluster.add_worker(130 << 20, "small")
+    story.cluster.add_worker(machine="paused")
+    world, paused = story.world, story.cluster.workers[-1]
+    assert world.run(5, lambda: len(story.scheduler.placement.members) == 4)
+    story.cluster.submit(200, SIZE, ("chunked", "change", "rare", "corner", "recent", "peaks"))
+    for _ in range(3):
+        assert world.run(15, lambda: len(story.scheduler.placement.members) == 4)
+        world.run(2)
+        assert status(story)[1] == ""
+        paused.paused = True
+        world.run(3)
+        world.resume(paused)
+    assert world.run(8, lambda: len(story.scheduler.placement.members) == 4)
+
+
 def test_a_hung_analysis_does_not_keep_a_paused_machine_on_the_bench():
     story = Story(workers=2, machines=2)
     world, paused = story.world, story.cluster.workers[1]

@@ -1,0 +1,17 @@
+# 1472: A healthy machine stays benched beside one that is too small for the copies
+
+State: open. Harm: lost. Found by the second record tester. 0.5.0 has it too.
+
+## How it showed
+
+One machine had two workers of 1 GB, and a second had one. A third had a worker of 200 MB, too small for a lag of 40 steps of 3.2 MB.
+The second was paused three times, and stayed benched although it was healthy. Both copies then lay on the first, and the status was `degraded`.
+The first machine's crash 10 s later lost the state and all 212 results. That happened in two runs of two. Without the pauses nothing was lost.
+
+## Cause
+
+The fixes of [1202](1202-short-pauses-bench-a-machine.md) and [1341](1341-third-machine-stays-benched.md) ask only whether two machines serve (`_is_needed_for_copies` in `scheduler/membership/workers.py`). The small one counts, although it holds no second copy.
+
+## Test
+
+`test_a_term_on_the_bench_is_short_if_the_other_machine_is_too_small_for_the_copies` in `tests/simulated/placement/test_machines.py` is expected to fail.
