@@ -171,7 +171,7 @@ class _StoreShell(Shell[Store]):
         self._noting: dict[str, tuple[Notes, asyncio.Task[None]]] = {}
         """By contact file. Each has its own task, so that a stalled folder does not hold up another."""
         self._first_epoch = 0
-        """That of the latest scheduler to seal this worker. An address that is no file does not give it."""
+        """That of the latest scheduler to seal this worker. An old copy of the contact file lacks it."""
 
     @property
     def _limit_bytes(self) -> int:
@@ -206,7 +206,7 @@ class _StoreShell(Shell[Store]):
                 await notes.withdraw()
             if (known := self._locator.known) and store.departure.lacks_scheduler:
                 self.exchange_notes_beside(known.path)
-                epoch = known.epoch or self._first_epoch
+                epoch = max(known.epoch, self._first_epoch)
                 if not store.view.epoch:
                     await notes.post(epoch)
                 elif store.leaving:

@@ -8,13 +8,21 @@ from contextlib import ExitStack
 from types import SimpleNamespace
 
 import pytest
+from msgspec.structs import replace
 
 import tailrace
-from tailrace.net.contact import read
+from tailrace.net.contact import read, write
 from tests.cluster.commands import Command, one_rank
 from tests.system import eventually
 
 WAITING = "signal again to stop at once"
+
+
+def old_copy(contact, folder):
+    """A copy of the file from before the scheduler was restarted on its port."""
+    folder.mkdir(exist_ok=True)
+    write(path := folder / contact.name, replace(read(contact), epoch=1))
+    return path
 
 
 @pytest.fixture
@@ -33,6 +41,9 @@ def cluster(tmp_path, given, monkeypatch):
             eventually(contact.exists)
             address = read(contact).address
             monkeypatch.setenv("TAILRACE_TOKEN", read(contact).token)
+        if given == "an old copy to the old":
+            eventually(contact.exists)
+            address = old_copy(contact, tmp_path / "copies")
         workers = [stack.enter_context(Command("worker", address)) for _ in range(2)]
         client = stack.enter_context(tailrace.Client(contact))
         eventually(lambda: len(client.status().workers) == 2)
@@ -75,12 +86,16 @@ def newcomer(cluster, given, tmp_path_factory):
     address = cluster.contact
     if given == "a copy to the new":
         address = shutil.copy(cluster.contact, tmp_path_factory.mktemp("elsewhere"))
+    if given == "an old copy to the new":
+        address = old_copy(cluster.contact, tmp_path_factory.mktemp("elsewhere"))
     with Command("worker", address) as worker:
         eventually(lambda: notes(cluster))
         yield worker
 
 
-@pytest.mark.parametrize("given", ["tcp to the old", "a copy to the new"])
+@pytest.mark.parametrize(
+    "given", ["tcp to the old", "a copy to the new", "an old copy to the old", "an old copy to the new"]
+)
 def test_workers_wait_for_a_new_one_that_was_given_the_cluster_in_another_way(cluster, newcomer):
     for worker in cluster.workers:
         worker.process.terminate()

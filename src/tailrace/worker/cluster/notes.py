@@ -39,6 +39,9 @@ class Notes:
     async def post(self, epoch: int) -> None:
         if epoch != self._posted:
             self._posted = epoch
+            # The worker may know only an old copy of this file.
+            if found := await _attempt(lambda: contact.read(self._contact_file)):
+                epoch = max(epoch, found.epoch)
             await _attempt(lambda: contact.write(self._path(self._member.id), Note(self._member, epoch)))
 
     async def withdraw(self) -> None:
