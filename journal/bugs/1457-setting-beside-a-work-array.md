@@ -1,6 +1,6 @@
 # 1457: A setting is ignored if it lies in one table with a work array
 
-State: open. Harm: wrong. Found by the second tester of analysts' code. 0.5.0 has it too, as part of [813](813-changed-module-setting-is-ignored.md). The fix of [1452](1452-copy-cuts-a-hidden-tie.md) brought it back.
+State: fixed. Harm: wrong. Found by the second tester of analysts' code. 0.5.0 has it too, as part of [813](813-changed-module-setting-is-ignored.md). The fix of [1452](1452-copy-cuts-a-hidden-tie.md) brought it back.
 
 ## How it showed
 
@@ -12,8 +12,12 @@ A helper had `GAIN = TABLE[0]` and `WORK = TABLE[1]`, and its function wrote onl
 
 ## Fix
 
-None.
+Only an array that has an element in common with a work array is scratch. The case passes.
 
 ## Test
 
-`test_a_setting_arrives_though_it_lies_in_one_table_with_a_work_array` in `tests/unit/graph/test_ties.py` is expected to fail.
+`test_a_setting_arrives_though_it_lies_in_one_table_with_a_work_array` in `tests/unit/graph/test_ties.py` failed before the fix.
+
+## Cost
+
+None that was measured.

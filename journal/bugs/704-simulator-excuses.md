@@ -40,7 +40,7 @@ The maintenance seeds may leave one worker with the backlog of five. They excuse
 The last three rows are from an earlier draft of the draws. The new checks also found [830](830-drained-worker-unheard.md), a gap in the first fix of 104,
 and a last worker that left while the scheduler was still calling a new one back.
 
-`test_a_plan_that_promises_too_much_memory_is_caught` plants a scheduler that overrates the workers' room.
+`test_a_plan_that_promises_too_much_memory_is_caught` plants a scheduler that overrates the workers' room. Two of 40 seeds show that. The test begins at the first of them, since the 33 before it took 130 s, and timed out on a busy machine.
 
 ## Cost
 

@@ -46,13 +46,13 @@ def groups(variables: Iterable[Variable]) -> list[Together]:
     return [Together(sorted(each)) for _, each in found if len(each) > 1 or _has_views(each[0].get())]
 
 
-def memory_of(value: Any) -> int | None:
-    """An id that an array has in common with its views. None for anything else."""
-    return id(_base_of(value)) if type(value) is np.ndarray else None
+def overlap(one: Any, other: Any) -> bool:
+    """Whether both are arrays, and have an element in common."""
+    return type(one) is type(other) is np.ndarray and np.shares_memory(one, other)
 
 
 def _has_views(value: Any) -> bool:
-    memories = [memory_of(each) for each in _held_by(value, with_bases=False) if type(each) is np.ndarray]
+    memories = [id(_base_of(each)) for each in _held_by(value, with_bases=False) if type(each) is np.ndarray]
     return len(set(memories)) < len(memories)
 
 

@@ -91,5 +91,5 @@ def test_a_plan_that_promises_too_much_memory_is_caught():
         return 4 * steps_in(*arguments)
 
     with mock.patch.object(memory_plan._Loads, "steps_in", overrated):
-        found = (each.what for seed in maintenance.SEEDS[5:45] for each in maintenance.run(seed))
+        found = (each.what for seed in maintenance.SEEDS[38:78] for each in maintenance.run(seed))
         assert any("bytes of pieces" in what for what in found)

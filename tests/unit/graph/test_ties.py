@@ -41,7 +41,6 @@ def test_a_work_array_that_is_filled_through_an_argument_is_no_setting(module):
     assert sent(own.f) == bytecode.dumps(own.f)
 
 
-@pytest.mark.xfail(strict=True, reason="bug 1457")
 def test_a_setting_arrives_though_it_lies_in_one_table_with_a_work_array(module):
     own = module(
         "import numpy as np\nGAIN, WORK = np.ones((2, 1))\ndef f(x):\n    WORK[:] = x\n    return GAIN @ WORK"

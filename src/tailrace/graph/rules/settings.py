@@ -77,9 +77,10 @@ def settings_of(reach: Reach, copy: Callable[[Any], Any]) -> list[Setting]:
         for variable, value in installed_settings(reach).items()
     ]
     unsteady: set[Variable] = set()
-    scratch = {sharing.memory_of(each.get()) for each in reach.variables if memos.cover(each, ())} - {None}
+    scratch = [each.get() for each in reach.variables if memos.cover(each, ())]
     for variable in sorted(reach.variables):
-        if sharing.memory_of(value := variable.get()) in scratch:  # The function writes it through a view.
+        value = variable.get()
+        if any(sharing.overlap(value, each) for each in scratch):  # The function writes it through a view.
             continue
         if memos.cover(variable, ()) or _is_code(variable, value) or _is_a_librarys(variable, value):
             continue
