@@ -519,6 +519,7 @@ class Scheduler(Machine):
             reports,
             self.membership.blocklist.apply_detours(members[0], self.ticks),
         )
+        self.membership.shorten_terms_beside(placement, self.ticks)
         self.placement = replace(
             placement,
             rank_timeout_ticks=self._rank_timeout_ticks,

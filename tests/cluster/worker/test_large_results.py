@@ -49,7 +49,8 @@ def test_a_worker_keeps_no_memory_that_results_of_no_declared_size_have_freed():
 
 
 @pytest.mark.xfail(strict=False, reason="bug 406")
-def test_a_worker_stays_within_its_limit_beside_many_results_of_no_declared_size():
+@pytest.mark.parametrize("count", [6, 12])
+def test_a_worker_stays_within_its_limit_beside_many_results_of_no_declared_size(count):
     """The peak is brief, so a sample can miss it."""
     samples, done = [], threading.Event()
 
@@ -62,7 +63,7 @@ def test_a_worker_stays_within_its_limit_beside_many_results_of_no_declared_size
         tailrace.Client(cluster.address) as client,
         run(cluster, {"x": np.ones((6, 1500))}, {"x": (1,)}) as ranks,
     ):
-        client.submit(outer_products(client, 12))
+        client.submit(outer_products(client, count))
         threading.Thread(target=sample, daemon=True).start()
         try:
             ranks.put(6)

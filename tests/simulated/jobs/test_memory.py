@@ -542,10 +542,11 @@ def test_a_suspended_analysis_ends_once_the_silent_worker_with_its_pending_step_
 
 @pytest.mark.xfail(strict=True, reason="bug 114")
 @pytest.mark.usefixtures("without_spare_cover")
-def test_the_last_steps_of_a_hung_analysis_outlive_the_crash_of_a_worker():
+@pytest.mark.parametrize("after_s", [0, 3])
+def test_the_last_steps_of_a_hung_analysis_outlive_the_crash_of_a_worker(after_s):
     with tight_story(3.2) as story:
         holder = close_beside_a_hang(story)
-        story.world.run(3)
+        story.world.run(after_s)
         story.world.kill(holder)
         story.world.run(10)
         story.world.hung.clear()

@@ -80,7 +80,6 @@ def test_a_long_term_on_the_bench_ends_once_the_second_copies_need_that_worker()
     assert story.finish() == []
 
 
-@pytest.mark.xfail(strict=True, reason="bug 1472")
 def test_a_term_on_the_bench_is_short_if_the_other_machine_is_too_small_for_the_copies():
     story = Story(workers=2, machines=1)
     story.cluster.add_worker(130 << 20, "small")

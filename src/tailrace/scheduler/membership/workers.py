@@ -62,6 +62,8 @@ class Membership:
         self._history: dict[Dispute, int] = {}
         self._serving: list[str] = []
         self._newcomers: set[str] = set()
+        self._on_trial: set[str] = set()
+        """The benched workers that were only silent, or that the last epoch did not need."""
         self._spare: set[str] = set()
         """The benched workers that the second copies of this epoch do not need."""
 
@@ -155,6 +157,7 @@ class Membership:
             if _is_needed_for_copies(self.find(name), serving):
                 self.blocklist.release(name, ticks)
         serving = self._fit(list(here.values()), ticks, priorities)
+        self._on_trial = (silenced | self._spare) & self.blocklist.avoided(ticks)
         self._spare = {
             name
             for name in self.blocklist.avoided(ticks)
@@ -172,6 +175,16 @@ class Membership:
         self.drop_charges()
         self.departed.clear()
         return serving, [worker for name, worker in here.items() if name not in chosen]
+
+    def shorten_terms_beside(self, placement: Placement, ticks: int) -> None:
+        """A second machine may serve and yet be too small for the copies. The others are then needed too."""
+        members = placement.members
+        pairs = ((members[worker], members[standby]) for worker, standby in enumerate(placement.standbys))
+        if shared := {one.machine for one, other in pairs if one.machine == other.machine}:
+            for name in sorted(self._on_trial & self._spare):
+                if (worker := self.find(name)) is None or worker.member.machine not in shared:
+                    self.blocklist.shorten(name, ticks)
+                    self._spare.remove(name)
 
     def _fit(self, workers: list[Worker], ticks: int, priorities: Mapping[int, int]) -> list[Worker]:
         """Returns the workers that are not leaving, can load the pipelines, and are not benched.
