@@ -16,7 +16,7 @@ A variable that the module's own code changes is no setting. Literals are compar
 
 ## Test
 
-`test_a_table_that_a_module_fills_itself_is_no_setting` in `tests/unit/graph/test_freezing.py`.
+`test_what_a_module_makes_itself_is_not_sent` in `tests/unit/graph/test_settings.py`.
 
 ## Cost
 

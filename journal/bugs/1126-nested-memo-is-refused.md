@@ -16,7 +16,7 @@ A change counts for the variable that the whole expression reaches into, at any 
 
 ## Test
 
-The three nested forms of `test_a_table_that_a_module_fills_itself_is_no_setting` in `tests/unit/graph/test_freezing.py`.
+The three nested forms of `test_what_a_module_makes_itself_is_not_sent` in `tests/unit/graph/test_settings.py`.
 
 ## Cost
 

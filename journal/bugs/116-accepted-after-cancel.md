@@ -28,7 +28,7 @@ and may hear `accepted` from its holders. All ranks must get that one verdict, a
 `tests/simulated/jobs/test_cancelling.py`.
 
 On real processes, a solver that held the GIL had one step accepted for nobody in 3 runs of 3 before the second fix, and in none of 3 after it.
-`test_a_step_that_one_rank_has_put_unseen_stays_accepted_on_all` has the rank that does not hear. The scheduler's crash during `cancel` was not checked again on real processes.
+`test_a_step_that_one_rank_has_put_unseen_stays_accepted_on_all` has the rank that does not hear, and `test_no_step_is_accepted_for_its_sake_by_a_rank_that_is_cut_off_during_the_cancel` is expected to fail. The scheduler's crash during `cancel` was not checked again on real processes.
 
 ## Cost
 

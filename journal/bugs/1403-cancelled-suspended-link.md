@@ -16,7 +16,7 @@ A link ends at once if Slurm lists the one before as cancelled. Slurm may forget
 
 ## Test
 
-`test_cancelling_a_suspended_link_ends_its_chain` in `tests/cluster/cli/test_slurm.py`. What remains has no test, since it takes minutes.
+`test_cancelling_a_suspended_link_ends_its_chain` in `tests/cluster/cli/test_slurm.py`. For what remains, `test_a_chain_ends_although_slurm_has_forgotten_its_cancelled_link` is expected to fail. A stand-in for `squeue` does the forgetting.
 
 ## Cost
 

@@ -17,11 +17,12 @@ Then CI refused this round's first hand-in, for a test of the dashboard that had
 | A refused job leaves no files open | The product kept them. | [1311](1311-ended-executors-keep-pipes.md) |
 | A failing exit names the first rank | It interrupted the other rank, which might not have put the step yet. | It waits for that put. |
 | A forked child keeps no link open | It waited for a child of C's `fork` to exit. If another thread had just asked for the GIL, the child waits for ever to hand it over: 141 of 200 did in a trial with a short switch interval. | It kills the child. |
+| A plan that promises too much is caught | It searched for 130 s, and timed out at a load of about 100. | It begins at a seed that shows the planted bug. |
 | A default `put` waits briefly | It needs one round trip of under 10 ms, and got none in a minute at a load of about 100. | Nothing. That time is what it tests. |
 
 ## Fix
 
-Those in the table. The failure of 0.5.0 never came again, so its cause is still unknown, and three tests still need a machine that is not overloaded.
+Those in the table. After them, all 494 real-process tests passed once with the sleeps, at loads of up to 120. The failure of 0.5.0 never came again, so its cause is still unknown, and three tests still need a machine that is not overloaded.
 
 ## Test
 

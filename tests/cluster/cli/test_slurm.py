@@ -25,6 +25,10 @@ SAVES_AT_THE_END = """import sys, tailrace
 with tailrace.Client(sys.argv[1]) as client:
     print(client.submit({"top": client.array("x").max(axis=1)}).results("top").to_pandas().value[0])
 """
+FORGETS = """#!/bin/sh
+case "$*" in *--states=CANCELLED*) exit 0 ;; esac
+exec {command} "$@"
+"""
 FAILS_AT_FIRST = """#!/bin/sh
 seen=$(dirname "$0")/$(echo "$0 $*" | md5sum | cut -c -32)
 mkdir "$seen" 2>/dev/null && exit 1
@@ -166,4 +170,16 @@ def test_cancelling_a_suspended_link_ends_its_chain(slurm, folder):
     slurm.run("scontrol", "suspend", first)
     slurm.run("scancel", first)
     eventually(lambda: set(slurm.jobs().values()) <= {"CANCELLED", "COMPLETED"}, "the chain's end")
+    assert len(slurm.jobs()) == 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1403")
+def test_a_chain_ends_although_slurm_has_forgotten_its_cancelled_link(slurm, folder, tmp_path):
+    (stand_in := tmp_path / "squeue").write_text(FORGETS.format(command=shutil.which("squeue")))
+    stand_in.chmod(0o755)
+    first = start_chain(slurm, folder, PATH=f"{tmp_path}:{BIN}:{os.environ['PATH']}")
+    wait_for_recorded_steps(folder)
+    slurm.run("scontrol", "suspend", first)
+    slurm.run("scancel", first)
+    eventually(lambda: len(jobs := slurm.jobs()) > 2 or set(jobs.values()) <= {"CANCELLED", "COMPLETED"})
     assert len(slurm.jobs()) == 2

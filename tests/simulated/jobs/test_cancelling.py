@@ -7,6 +7,7 @@ import pytest
 from tailrace.worker.pipelines import Pipelines
 from tests.checker.judge import USED
 from tests.simulated.story import SIZE, Story
+from tests.simulated.world import both_ways
 
 
 def behind_an_alert(seed=0, **options):
@@ -175,3 +176,21 @@ def test_a_cancel_during_a_failover_keeps_the_results_that_the_scheduler_had_yet
     (late,) = story.cluster.read(100, ("total",), "late")
     assert world.run(20, lambda: late.done)
     assert [got.step for got in late.reading.results] == [got.step for got in story.results]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 116")
+def test_no_step_is_accepted_for_its_sake_by_a_rank_that_is_cut_off_during_the_cancel():
+    story = behind_an_alert(period_s=0.1)
+    world, simulation = story.world, story.simulation
+    simulation.halted = set(range(SIZE))
+    world.run(0.3)
+    world.cuts |= (cuts := both_ways(simulation.nodes[3:4], story.cluster.workers))
+    story.cluster.cancel(200)
+    world.run(0.2)
+    position = simulation.position
+    simulation.go_on()
+    world.run(0.2)
+    world.heal(cuts)
+    used = finish(story)
+    accepted = {step for step, told in enumerate(verdicts(story)) if told == {"accepted"}}
+    assert {step for step in accepted if step >= position} <= used
