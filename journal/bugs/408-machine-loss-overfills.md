@@ -32,3 +32,5 @@ With M like machines, each step and state takes M / (M - 1) times its even share
   The excuse now counts machines where it counted workers, so no single fault earns it.
 - Admitting a job without that cover, as `degraded`, was not built. It would only announce the overflow.
 - The budget still gives up its cover beside a hung analysis that would otherwise starve the rest, and the status then says `degraded`.
+
+The long check `tight-memory` runs within 1% of the least memory at which its job is accepted. That rose from about 248 to 264.9 MB, since one of its machines has two workers, so the job was refused. The check now has 266 MB, and passes with the seed that showed the refusal.

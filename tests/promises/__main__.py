@@ -32,7 +32,7 @@ CHECKS = {
     "soak-gil": f"{SOAK} --seconds 240 --chunk-bytes 200000 --hold-gil --lend",
     "summaries": f"{SOAK} --seconds 240 --chunk-bytes 200000 --only alert --priorities -1 -2",
     # This is within 1% of the least memory with which the job is accepted.
-    "tight-memory": f"{SOAK} --seconds 240 --only total rate alert --memory-limit 248000000",
+    "tight-memory": f"{SOAK} --seconds 240 --only total rate alert --memory-limit 266000000",
     "lists": f"{SOAK} --seconds 1 --chunk-bytes 200000 --heavy 4 --only listed edge",
     "many-workers": f"{LIGHT} --seconds 1 --ranks 12 --period 1 --machines aabbccddeeffgghhij",
     "two-machines": f"{LIGHT} --seconds 300 --machines ab --lasting 2 30 --faults {TAKEOVERS} kill",
