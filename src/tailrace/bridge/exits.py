@@ -1,5 +1,6 @@
 """Finds out which exception has ended the script. Python tells an exit handler nothing of a `SystemExit`."""
 
+import gc
 import sys
 import threading
 from functools import cache, wraps
@@ -18,9 +19,9 @@ def fatal_error() -> BaseException | None:
     return None if hasattr(sys, "ps1") else getattr(sys, "last_value", None)
 
 
-def _note(error: SystemExit) -> None:
+def _note(code: object) -> None:
     if threading.current_thread() is threading.main_thread():
-        _exits.append(SystemExit(error.code))  # The error itself would keep the script's frames alive.
+        _exits.append(SystemExit(code))  # The error itself would keep the script's frames alive.
 
 
 if sys.version_info >= (3, 12):
@@ -31,7 +32,7 @@ if sys.version_info >= (3, 12):
 
         def unwinding(code: object, offset: int, error: BaseException) -> None:
             if isinstance(error, SystemExit) and sys._getframe(1).f_back is None:
-                _note(error)
+                _note(error.code)
 
         monitoring = sys.monitoring
         for tool in [each for each in _UNRESERVED_TOOLS if monitoring.get_tool(each) is None][:1]:
@@ -41,26 +42,32 @@ if sys.version_info >= (3, 12):
 
 else:
 
-    class _Exit(SystemExit):
-        def __getattribute__(self, name: str) -> Any:
-            # The interpreter reads the status, with no frame left, only if nothing has caught the error.
-            if name == "code" and sys._getframe().f_back is None:
-                _note(self)
-            return super().__getattribute__(name)
-
     @cache
     def watch() -> None:
-        """Python 3.11 has no `sys.monitoring`, so only the calls of `sys.exit` from now on can be seen."""
+        """Python 3.11 has no `sys.monitoring`, so this watches for the interpreter's reading of the status.
+
+        The interpreter reads `SystemExit.code` with no frame left only if nothing has caught the error.
+        """
+        slot = vars(SystemExit)["code"]
+
+        def read(error: SystemExit) -> object:
+            code = slot.__get__(error)
+            if sys._getframe().f_back is None:
+                _note(code)
+            return code
+
+        # A built-in class refuses `setattr`, so its dictionary is changed directly.
+        gc.get_referents(vars(SystemExit))[0]["code"] = property(read, slot.__set__, slot.__delete__)
+        sys._clear_type_cache()
+
+        # The built-in `sys.exit` leaves a bare status, and makes no error unless something catches it.
         original = sys.exit
 
         @wraps(original)
-        def exit_and_tell(status: Any = None, /) -> NoReturn:
+        def exit_with_error(status: Any = None, /) -> NoReturn:
             try:
                 original(status)
-            except SystemExit as error:
-                # Another thread ends quietly only on a plain `SystemExit`.
-                if threading.current_thread() is not threading.main_thread():
-                    raise
-                raise _Exit(*error.args) from None
+            except SystemExit:
+                raise  # Catching the status has turned it into an error.
 
-        sys.exit = exit_and_tell
+        sys.exit = exit_with_error

@@ -187,6 +187,7 @@ def test_a_name_means_the_replacement_though_the_old_job_ends_later(cluster, cli
 
 PUTS_ONE_STEP = """
 import sys, numpy as np, tailrace
+early_exit = sys.exit  # As in `sys.exit(main())`, it is looked up before the bridge is made.
 bridge = tailrace.Bridge(sys.argv[1], rank=0, size=1, arrays={"u": tailrace.Block((2,), (0,), (2,), float)})
 assert bridge.wait_for_analysis()
 bridge.put({"u": np.ones(2)})
@@ -201,7 +202,10 @@ UNSEEN_ON_3_11 = pytest.mark.xfail(sys.version_info < (3, 12), strict=True, reas
         ("sys.exit(0)", ""),
         ("try: sys.exit(1)\nexcept SystemExit as error: error.code", ""),
         ("import threading; threading.Thread(target=sys.exit, args=[1]).start()", ""),
-        pytest.param("raise SystemExit(1)", "rank 0 failed: it exited with status 1", marks=UNSEEN_ON_3_11),
+        ("raise SystemExit(1)", "rank 0 failed: it exited with status 1"),
+        ("exit('diverged')", "rank 0 failed: it exited with status diverged"),
+        ("error = SystemExit(1); error.code = 0; raise error", ""),
+        pytest.param("early_exit(1)", "rank 0 failed: it exited with status 1", marks=UNSEEN_ON_3_11),
     ],
 )
 def test_a_rank_that_exits_with_an_error_code_outside_with_aborts_its_run(cluster, client, ending, aborted):
