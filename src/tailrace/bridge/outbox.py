@@ -15,7 +15,7 @@ from dataclasses import dataclass, field
 from tailrace.bridge.receipt import PutStatus, Receipt
 from tailrace.protocol.control.run_state import Schedule
 from tailrace.protocol.state_machine import Message, Payload
-from tailrace.protocol.wire.messages import Copy, Key, Kind, Lack, Replicate
+from tailrace.protocol.wire.messages import BackUp, Copy, Key, Kind, Lack, Replicate
 
 HANDOVER_BYTES = 32 << 20
 """A rank that leaves hands over no further step while this much is on its way."""
@@ -38,6 +38,10 @@ class OutboxEntry:
     sent: bool = False
     replicating: bool = False
     """The primary has been asked to pass it on to the standby."""
+    backing_up: bool = False
+    """The primary has been told that the step is about to be left pending."""
+    is_backed_up: bool = False
+    """The primary has answered that. The standby may give its backup up again, so the step is not safe."""
     is_wanted: bool = False
     """The primary has asked for these static arrays, whose payload must first be cut again."""
 
@@ -98,6 +102,10 @@ class Outbox:
                 for step, entry in held.items()
             )
         )
+
+    @property
+    def is_backed_up(self) -> bool:
+        return all(self.entries[step].is_backed_up for step in self.held())
 
     def undelivered(self) -> list[int]:
         parked = [step for step, entry in self.parked.items() if entry.is_pending]
@@ -179,7 +187,7 @@ class Outbox:
         Call it in a new epoch, and on a new bulk link.
         """
         for entry in self.entries.values():
-            entry.replicating = False
+            entry.replicating = entry.backing_up = False
         return [key for entry in self.entries.values() if entry.sent for key in entry.copies or ()]
 
     def confirm(self, keys: list[Key]) -> None:
@@ -210,6 +218,18 @@ class Outbox:
             if entry.is_empty or (may_go and moving_bytes < HANDOVER_BYTES):
                 self.replicate([step])
                 moving_bytes += entry.size_bytes
+
+    def back_up(self) -> None:
+        """Asks for backups of the stranded steps. The rank keeps them meanwhile, in case its primary dies."""
+        entries = [self.entries[step] for step in self.held()]
+        if not all(entry.backing_up for entry in entries):
+            self._ship(BackUp([key for entry in entries for key in entry.copies or ()]), b"")
+            for entry in entries:
+                entry.backing_up = True
+
+    def backed_up(self, keys: list[Key]) -> None:
+        for entry in filter(None, map(self._holding, keys)):
+            entry.is_backed_up = True
 
     def replicated(self, keys: list[Key]) -> None:
         for key in keys:

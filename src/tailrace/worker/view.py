@@ -138,8 +138,8 @@ class View:
         return key.step >= 0 or self._static_revisions.get(key.step, 0) <= self.run_state.revision
 
     def is_backed_up(self, key: Key) -> bool:
-        """Whether it is a tile whose rank has left, and the scheduler has room for it on the standby too."""
-        if key.kind is not Kind.PIECE or not (self.run_state.vacated or self.is_draining(key)):
+        """Whether it is a tile of a run that is over, and the scheduler has room for it on the standby."""
+        if key.kind is not Kind.PIECE or not (self.run_state.has_backups or self.is_draining(key)):
             return False
         cursors = filter(None, map(self.run_state.cursors.get, key.readers))
         return any(key.step in cursor.leased and key.step not in cursor.single for cursor in cursors)
@@ -152,7 +152,7 @@ class View:
         if pipeline.draining:
             job = next(job for job in self.placement.jobs if any(n.id == pipeline.id for n in job.pipelines))
             return not (job.aborted or set(cursor.leased).isdisjoint(pipeline.draining.backlog.single))
-        has_closed = self.run_state.vacated and not schedule.aborted
+        has_closed = self.run_state.has_backups and not schedule.aborted
         return has_closed and not set(cursor.leased).isdisjoint(schedule.unreplicated)
 
     def lacks_verdict(self, key: Key) -> bool:

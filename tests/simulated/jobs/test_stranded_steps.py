@@ -50,6 +50,43 @@ def test_they_outlive_a_crash_in_the_room_that_is_kept_back(workers, steps, next
         assert_all_are_analysed(story)
 
 
+@pytest.mark.parametrize(("workers", "steps"), [(3, 4.2), (5, 3.2)])
+def test_they_outlive_a_crash_just_as_close_returns(workers, steps):
+    with tight_story(steps, workers) as story:
+        story.world.kill(close_beside_a_hang(story))
+        assert_all_are_analysed(story)
+
+
+@pytest.mark.parametrize("rank", [0, 1])
+@pytest.mark.parametrize("after_s", [0, 0.002, 0.005, 0.01, 0.02, 0.05])
+@pytest.mark.parametrize("is_silent", [False, True])
+def test_they_outlive_a_crash_while_the_ranks_close(rank, after_s, is_silent):
+    with tight_story(4.2) as story:
+        world, simulation = story.world, story.simulation
+        world.hung.add(100)
+        world.run(STUCK_S + 5)
+        simulation.last_step = simulation.position + 1
+        assert world.run(5, lambda: story.cursors[100].suspended)
+        world.run(after_s)
+        world.kill(worker := story.primary(rank), silently=is_silent)
+        assert world.run(20, lambda: all(simulation.closed))
+        world.reboot(worker)
+        assert_all_are_analysed(story)
+
+
+def test_close_leaves_them_pending_without_a_scheduler_to_find_room():
+    with tight_story(5.2) as story:
+        world, simulation = story.world, story.simulation
+        world.hung.add(200)
+        story.submit(200, "total")
+        assert world.run(2 * STUCK_S, lambda: story.cursors[200].suspended)
+        world.kill(story.cluster.scheduler)
+        world.run(5)
+        simulation.last_step = simulation.position + 1
+        assert world.run(12, lambda: all(simulation.closed))
+        assert simulation.closed[1].undelivered
+
+
 def test_they_are_copied_again_once_a_lost_worker_is_replaced():
     with tight_story(3.2, workers=3) as story:
         close_beside_a_hang(story)

@@ -16,6 +16,7 @@ from tailrace.bridge.run.links import Links
 from tailrace.protocol.control.progress_report import NO_REVISION
 from tailrace.protocol.control.run_state import Schedule
 from tailrace.protocol.state_machine import Link, Machine, Payload
+from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire import messages as m
 from tailrace.protocol.wire.documents import MOST_STEPS
 
@@ -116,12 +117,7 @@ class RunSession:
         leaving = solver.phase is not m.RankPhase.PUTTING or bool(self.schedule.aborted)
         if self._add_static():  # No step may be accepted without them.
             outbox.accept_replicated()
-        # A suspended analysis must not delay `close`, so steps that cannot be replicated stay pending.
-        if (
-            leaving
-            and not self.sent_end_marker
-            and (not outbox.pending() or outbox.is_stranded(self.schedule))
-        ):
+        if leaving and not self.sent_end_marker and self._may_leave:
             self._send_end_marker(solver)
         if self.links.primary is None:
             return
@@ -147,6 +143,8 @@ class RunSession:
             # No commit will come for a suspended analysis' steps.
             if not solver.awaits_commit or not set(outbox.pending()).isdisjoint(self.schedule.stalled):
                 outbox.hand_over(self.schedule)
+            if outbox.is_stranded(self.schedule):
+                outbox.back_up()
         else:
             self._make_room(outbox.held(), self._free_steps() - len(unvoted := self._unvoted(solver)))
             needed = sum(
@@ -174,6 +172,17 @@ class RunSession:
             self._send_end_marker(solver)
         for copy in self._end_marker():
             self.links.tell_holders(copy)
+
+    @property
+    def _may_leave(self) -> bool:
+        """A suspended analysis must not delay `close`, so steps that cannot be replicated stay pending.
+
+        The rank waits only for their backups, which a halted cluster cannot make.
+        """
+        outbox, is_halted = self._outbox, self.links.halted_ticks >= TIMEOUTS.end_marker
+        if not outbox.pending():
+            return True
+        return outbox.is_stranded(self.schedule) and (outbox.is_backed_up or is_halted)
 
     def _end_marker(self) -> list[m.Copy]:
         """The end marker, until two workers are known to hold it."""

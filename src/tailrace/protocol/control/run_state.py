@@ -59,7 +59,7 @@ class Cursor(Struct, frozen=True, array_like=True):
     since: int = 0
     """The first step that it can be given, where that is later than `first`."""
     single: list[int] = []
-    """Once its ranks have left: the leased steps that the workers have no room to hold twice for now."""
+    """Once its ranks are leaving: the leased steps that the workers have no room to hold twice for now."""
 
     def uncommitted(self, watermark: Watermark | None = None) -> list[int]:
         """The leased steps from the cursor's watermark on, or from a newer `watermark`."""
@@ -188,6 +188,13 @@ class RunState(Message):
     """By steering name: the step of the latest value that an analysis has given it."""
     misses_workers: bool = False
     """Some former worker is silent and not known to be dead, or is benched and has yet to hand over."""
+    strands_steps: bool = False
+    """Ranks have begun to leave while a pipeline was suspended, so some steps may stay pending."""
+
+    @property
+    def has_backups(self) -> bool:
+        """Whether this run's tiles get backups, as far as the cursors say that there is room."""
+        return self.vacated or self.strands_steps
 
     @property
     def has_ended(self) -> bool:

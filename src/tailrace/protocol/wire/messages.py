@@ -326,6 +326,18 @@ class Replicated(Message):
     keys: list[Key]
 
 
+class BackUp(Message):
+    """The rank is about to leave these pending. It waits only for the backups that there is room for."""
+
+    keys: list[Key]
+
+
+class BackedUp(Message):
+    """Each of these is on two workers for now, or the scheduler has found no room for that."""
+
+    keys: list[Key]
+
+
 # Workers among themselves. A link lives for one epoch.
 
 
@@ -782,6 +794,7 @@ Wire: TypeAlias = (
     AnyCopy | Have | Want | Lack | Got | Beat
     | Join | Directions | Wait
     | Attach | Detach | Ping | Route | Assignment | Complaint | RankStatus | Schedule | Replicate | Replicated
+    | BackUp | BackedUp
     | Hello | LinkReport | Alive | Padding | Routed | Saved | Ended | NextState | Committed
     | RunState | ProgressReport
     | Register | Dismissed | Seal | Report | Install | Redirect | Pull | Amend | Fetch | Fetched

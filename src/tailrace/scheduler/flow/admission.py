@@ -450,6 +450,8 @@ class Admission:
         is_ending = bool(schedule.aborted) or progress.ranks.left or not progress.ranks.putting
         if is_ending:  # Closing ranks do not wait for the steps of a suspended pipeline.
             self._suspend(self.hung)
+            if self.run_state.schedule.stalled:
+                self._run_state = replace(self.run_state, strands_steps=True)
         credit = Credit(self.run_state, self._running, self.budget, MAX_CREDITS, self._budgets)
         schedule = replace(self.run_state.schedule, unreplicated=credit.admit_copies(is_ending=is_ending))
         self._run_state = replace(self.run_state, schedule=schedule)
@@ -457,7 +459,7 @@ class Admission:
     def _fit_stranded_copies(self) -> None:
         """Says which steps that their ranks have left behind have no room for a second copy."""
         run_state, budget, cursors = self.run_state, self.budget, self.run_state.cursors
-        if not (self.spare_room and (run_state.vacated or any(n.is_draining for n in cursors.values()))):
+        if not (self.spare_room and (run_state.has_backups or any(n.is_draining for n in cursors.values()))):
             return
         in_use = Credit(run_state, self._running, budget, MAX_CREDITS, self._budgets).in_use
         # More than two full windows are rarely in use, however much room there is.

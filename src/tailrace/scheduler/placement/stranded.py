@@ -30,7 +30,7 @@ class SpareRoom:
         self._placement, self._demand = placement, demand
 
     def single_steps(self, run_state: RunState, steps: float, copy_cost: float) -> dict[int, list[int]]:
-        """By pipeline whose ranks have left: the leased steps that have no room for a second copy.
+        """By pipeline whose ranks are leaving or gone: the leased steps that have no room for a second copy.
 
         An open run keeps the room for this many `steps`, in the units of a budget with this `copy_cost`.
         The oldest steps are copied first, because the later ones may lag to them.
@@ -40,7 +40,7 @@ class SpareRoom:
             return {}
         now = self._present
         free = now.room
-        if not run_state.vacated:
+        if not run_state.has_backups:
             free = free - now.lagged - steps * np.maximum(now.first, now.both / (1 + copy_cost))
         single: dict[int, list[int]] = {}
         second_copies: dict[int, Bytes] = {}
@@ -61,11 +61,11 @@ class SpareRoom:
         return memory_plan.present_loads(self._placement, self._demand)
 
     def _backlogs(self, run_state: RunState) -> list[tuple[Pipeline, Backlog]]:
-        """Those of the pipelines whose ranks have left, with the highest priority first."""
+        """Those of the pipelines whose ranks are leaving or gone, with the highest priority first."""
         jobs = sorted(self._placement.running(), key=lambda job: -job.priority)
         return [
             (each, each.draining.backlog if each.draining else backlog_of(each, run_state, self._demand))
             for job in jobs
             for each in job.pipelines
-            if each.id in run_state.cursors and (each.draining or run_state.vacated)
+            if each.id in run_state.cursors and (each.draining or run_state.has_backups)
         ]

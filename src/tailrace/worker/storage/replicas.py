@@ -6,7 +6,7 @@ A worker that is no longer a holder keeps its copy until both holders have confi
 
 A tile whose second copy is still its rank's belongs on the primary alone. When that rank moves, the old
 primary offers the tile to the new one as a spare, in case the rank can no longer send it. Once the
-rank has left, the standby keeps a backup of the tile for as long as the scheduler has room for that.
+rank is leaving, the standby keeps a backup of the tile for as long as the scheduler has room for that.
 """
 
 from collections import Counter
@@ -105,6 +105,13 @@ class Replicas:
         item = self.get(key)
         return item is not None and item.shared and not item.waiting
 
+    def has_all_copies(self, key: Key) -> bool:
+        """Whether it is here, and on the standby too if the run state has room for that."""
+        item = self.get(key)
+        if item is None or item.waiting:
+            return False
+        return item.shared or item.is_backed_up == self._view.is_backed_up(key)
+
     def goes_ahead_of(self, key: Key, payload: Payload) -> bool:
         """Whether a fresh item is sure to reach the standby before a later one with this payload does.
 
@@ -147,7 +154,7 @@ class Replicas:
     def _follow_backups(self) -> None:
         """Makes the backups that the run state has room for, and gives up those that it has not."""
         view = self._view
-        if view.is_sealed or not (view.run_state.vacated or len(view.fed) < len(view.analyses)):
+        if view.is_sealed or not (view.run_state.has_backups or len(view.fed) < len(view.analyses)):
             return
         idle = (item for item in self.items.values() if not (item.shared or item.waiting))
         self._announce([item for item in idle if item.is_backed_up != view.is_backed_up(item.copy.key)])
@@ -171,7 +178,7 @@ class Replicas:
         """
         key, expected = copy.key, self._stop_expecting(copy.key)
         if key not in self._table(key) and not self._view.is_obsolete(key):
-            is_backup = key.kind is Kind.PIECE and self._view.me in self._view.holders(key)[1:]
+            is_backup = key.kind is Kind.PIECE and self._is_standby_of(key)
             self._table(key)[key] = Item(copy, payload, False, blobs=blobs or {}, is_backed_up=is_backup)
             self._added(self._table(key)[key])
         if fresh:
@@ -219,7 +226,8 @@ class Replicas:
                 continue
             expected = self._expected.setdefault(key, _Expected(self._machine.ticks))
             expected.shared = expected.shared or shared
-            if expected.is_asked or offer.is_spare:
+            # A rank sends nothing to its standby, so a backup need not give it the first chance.
+            if expected.is_asked or (offer.is_spare and not self._is_standby_of(key)):
                 expected.sources.append(link)
             else:
                 expected.sources.insert(0, link)
@@ -287,6 +295,9 @@ class Replicas:
         for link in expected.sources if expected else ():
             self._machine.send(link, Got([key]))
         return expected
+
+    def _is_standby_of(self, key: Key) -> bool:
+        return self._view.me in self._view.holders(key)[1:]
 
     def _keepers(self, item: Item) -> list[int]:
         """The workers on which the item belongs."""
