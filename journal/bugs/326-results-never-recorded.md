@@ -6,35 +6,56 @@ State: partly fixed. Harm: lost. Found by the operator tester.
 
 Rows were `missed` if the batch job was killed after "Saved the states", or if the recorder was away while the cluster dropped results. Captures beyond 16 were lost the same way. A field's 17th shape was left out.
 
+It took no fault. With two results of 4 MB every 0.08 s on workers of 1 GB, a living recorder of 0.5.0 missed 110 of 182 accepted steps, and 5 of 35 captures.
+
 ## Cause
 
-The message did not wait for the rows. The workers keep results in a bounded room, and drop the oldest. A field had at most 16 variables.
+The message did not wait for the rows. The workers keep results in a bounded room, and dropped the oldest without knowing of any recorder. A field had at most 16 variables.
 
 ## Fix
 
-The command says that a checkpoint is saved only once the rows up to it are on disk too. A field's further shapes go to one more variable, as text.
+The command says that a checkpoint is saved only once the rows up to it are on disk too. A field's further shapes go to one more variable, as text. The Slurm script starts a killed recorder again.
+A recipe's analysis holds up to 128 captures, if they fit in 32 MiB and 4,096 shards.
 
-The Slurm script starts a killed recorder again. Before, nothing more was recorded in that batch job.
+Recording now counts as the last stage of an analysis:
 
-An analysis held 16 captures, however small. A recipe's now holds up to 128, if they fit in 32 MiB and 4,096 shards. That moves the limit, and only for small captures: every record and run state lists the captures, and a large one's room is taken from other jobs.
+- A recorder tells the scheduler that it follows the campaign (`Follow`). That is in the placement, so it outlasts the recorder, the scheduler, a replacement and the run. Only a cancel, or a recorder that ends on purpose, takes it back.
+- It tells both coordinators how far it has come (`Recorded`). Neither drops a later result, and a capture is not displaced until it is saved.
+- When there is no room for another result, the coordinator does not write it. The step keeps its lease, the credit window fills, and whole steps are skipped, as for any slow analysis.
+- Once that wait or the recorder's silence has lasted 20 s, the analysis counts as hanging. It is suspended, and the others go on.
 
-**Still open.** Results and captures that the cluster drops while the recorder is away are lost, and the rows are marked as `missed`. The tester's case `b` still fails: 49 of 60 results of 4 MB were missed, on workers of 1 GB.
-The workers' memory is bounded, and the simulation does not wait. So while the disk is down or too slow, some steps cannot have a row under any design. If only the recorder is gone, the workers could write to the directory themselves. That is the fix left to try.
+The room is 90% of a worker's share for results, divided among the coordinators that send it any. An analysis waits when less is left than an eighth of what it holds itself, so large results wait first and an alert goes on for long.
+One that has nothing unrecorded may always add a result, which rules out a deadlock between jobs and covers results larger than the room.
+
+**What remains.** The cluster still forgets a job 32 runs later, and a finished job's captures still give way to a job that needs their room. So a recorder that stays away into later runs can lose those. Keeping them would have the next run refused.
+A capture that is displaced while it still lacks later steps cannot be waited for, since those steps come after the one that displaces it. Results are in memory, so they go with a cluster that is killed before the recorder returns.
 
 ## Test
 
-`test_a_backup_leaves_out_a_lost_folder_and_does_not_take_the_directorys_place` in `tests/cluster/campaign/test_batch_jobs.py` checks the rows at each message. `test_a_value_that_changes_its_shape_type_or_coordinates_gets_another_variable` in `tests/unit/campaign/test_recording.py` has the shapes.
-`test_no_capture_is_dropped_while_the_recorder_is_away` passes for small captures, and is expected to fail for large ones.
+`tests/cluster/campaign/test_absent_recorder.py` kills the recorder, with and without the coordinator. `tests/simulated/jobs/test_recorders.py` has the skips and the suspension, and `test_results_stay_until_they_are_recorded_and_the_largest_wait_first` in `tests/unit/worker/test_results.py` the room.
+In `tests/cluster/campaign/test_batch_jobs.py` are `test_no_capture_is_dropped_while_the_recorder_is_away` and, for the message, `test_a_backup_leaves_out_a_lost_folder_and_does_not_take_the_directorys_place`.
+`test_a_value_that_changes_its_shape_type_or_coordinates_gets_another_variable` in `tests/unit/campaign/test_recording.py` has the shapes.
+
+The tester's case `b` demands that all 60 steps be accepted as well as recorded. That is 240 MB of results with nobody to write them, so it now stops at its check of the receipts.
 
 ## Cost
 
-A recipe with small captures reserves up to 32 MiB for each such analysis, and its records list more of them.
+Skips take the place of missed rows, and they reach every analysis of that priority. These are three workers of 1 GB on a busy machine, with two results of 4 MB, a capture, a sum and an alert.
+
+| Recorder | Steps | 0.5.0: accepted, and a large result's rows | Now |
+|---|---|---|---|
+| Alive, and slower than the simulation | 200 | 182, 72 | 37, 37 |
+| Killed, and back after the run | 60 | 60, 5 | 13, 13 |
+
+A suspended analysis' state leaves out the steps that it skips, where only its rows were missing before. The recorder sends each coordinator a small message after each write, and twice a second.
+A recipe with small captures reserves up to 32 MiB for each such analysis.
 
 ## What did not work
 
 - Holding the save back until the rows are written was rejected on paper. The simulation restarts from its checkpoint regardless, so a kill would lose the states as well.
-- Refusing steps while results are unread was built as a prototype: the coordinator stopped committing once they filled four fifths of the room. In case `b`, 43 of the 60 steps were then not accepted at all, also for the running sum, which has every step today.
-  A recorder that came back for 10 s recorded none of the other 17, for a cause that was not looked for. So it only renames the loss, and spreads it to the job's states and alerts.
-- Having the workers write what they drop was designed, and not built. It needs the recorder to confirm rows to the coordinators, a stored format with a quota, and a way to read that without the cluster, for results and for shards.
-  A recorder that was stopped on purpose would also leave the workers filling its directory.
+- A first prototype stopped committing once unread results filled four fifths of the room. It was dropped, because it stopped the job's small analyses for as long as the recorder was away. Suspension and the rule of an eighth are the answer to that.
+- Suspending at once would spare the other analyses every skip. But on a disk that is merely slow, steps would then be `accepted` that a time average never gets. It was rejected on paper.
+- Counting the 20 s only from each analysis' own wait cost the others 43 steps, and 35 more when the capture filled up later. So the recorder's silence counts too.
+- Withholding steps at the scheduler was rejected on paper: the results of a whole credit window would still need room.
+- Having the workers write what they drop was designed, and not built. It needs a stored format with a quota, for results and for shards, and is no help on a full disk.
 - The first check of the rows took a job that had already ended for one that had not begun, and announced at once. The tester's case caught that.

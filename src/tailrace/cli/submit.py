@@ -117,9 +117,6 @@ def submit_and_keep(client: Client, wanted: Submission, keep: Keep) -> None:
             job_id=job.id,
             replaced_id=earlier[0].id if earlier else 0,
         )
-        logger.info(
-            "Recording job %r in %s. Ctrl-C stops the recording, and not the job.", job.name, keep.directory
-        )
         Keeper(recorder, [*earlier, job], over, keep.until, keep.states_bytes, keep.captures_bytes).run()
 
 

@@ -4,8 +4,7 @@ import logging
 import os
 import shutil
 import threading
-from collections.abc import Iterator
-from itertools import chain
+from collections.abc import Callable, Iterator
 from pathlib import Path
 
 from tailrace import storage
@@ -22,7 +21,12 @@ FOLDER = "captures"
 class CaptureSaver:
     """A saved capture is never removed. So once the quota is used up, the later ones are left out."""
 
-    def __init__(self, directory: Path, quota_bytes: int) -> None:
+    def __init__(
+        self, directory: Path, quota_bytes: int, on_progress: Callable[[], None] = lambda: None
+    ) -> None:
+        self.next_steps: dict[tuple[int, str], int] = {}
+        """By job and analysis: the captures of events before this step are saved, or left out."""
+        self._on_progress = on_progress
         self._folder, self._quota_bytes = directory / FOLDER, quota_bytes
         self._lock = threading.Lock()
         self._used_bytes = 0
@@ -39,13 +43,11 @@ class CaptureSaver:
             pass
 
     def _saving(self, job: Job, analysis: str, held: list[Capture]) -> Iterator[None]:
-        """The cluster may hold a capture whose result it has dropped, so those that it holds come first."""
-        seen: set[int] = set()
-        results = (each for each in with_gaps(job.results(analysis)) if isinstance(each, Result))
-        for capture in chain(held, (each.value for each in results if each.value is not None)):
-            if capture.step not in seen:
-                seen.add(capture.step)
+        for capture in _captures(job, analysis, held):
+            if capture.step >= self.next_steps.get((job.id, analysis), 0):
                 self._save(capture, analysis, job.run)
+                self.next_steps[job.id, analysis] = capture.step + 1
+                self._on_progress()
                 yield
 
     def _save(self, capture: Capture, analysis: str, run: str) -> None:
@@ -71,6 +73,16 @@ class CaptureSaver:
                 )
             self._used_bytes += size_bytes
         return size_bytes
+
+
+def _captures(job: Job, analysis: str, held: list[Capture]) -> Iterator[Capture]:
+    """In order, and some twice. The cluster may hold a capture whose result it has dropped."""
+    yield from held
+    for each in with_gaps(job.results(analysis)):
+        if not isinstance(each, Result):
+            yield from job.captures()[analysis]
+        elif each.value is not None:
+            yield each.value
 
 
 def _entries(folder: Path) -> Iterator[Path]:

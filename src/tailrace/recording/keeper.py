@@ -8,7 +8,7 @@ import logging
 import time
 from collections.abc import Callable, Sequence
 from contextlib import suppress
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from functools import partial
 from threading import Event, Thread
 from typing import NamedTuple
@@ -19,12 +19,13 @@ from tailrace.client import Job, saving
 from tailrace.client.recipe_job import POLL_S, RecipeJob
 from tailrace.errors import ClusterError
 from tailrace.net import loops
-from tailrace.protocol.control.jobs import Steps
+from tailrace.protocol.control.jobs import FOREVER, Steps
 from tailrace.protocol.control.placement import Attempt, Campaign, JobEntry, Pipeline, Placement
 from tailrace.protocol.control.run_state import RunState
 from tailrace.protocol.state.snapshots import Segment, without_state_for
 from tailrace.recording import Until
 from tailrace.recording.captures import CaptureSaver
+from tailrace.recording.confirmations import Confirmer
 from tailrace.recording.manifest import STATES
 from tailrace.recording.recorder import Reading, Recorder
 
@@ -58,7 +59,7 @@ class _Follower:
 
     job: Job
     pipeline: Pipeline
-    reading: Reading = field(default_factory=Reading)
+    reading: Reading
     task: _Task | None = None
     """None while the same analysis of an earlier job is still being recorded."""
 
@@ -108,7 +109,8 @@ class Keeper:
         self._placement, self._run_state = self._directory.placement, RunState()
         self._heard_at = time.monotonic()
         self._stopped = Event()
-        self._captures = CaptureSaver(recorder.directory, captures_bytes)
+        self._confirmer = Confirmer(self._directory, self._positions)
+        self._captures = CaptureSaver(recorder.directory, captures_bytes, self._confirmer.wake)
         self._capturing: dict[int, _Task] = {}
         """By job. It has every job that is followed."""
         self._followers: list[_Follower] = []
@@ -125,24 +127,46 @@ class Keeper:
         self._said: set[str] = set()
 
     def run(self) -> None:
-        """Returns once the command is to end."""
+        """Returns once the command is to end. If it fails instead, the cluster waits for the next one."""
         try:
-            while True:
-                self._look()
-                self._follow()
-                occasion = self._occasion()
-                self._saver.advance(
-                    occasion, partial(self._save, occasion) if self._campaign.is_active else None
-                )
-                self._announce()
-                is_ending, error = self._outcome()
-                if is_ending and self._is_noted() and self._saver.has_finished(occasion):
-                    if error:
-                        raise error
-                    return
-                time.sleep(POLL_S)
+            self._confirmer.begin(self._campaign.id, list(self._recipes))
+            logger.info(
+                "Recording job %r in %s. Ctrl-C stops the recording, and not the job.",
+                self._campaign.name,
+                self._recorder.directory,
+            )
+            error = self._keep()
+        except KeyboardInterrupt:
+            self._confirmer.end(self._campaign.id)
+            raise
         finally:
             self._stopped.set()
+            self._confirmer.stop()
+        self._confirmer.end(self._campaign.id)
+        if error:
+            raise error
+
+    def _keep(self) -> ClusterError | None:
+        while True:
+            self._look()
+            self._follow()
+            self._confirmer.follow(self._campaign, [each.id for each in self._campaigns()])
+            occasion = self._occasion()
+            self._saver.advance(occasion, partial(self._save, occasion) if self._campaign.is_active else None)
+            self._announce()
+            is_ending, error = self._outcome()
+            if is_ending and self._is_noted() and self._saver.has_finished(occasion):
+                return error
+            time.sleep(POLL_S)
+
+    def _positions(self) -> dict[int, tuple[int, int]]:
+        """As in `Recorded`. Analyses that share a pipeline have come as far as the slowest of them."""
+        positions: dict[int, tuple[int, int]] = {}
+        for each in self._followers:
+            rows, _ = positions.get(each.pipeline.id, (FOREVER, 0))
+            captures = self._captures.next_steps.get((each.job.id, each.pipeline.name), 0)
+            positions[each.pipeline.id] = (min(rows, each.reading.next_step), captures)
+        return positions
 
     def _look(self) -> None:
         """Asks the root worker, and the scheduler only if the root has news of the jobs or cannot tell."""
@@ -222,7 +246,8 @@ class Keeper:
             self._noting = _Task(self._note)
 
     def _add(self, job: Job, entry: JobEntry) -> None:
-        self._followers += [_Follower(job, pipeline) for pipeline in entry.by_name().values()]
+        wake, pipelines = self._confirmer.wake, entry.by_name().values()
+        self._followers += [_Follower(job, each, Reading(on_progress=wake)) for each in pipelines]
         self._capturing[job.id] = _Task(lambda: self._persist(job, lambda: self._captures.follow(job)))
 
     def _start(self, follower: _Follower) -> None:

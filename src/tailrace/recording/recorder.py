@@ -48,9 +48,14 @@ class Reading:
     """The results before this step are on disk."""
     idle_polls: int | None = None
     """How often it was found waiting for the same result. None unless it is waiting for the cluster."""
+    on_progress: Callable[[], None] = lambda: None
 
     def __post_init__(self) -> None:
         self._mutex = threading.Lock()
+
+    def reach(self, step: int) -> None:
+        self.next_step = step
+        self.on_progress()
 
     def poll(self) -> None:
         with self._mutex:
@@ -125,14 +130,14 @@ class Recorder:
             last, missed = archive.last_step(run), None if batch else archive.first_missed_step(run)
             return missed if missed is not None else 0 if last is None else last + 1
 
-        reading.next_step = self._persist(lambda lock: add(lock, []))
+        reading.reach(self._persist(lambda lock: add(lock, [])))
         results = job.results(analysis, start=reading.next_step)
         results.is_strict = False
         reading.set_waiting(True)
         for batch in _batches(results, run):
             reading.set_waiting(False)
             self._persist(partial(add, batch=batch))
-            reading.next_step = batch[-1].step + 1 if batch else reading.next_step
+            reading.reach(batch[-1].step + 1 if batch else reading.next_step)
             reading.set_waiting(True)
 
     def close(self) -> None:

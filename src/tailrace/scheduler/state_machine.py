@@ -268,6 +268,7 @@ class Scheduler(Machine):
                 m.Submit()
                 | campaign_messages.Propose()
                 | campaign_messages.Pin()
+                | campaign_messages.Follow()
                 | m.Cancel()
                 | m.Hold()
                 | m.Steer()

@@ -136,10 +136,12 @@ class Pipelines:
         coordinators, drivers = self.coordinators.items(), self.drivers.items()
         delays_start = self._services.helpers.delays_start
         loading = {pipeline for pipeline, driver in drivers if not driver.loaded or delays_start(pipeline)}
+        stuck = {pipeline for pipeline, driver in drivers if driver.stuck or driver.is_unfit}
         return PipelineSummary(
             watermarks={pipeline: each.committed for pipeline, each in coordinators if each.committed},
             loading=frozenset(loading | uploading),
-            stuck=frozenset(pipeline for pipeline, driver in drivers if driver.stuck or driver.is_unfit),
+            stuck=frozenset(stuck | {pipeline for pipeline, each in coordinators if each.is_stuck}),
             stopped=frozenset(pipeline for pipeline, each in coordinators if each.has_stopped),
             settings={pipeline: each.setting for pipeline, each in coordinators if each.setting},
+            held_up=frozenset(pipeline for pipeline, each in coordinators if each.is_held_up),
         )

@@ -327,6 +327,9 @@ class Store(Machine):
                 self._downloads.request(link, message)
             case m.Poll():
                 self._results.poll(link, message)
+            case campaign_messages.Recorded():
+                self._results.note_recorded(message)
+                self.send(link, m.Answer())
             case m.Upload():
                 self.send(link, self._programs.upload(message, payload))
             case m.Take():

@@ -208,9 +208,7 @@ def test_a_recorder_that_is_killed_while_its_recipe_starts_can_be_run_again(
     assert values(tmp_path / "kept") == sums(2)
 
 
-@pytest.mark.parametrize(
-    "copies", [1, pytest.param(100_000, marks=pytest.mark.xfail(strict=True, reason="bug 326"))]
-)
+@pytest.mark.parametrize("copies", [1, 100_000])
 def test_no_capture_is_dropped_while_the_recorder_is_away(cluster, keeping, tmp_path, copies):
     captured = f"u[:, :1] * np.ones({2 * copies})"
     capture = f"tailrace.capture({captured}, when=u[:, 0] % 2 > 0)"
@@ -218,7 +216,7 @@ def test_no_capture_is_dropped_while_the_recorder_is_away(cluster, keeping, tmp_
     with keeping(recipe=recipe) as first:
         first.process.kill()
     with bridge_at(cluster.address, 0) as bridge:
-        put(bridge, range(36))
+        put(bridge, range(36))  # The last steps are accepted as copies, if their captures have no room.
         with keeping(recipe=recipe) as command:
             bridge.close()
             assert command.wait() == 0

@@ -149,7 +149,7 @@ def test_a_capture_waits_for_the_disk_however_long_it_is_full(tmp_path, monkeypa
         saved.append(path.name)
 
     held = {"event": [SimpleNamespace(step=3, nbytes=8, save=save)]}
-    job = SimpleNamespace(run="a", captures=lambda: held, results=lambda analysis: iter(()))
+    job = SimpleNamespace(id=1, run="a", captures=lambda: held, results=lambda analysis: iter(()))
     CaptureSaver(tmp_path, 100).follow(job)
     assert saved == ["step-3-a.zarr"]
 

@@ -16,6 +16,7 @@ from tailrace.protocol.control.jobs import COORDINATOR, Steps
 from tailrace.protocol.control.placement import Pipeline, Watermark
 from tailrace.protocol.control.run_state import Cursor, RunState
 from tailrace.protocol.wire import messages as m
+from tailrace.protocol.wire.campaign_messages import Recorded
 from tailrace.worker.results.readers import LARGE_ANSWERS, SLICE_BYTES
 from tailrace.worker.results.store import STOPPED_SHARE, ResultStore
 from tailrace.worker.storage.replicas import Item
@@ -27,7 +28,7 @@ MIB = 1 << 20
 class Worker:
     """Stands for everything around a `ResultStore`. Every item is confirmed at once."""
 
-    def __init__(self, pipelines, room_bytes, me=0):
+    def __init__(self, pipelines, room_bytes, me=0, followed=()):
         self.me, self.ticks, self.sent, self.results = me, 0, [], {}
         limit_bytes = memory.BASE_BYTES + int(room_bytes / memory.RESULT_SHARE)
         self.workers = [SimpleNamespace(memory_limit_bytes=limit_bytes)] * 2
@@ -39,7 +40,8 @@ class Worker:
         self.run_state = RunState(
             cursors={pipeline: Cursor(0, Watermark()) for pipeline in pipelines}, complete=True
         )
-        self.placement, self.committed = SimpleNamespace(jobs=[]), {}
+        self.placement = SimpleNamespace(jobs=[], recorded_pipelines=lambda: set(followed))
+        self.committed = {}
         self.subject = ResultStore(self, self, self)
         self.subject.install(self)
 
@@ -71,6 +73,11 @@ class Worker:
                 self.run_state.cursors[pipeline] = Cursor(0, record.watermark)
             self.subject.answer(True, False)
 
+    def publish_until_held_up(self, pipeline, value):
+        while not self.subject.awaits_recorder(self.pipelines[pipeline], 0, []):
+            self.publish(pipeline, value)
+        return self.run_state.cursors[pipeline].watermark.step
+
     def ask(self, pipeline, step, offset=0):
         self.subject.poll(1, m.Poll(pipeline, step, offset, wait=False))
         self.subject.answer(True, False)
@@ -90,6 +97,37 @@ def test_a_day_of_numbers_fits_in_a_thirtieth_of_the_room_of_a_2_gb_worker():
     worker.publish(1, NUMBER, 17_280)
     assert worker.readable(1) == list(range(17_280))
     assert len(worker.results) < 300
+
+
+def test_results_stay_until_they_are_recorded_and_the_largest_wait_first():
+    worker = Worker([1, 2, 3], 20 * MIB, followed=[1, 2])
+    large = worker.publish_until_held_up(1, bytes(MIB))
+    small = worker.publish_until_held_up(2, bytes(MIB // 64))
+    worker.publish(3, bytes(MIB // 4), 100)
+    assert 14 <= large < 18
+    assert small > 100
+    assert (worker.readable(1), worker.readable(2)) == (list(range(large)), list(range(small)))
+    assert len(worker.readable(3)) > 4
+    assert sum(len(item.payload) for item in worker.results.values()) <= 21 * MIB
+    worker.subject.note_recorded(Recorded({1: (10, 0)}))
+    assert worker.publish_until_held_up(1, bytes(MIB)) > large
+    assert 0 < worker.readable(1)[0] <= 10
+
+
+def test_a_result_that_is_larger_than_the_room_waits_only_for_the_one_before():
+    worker = Worker([1, 2], MIB, followed=[1, 2])
+    worker.publish(2, NUMBER)
+    for step in range(1, 4):
+        assert worker.publish_until_held_up(1, bytes(2 * MIB)) == step
+        assert not worker.subject.awaits_recorder(worker.pipelines[2], 0, [])
+        worker.subject.note_recorded(Recorded({1: (step, 0)}))
+
+
+def test_coordinators_that_have_one_standby_share_its_room():
+    worker = Worker([1, 2], 20 * MIB, followed=[1, 2])
+    worker.pipelines[2] = Pipeline(2, "2", Steps(), 0, coordinators=[2, 1])
+    worker.subject.install(worker)
+    assert 6 < worker.publish_until_held_up(1, bytes(MIB)) < 10
 
 
 def bytes_held_after_overfilling(value, room_bytes):

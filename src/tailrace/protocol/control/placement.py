@@ -284,6 +284,8 @@ class Campaign(Struct, frozen=True):
     """The run of its first attempt, which may no longer be listed."""
     may_return: bool = False
     """Its replacement has yet to start. If that is refused, this recipe is active again."""
+    recorded: list[int] = []
+    """The recipes whose results wait for its recorder: itself, and those that it has replaced."""
 
     @property
     def document(self) -> str:
@@ -373,6 +375,11 @@ class Placement(Struct, frozen=True):
 
     def pipelines(self) -> dict[int, Pipeline]:
         return {pipeline.id: pipeline for job in self.jobs for pipeline in job.pipelines}
+
+    def recorded_pipelines(self) -> set[int]:
+        """The pipelines whose results must stay until a recorder has them on disk."""
+        recipes = {recipe for each in self.campaigns if each.is_active for recipe in each.recorded}
+        return {pipeline.id for job in self.jobs if job.campaign in recipes for pipeline in job.pipelines}
 
     def documents(self) -> set[str]:
         named = {self.run, *(name for job in self.jobs for name in (job.run, job.outline))}

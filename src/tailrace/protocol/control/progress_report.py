@@ -112,6 +112,8 @@ class PipelineSummary(Struct, frozen=True, array_like=True):
     """The pipelines of cancelled jobs whose coordinators will publish nothing beyond their watermarks."""
     settings: dict[int, Setting] = {}
     """By pipeline: the latest committed steering value, until the run state has it."""
+    held_up: frozenset[int] = frozenset()
+    """The pipelines whose next result waits until a recorder has written earlier ones."""
 
     def merge(self, other: "PipelineSummary") -> "PipelineSummary":
         return PipelineSummary(
@@ -120,12 +122,14 @@ class PipelineSummary(Struct, frozen=True, array_like=True):
             stuck=self.stuck | other.stuck,
             stopped=self.stopped | other.stopped,
             settings=self.settings | other.settings,
+            held_up=self.held_up | other.held_up,
         )
 
     def adds_to(self, sent: "PipelineSummary") -> bool:
         return (
             self.watermarks.keys() != sent.watermarks.keys()
             or (self.loading, self.stuck, self.stopped) != (sent.loading, sent.stuck, sent.stopped)
+            or self.held_up != sent.held_up
             or any(sent.settings.get(pipeline) != setting for pipeline, setting in self.settings.items())
         )
 

@@ -60,6 +60,8 @@ class Cursor(Struct, frozen=True, array_like=True):
     """The first step that it can be given, where that is later than `first`."""
     single: list[int] = []
     """Once its ranks are leaving: the leased steps that the workers have no room to hold twice for now."""
+    is_held_up: bool = False
+    """Its next result waits until a recorder has written earlier ones."""
 
     def uncommitted(self, watermark: Watermark | None = None) -> list[int]:
         """The leased steps from the cursor's watermark on, or from a newer `watermark`."""

@@ -45,6 +45,24 @@ class Pinned(Message):
     refusal: str = ""
 
 
+class Follow(Message):
+    """A recorder begins or ends. It counts for the campaign's active recipe, which may be a later one."""
+
+    campaign: int
+    recipes: list[int]
+    """The recipes whose results it records. There are none once it ends on purpose."""
+
+
+# A recorder and a coordinator.
+
+
+class Recorded(Message):
+    """How far a recorder has come. The worker sends an empty `Answer`."""
+
+    positions: dict[int, tuple[int, int]]
+    """By pipeline: the steps before which its results, and its captures, are on disk."""
+
+
 # An analyst and a worker, which passes the order on to a helper process.
 
 
@@ -156,6 +174,8 @@ Wire: TypeAlias = (
     Propose
     | Pin
     | Pinned
+    | Follow
+    | Recorded
     | Write
     | Written
     | Order

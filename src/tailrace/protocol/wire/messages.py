@@ -73,6 +73,8 @@ class Record(Struct, frozen=True, array_like=True, gc=False):
     """Records before this step are no longer retained."""
     numbers: Numbers | None = None
     """The value, if it steers the simulation."""
+    recorded: int = 0
+    """A recorder has the results before this step on disk."""
 
 
 class Copy(Message):

@@ -47,6 +47,10 @@ SUSPENDED = Refusal(
     Cause.SUSPENDED,
     "suspended: one of its tasks has gone on for so long that other analyses would have to skip",
 )
+UNRECORDED = Refusal(
+    Cause.SUSPENDED,
+    "suspended: its results wait for the recorder. Run `tailrace submit --keep` again, or see to its disk.",
+)
 UNREADY = Refusal(
     Cause.UNREADY,
     "late offer: the simulation began before the recipe was ready. "
@@ -197,7 +201,11 @@ class Credit:
         """
         run_state, cursors = self._run_state, self._run_state.cursors
         asking = {pipeline.id for pipeline in self._pipelines if self._asks(pipeline, step)}
-        withheld = {n: SUSPENDED for n in asking & cursors.keys() if cursors[n].suspended}
+        withheld = {
+            n: UNRECORDED if cursors[n].is_held_up else SUSPENDED
+            for n in asking & cursors.keys()
+            if cursors[n].suspended
+        }
         withheld |= {n: UNREADY for n in asking & cursors.keys() if step < cursors[n].since}
         if self._budget.is_lean:
             self._unreplicated.add(step)
@@ -456,7 +464,7 @@ class Credit:
         # Ranks that keep together are one step apart while they put.
         if slowest_rank is not None and slowest_rank <= min(*backlogs[behind.id], reached - 2):
             return Refusal(Cause.SLOW_RANK, f"overload: the slowest rank is only at step {slowest_rank}")
-        job = self._jobs[behind.id]
-        return Refusal(
-            Cause.SLOW_ANALYSIS, f"overload: analysis {behind.name!r} of job {job.name!r} is behind"
-        )
+        analysis = f"analysis {behind.name!r} of job {self._jobs[behind.id].name!r}"
+        if (cursor := self._run_state.cursors.get(behind.id)) and cursor.is_held_up:
+            return Refusal(Cause.MEMORY, f"overload: {analysis} waits for its recorder")
+        return Refusal(Cause.SLOW_ANALYSIS, f"overload: {analysis} is behind")

@@ -101,6 +101,7 @@ def renew(
                 leased=[] if over else cursor.leased[max(0, committed - pipeline.depth) :],
                 skips=[skip for skip in cursor.skips if skip.stop > watermark.step],
                 suspended=cursor.suspended and (is_waiting or pipeline.id in progress.pipelines.stuck),
+                is_held_up=pipeline.id in progress.pipelines.held_up,
             )
     return replace(run_state, cursors=cursors)
 

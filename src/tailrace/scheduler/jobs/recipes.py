@@ -24,7 +24,7 @@ from tailrace.protocol.state import lineage
 from tailrace.protocol.state.snapshots import FIRST_TIME, Clock, History, RestoreSource, Snapshot
 from tailrace.protocol.state_machine import Payload
 from tailrace.protocol.wire import documents
-from tailrace.protocol.wire.campaign_messages import Compiled, Pin, Pinned, Propose
+from tailrace.protocol.wire.campaign_messages import Compiled, Follow, Pin, Pinned, Propose
 from tailrace.protocol.wire.messages import Submit
 from tailrace.scheduler.jobs import restore_sources, validation
 from tailrace.scheduler.jobs.registry import JobRegistry
@@ -113,6 +113,8 @@ class Campaigns:
             saved = new.saved or old.saved
             is_kept = old.is_kept and saved == old.saved
             new = replace(new, history=old.history, saved=saved, cluster=old.cluster, is_kept=is_kept)
+            if old.recorded and saved == old.saved:
+                new = replace(new, recorded=[*old.recorded, new.id][-RETAINED_CAMPAIGNS:])
         if old:
             self._table.retire_campaign(old.name, "replaced")
         self._table.put_campaign(new)
@@ -204,6 +206,15 @@ class Campaigns:
             return Pinned(History())
         self._pin_states(campaign, ticks)
         return Pinned(self._with_live_states(campaign, self._registry.admission.run_state.schedule.reached))
+
+    def follow(self, request: Follow) -> int:
+        """Returns the revision of the placement that has the change."""
+        named = self._table.campaigns.get(request.campaign)
+        active = self._table.active_campaign(named.name) if named else None
+        if named is None or active is None or active.cluster != named.cluster:
+            return 0
+        self._table.put_campaign(replace(active, recorded=request.recipes))
+        return self._table.campaigns[active.id].revision
 
     def _pin_states(self, campaign: Campaign, ticks: int) -> None:
         """Keeps the present states of the campaign's pipelines for a short time, even if those move on."""

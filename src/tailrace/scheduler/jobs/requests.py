@@ -6,7 +6,7 @@ from tailrace.protocol.control.placement import JobEntry, Placement
 from tailrace.protocol.control.progress_report import ProgressReport
 from tailrace.protocol.state_machine import Link, Machine, Payload
 from tailrace.protocol.wire import messages as m
-from tailrace.protocol.wire.campaign_messages import Pin, Pinned, Propose
+from tailrace.protocol.wire.campaign_messages import Follow, Pin, Pinned, Propose
 from tailrace.scheduler.flow import steering
 from tailrace.scheduler.jobs.peeks import Peeks
 from tailrace.scheduler.jobs.recipes import Campaigns
@@ -14,7 +14,7 @@ from tailrace.scheduler.jobs.registry import JobRegistry
 
 REMEMBERED_REFUSALS = 64
 
-Request: TypeAlias = m.Submit | Propose | Pin | m.Cancel | m.Hold | m.Steer
+Request: TypeAlias = m.Submit | Propose | Pin | Follow | m.Cancel | m.Hold | m.Steer
 
 
 class RequestHandler:
@@ -74,6 +74,8 @@ class RequestHandler:
                     answer = self._propose(request, packed, placement)
                 case Pin():
                     answer = self._campaigns.pin(request, self._machine.ticks)
+                case Follow():
+                    answer = m.Answer() if self.revision >= self._campaigns.follow(request) else None
                 case m.Cancel():
                     answer = self._cancel(request)
                 case m.Hold(job, keep):

@@ -19,9 +19,11 @@ from tailrace.protocol.control.steering import Numbers, Setting
 from tailrace.protocol.state.captures import CaptureIndex, explain_drops
 from tailrace.protocol.state.snapshots import RestoreSource, Times
 from tailrace.protocol.state_machine import Payload
+from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire import messages as m
 from tailrace.worker.cluster.peers import channel_for
 from tailrace.worker.execution.task_driver import Services
+from tailrace.worker.results.log import ITEM_BYTES
 from tailrace.worker.results.store import ResultStore
 from tailrace.worker.view import Analysis, View
 
@@ -58,6 +60,8 @@ class Coordinator:
         self._saved: dict[int, set[int]] = {}
         self._sharded: dict[int, set[int]] = {}
         """By step, the partitions whose shard is on two workers. `_saved` has the same for their state."""
+        self._held_up_at: int | None = None
+        """The tick since which the next result has been waiting for a recorder."""
 
     def receive(self, message: m.Ended | m.Saved, payload: Payload) -> None:
         if message.step < self._written.step:
@@ -76,6 +80,19 @@ class Coordinator:
         """Whether its job is cancelled, and every record that it has written is committed."""
         is_committed = self.committed is None or self.committed.step >= self._written.step
         return self._pipeline.id not in self._view.analyses and is_committed
+
+    @property
+    def is_held_up(self) -> bool:
+        """Whether its next result waits until a recorder has written earlier ones."""
+        return self._held_up_at is not None
+
+    @property
+    def is_stuck(self) -> bool:
+        """Whether that wait, or the recorder's silence, has lasted as long as a task that hangs."""
+        if self._held_up_at is None:
+            return False
+        since = min(self._held_up_at, self._results.recorder_heard_at(self._pipeline))
+        return self._services.machine.ticks - since >= TIMEOUTS.stuck
 
     def advance(self) -> None:
         """Writes the records that can now be written, and moves `committed` past those on two workers."""
@@ -155,6 +172,9 @@ class Coordinator:
             state_version = None if ended.restart and not unsure else state_version
         else:
             return False
+        capture_index, reason = self._index_capture(ended)
+        if self._awaits_recorder(capture_index, step):
+            return False
         for waiting in (self._outcomes, self._losses, self._saved, self._sharded):
             waiting.pop(step, None)
         watermark = self._noting_checkpoints(replace(self._written, step=step), step)
@@ -168,9 +188,9 @@ class Coordinator:
             )
             if failure:
                 ended, payload = m.Ended(self._pipeline.id, step, "failed", failure), b""
+                capture_index, reason = self._index_capture(ended)
         else:
             watermark = self._with_state_version(watermark, state_version, time)
-        capture_index, reason = self._index_capture(ended)
         if ended.status == "ok":
             watermark, reason = watermark.after_value(reason)
         watermark = self._noting_checkpoints(
@@ -181,6 +201,17 @@ class Coordinator:
         for worker in self._state_workers:
             self._services.tell(worker, m.NextState(self._pipeline.id, self._written), b"")
         return True
+
+    def _awaits_recorder(self, capture_index: CaptureIndex | None, step: int) -> bool:
+        """Whether the step's result has to wait, given the capture index after it. Notes since when."""
+        event, before = capture_index.event_at(step) if capture_index else None, self._written.capture_index
+        displaced = [each for each in before.events if each.step in event.dropped] if before and event else []
+        unsent_bytes = sum(ITEM_BYTES + len(value) for _, value in self._unsent)
+        if not self._results.awaits_recorder(self._pipeline, unsent_bytes, displaced):
+            self._held_up_at = None
+        elif self._held_up_at is None:
+            self._held_up_at = self._services.machine.ticks
+        return self.is_held_up
 
     def _with_state_version(
         self, watermark: Watermark, state_version: int | None, time: float | None
@@ -257,9 +288,11 @@ class Coordinator:
         numbers: Numbers | None = None,
     ) -> None:
         start, self._written = self._written.step, watermark
-        record = m.Record(
-            start, watermark, status, reason, time, self._results.oldest_to_keep(self._pipeline), numbers
+        oldest, recorded = (
+            self._results.oldest_to_keep(self._pipeline),
+            self._results.recorded(self._pipeline),
         )
+        record = m.Record(start, watermark, status, reason, time, oldest, numbers, recorded)
         self._unsent.append((record, value))
 
     def _send_records(self, committed: int) -> None:

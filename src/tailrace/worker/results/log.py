@@ -27,10 +27,17 @@ _decode_page = msgpack.Decoder(list[tuple[m.Record, memoryview]]).decode
 
 
 class ResultLog:
-    def __init__(self, replicas: Replicas) -> None:
+    def __init__(self, replicas: Replicas, ticks: int) -> None:
         self.size_bytes = 0
         self.oldest = 0
         """The results of earlier steps have been dropped."""
+        self.recorded = 0
+        """A recorder has the results of earlier steps on disk."""
+        self.captured = 0
+        """It has saved the captures of earlier events."""
+        self.unrecorded_bytes = 0
+        self.heard_at = ticks
+        """The tick of that recorder's latest message, or of the log's beginning."""
         self._replicas = replicas
         self._items: list[Item] = []
         """Records and pages in step order. There are gaps while copies are on their way."""
@@ -40,8 +47,19 @@ class ResultLog:
     def watermark(self) -> Watermark | None:
         return _record(self._items[-1]).watermark if self._items else None
 
+    @property
+    def latest_bytes(self) -> int:
+        return _size_bytes(self._items[-1]) if self._items else 0
+
+    def note_recorded(self, step: int) -> None:
+        if step > self.recorded:
+            passed = self._items[max(0, self._place(self.recorded) - 1) : self._place(step)]
+            before, self.recorded = sum(map(self._unrecorded_bytes, passed)), step
+            self.unrecorded_bytes -= before - sum(map(self._unrecorded_bytes, passed))
+
     def add(self, item: Item) -> None:
         record = _record(item)
+        self.note_recorded(record.recorded)
         self.oldest = max(self.oldest, record.oldest)
         place = bisect_right(self._items, record.start, key=_start)
         before = self._items[place - 1] if place else None
@@ -54,11 +72,13 @@ class ResultLog:
                 self._drop(place)
         self._items.insert(place, item)
         self.size_bytes += _size_bytes(item)
+        self.unrecorded_bytes += self._unrecorded_bytes(item)
 
     def forget_voided(self) -> None:
         """Leaves out the items that a new epoch has taken away."""
         self._items = [item for item in self._items if self._replicas.get(item.copy.key) is item]
         self.size_bytes = sum(map(_size_bytes, self._items))
+        self.unrecorded_bytes = sum(map(self._unrecorded_bytes, self._items))
 
     def read(self, step: int) -> Iterator[tuple[m.Record, Payload]]:
         """The records from the one that covers `step`, up to the first that is missing or has one copy."""
@@ -130,7 +150,11 @@ class ResultLog:
     def _drop(self, place: int) -> None:
         item = self._items.pop(place)
         self.size_bytes -= _size_bytes(item)
+        self.unrecorded_bytes -= self._unrecorded_bytes(item)
         self._replicas.drop(item.copy.key)
+
+    def _unrecorded_bytes(self, item: Item) -> int:
+        return _size_bytes(item) if _record(item).watermark.step > self.recorded else 0
 
 
 def _can_be_a_page(items: list[Item], following: Item) -> bool:

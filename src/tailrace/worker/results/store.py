@@ -3,9 +3,12 @@
 A reader must never see a result that a later epoch could replace. The coordinator shows a record once the
 standby coordinator has confirmed it. The standby coordinator shows it once the run state says that the
 coordinator has committed it.
+
+When the room for results is full, the oldest are dropped. But those that a recorder has yet to write stay,
+and their analysis waits instead.
 """
 
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from itertools import takewhile
 
 from msgspec.structs import replace
@@ -13,8 +16,10 @@ from msgspec.structs import replace
 from tailrace.protocol.control import memory
 from tailrace.protocol.control.jobs import COORDINATOR, FOREVER
 from tailrace.protocol.control.placement import Pipeline, Watermark
+from tailrace.protocol.state.captures import Event
 from tailrace.protocol.state_machine import Link, Machine, Payload
 from tailrace.protocol.wire import messages as m
+from tailrace.protocol.wire.campaign_messages import Recorded
 from tailrace.worker.results.log import ResultLog
 from tailrace.worker.results.readers import Readers
 from tailrace.worker.storage.replicas import Item, Replicas
@@ -22,14 +27,25 @@ from tailrace.worker.view import View
 
 STOPPED_SHARE = 0.1
 """Stopped jobs keep this much of the room when it is full, so that their readers can finish."""
+UNRECORDED_SHARE = 0.9
+"""Results that wait for a recorder may take this much of the room."""
+LEFT_TO_OTHERS = 1 / 8
+"""An analysis waits once the room left for those results is only this share of what it holds itself.
+
+So the one with the largest results waits first, and small ones go on for long.
+"""
 
 
 class ResultStore:
     def __init__(self, machine: Machine, replicas: Replicas, view: View) -> None:
-        self._replicas, self._view = replicas, view
+        self._machine, self._replicas, self._view = machine, replicas, view
         self._logs: dict[int, ResultLog] = {}
         self._grown: set[int] = set()
         """The pipelines whose logs have yet to be packed and fitted into the room."""
+        self._followed: set[int] = set()
+        """The pipelines of the logs that a recorder reads, even one that is away."""
+        self._senders: dict[int, set[int]] = {}
+        """By worker: the coordinators of the running pipelines whose results it holds for a recorder."""
         self._readers = Readers(machine, self._find, self._is_dropped)
 
     def install(self, view: View) -> None:
@@ -39,11 +55,51 @@ class ResultStore:
         for log in self._logs.values():
             log.forget_voided()
         unlisted = kept - self._logs.keys()
-        self._logs |= {pipeline: ResultLog(self._replicas) for pipeline in unlisted}
+        self._logs |= {pipeline: ResultLog(self._replicas, self._machine.ticks) for pipeline in unlisted}
         for key in sorted(key for key in self._replicas.results if key.pipeline in unlisted):
             if item := self._replicas.get(key):
                 self.added(item)
-        self._grown = kept
+        followed = view.placement.recorded_pipelines()
+        self._grown, self._followed, self._senders = kept, kept & followed, {}
+        for coordinators in (view.pipelines[each].coordinators for each in followed if each in view.analyses):
+            for worker in coordinators:
+                self._senders.setdefault(worker, set()).add(coordinators[0])
+
+    def note_recorded(self, message: Recorded) -> None:
+        for pipeline, (rows, captures) in message.positions.items():
+            if log := self._logs.get(pipeline):
+                # A record of skipped steps may end beyond the last of them that has a row.
+                log.note_recorded(next(iter(self._view.pipelines[pipeline].steps.between(rows)), FOREVER))
+                log.captured, log.heard_at = max(log.captured, captures), self._machine.ticks
+
+    def recorded(self, pipeline: Pipeline) -> int:
+        """Records carry this too, so that a new holder knows which of them it may drop."""
+        return self._logs[pipeline.id].recorded
+
+    def recorder_heard_at(self, pipeline: Pipeline) -> int:
+        return self._logs[pipeline.id].heard_at
+
+    def awaits_recorder(self, pipeline: Pipeline, unsent_bytes: int, displaced: Iterable[Event]) -> bool:
+        """Whether the pipeline's next result would cost a result or a capture that is not yet on disk.
+
+        `displaced` has the captures that it would drop. One that lacks later steps cannot be waited for.
+        A pipeline whose results are all on disk may always add one, so a recorder that works holds up none.
+        """
+        if pipeline.id not in self._followed:
+            return False
+        log = self._logs[pipeline.id]
+        if any(event.step >= log.captured and not event.owed for event in displaced):
+            return True
+        if not (own_bytes := log.unrecorded_bytes + unsent_bytes):
+            return False
+        view, others = self._view, self._followed - {pipeline.id}
+        taken_bytes = own_bytes + sum(
+            self._pinned_bytes(other)
+            for other in others
+            if other not in view.analyses or view.pipelines[other].coordinators[0] == view.me
+        )
+        free_bytes = min(map(self._unrecorded_room_bytes, pipeline.coordinators)) - taken_bytes
+        return free_bytes < LEFT_TO_OTHERS * own_bytes
 
     def watermarks(self) -> dict[int, Watermark]:
         return {pipeline: watermark for pipeline, log in self._logs.items() if (watermark := log.watermark)}
@@ -134,21 +190,37 @@ class ResultStore:
         ):
             log.pack(pipeline, first, committed)
 
+    def _room_bytes(self, worker: int) -> int:
+        return memory.divide(self._view.workers[worker].memory_limit_bytes).result_bytes
+
+    def _unrecorded_room_bytes(self, worker: int) -> float:
+        """What each coordinator may fill on the worker. They do not know what the others have sent there."""
+        return UNRECORDED_SHARE * self._room_bytes(worker) / len(self._senders[worker])
+
+    def _pinned_bytes(self, pipeline: int) -> int:
+        """What a log holds for a recorder, besides a running job's latest result, which stays in any case."""
+        log = self._logs[pipeline]
+        latest_bytes = log.latest_bytes if pipeline in self._view.analyses else 0
+        return max(0, log.unrecorded_bytes - latest_bytes) if pipeline in self._followed else 0
+
     def _make_room(self) -> None:
         """Drops the oldest results of the largest log until all fit. Stopped jobs give way first.
 
         A log that can give no more is left out of the sum, so one huge result cannot wipe out the others.
+        What it holds for a recorder still counts.
         """
         view = self._view
         sizes = {pipeline: log.size_bytes for pipeline, log in self._logs.items()}
-        room_bytes = memory.divide(view.workers[view.me].memory_limit_bytes).result_bytes
-        while sum(sizes.values()) > room_bytes:
+        room_bytes, pinned_bytes = self._room_bytes(view.me), 0
+        while sum(sizes.values()) + min(pinned_bytes, UNRECORDED_SHARE * room_bytes) > room_bytes:
             stopped = {pipeline: size for pipeline, size in sizes.items() if pipeline not in view.analyses}
             givers = stopped if sum(stopped.values()) > STOPPED_SHARE * room_bytes else sizes
             largest = max(givers, key=givers.__getitem__)
-            if self._logs[largest].drop_oldest(self._step_to_keep(view.pipelines[largest])):
-                sizes[largest] = self._logs[largest].size_bytes
+            log, keep_step = self._logs[largest], self._step_to_keep(view.pipelines[largest])
+            if log.drop_oldest(min(keep_step, log.recorded) if largest in self._followed else keep_step):
+                sizes[largest] = log.size_bytes
             else:
+                pinned_bytes += self._pinned_bytes(largest)
                 del sizes[largest]
 
     def _step_to_keep(self, pipeline: Pipeline) -> int:

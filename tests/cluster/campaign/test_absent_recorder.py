@@ -1,0 +1,57 @@
+"""A recorder that is away while its job makes more results than the workers can keep."""
+
+from contextlib import contextmanager
+
+import pytest
+
+import tailrace
+from tests.cluster.batch_jobs import RECIPE, bridge_at, put
+from tests.cluster.commands import Command
+from tests.system import PATIENCE_S
+
+LARGE = "import numpy as np\n" + RECIPE.replace("u[:, 0] > 100", "u[:, :1] * np.ones(250_000)")
+OVERFLOW = 24
+"""So many of its results are twice as many as a worker has room for."""
+
+
+@pytest.fixture
+def cluster():
+    with tailrace.LocalCluster(workers=3, memory_limit="600MB") as cluster:
+        yield cluster
+
+
+@contextmanager
+def recorder(cluster, folder):
+    (path := folder / "edge.py").write_text(LARGE)
+    with Command("submit", cluster.address, path, "--keep", folder / "kept") as command:
+        command.line("Recording job")
+        yield command
+
+
+@pytest.mark.parametrize("loses_coordinator", [False, True])
+def test_every_accepted_step_is_recorded_although_the_recorder_was_killed(
+    cluster, client, tmp_path, loses_coordinator
+):
+    with recorder(cluster, tmp_path) as first:
+        first.process.kill()
+    with bridge_at(cluster.address, 0) as bridge:
+        put(bridge, range(OVERFLOW))
+        if loses_coordinator:
+            placement = client.job("edge").directory.placement
+            address = placement.members[placement.jobs[-1].by_name()["high"].coordinators[0]].address
+            next(each for each in cluster.workers if each.address == address).kill()
+        with recorder(cluster, tmp_path) as second:
+            bridge.close()
+            assert second.wait() == 0
+    for rows in tailrace.open_results(tmp_path / "kept").values():
+        assert list(rows.status.values) == ["ok"] * OVERFLOW
+
+
+def test_a_job_goes_on_without_a_recorder_that_was_stopped_on_purpose(cluster, client, tmp_path):
+    with recorder(cluster, tmp_path) as first:
+        first.process.terminate()
+        first.wait()
+    with bridge_at(cluster.address, 0) as bridge:
+        put(bridge, range(OVERFLOW))
+        results = client.job("edge").results("high", start=OVERFLOW - 1, timeout=PATIENCE_S)
+        assert next(results).status == "ok"
