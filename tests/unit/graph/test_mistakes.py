@@ -1,5 +1,7 @@
 """Spellings that used to give a wrong value as `ok` now give the right one, or are refused."""
 
+from itertools import permutations
+
 import dask.array as da
 import numpy as np
 import pytest
@@ -36,6 +38,46 @@ def test_an_alert_names_the_true_cell_after_a_roll_and_an_integer_index(f):
 
 def test_a_stencil_of_rolls_lies_at_its_centre():
     assert (np.roll(X, -1, 1) - np.roll(X, 1, 1))[:, 3].origin.locate([2]) == (3, 2)
+
+
+@pytest.mark.parametrize("starts", [*permutations([0, 1, 2]), (4, 0, 3, 1, 2), (2, 1, 0, 4, 3)])
+def test_a_stencil_of_slices_lies_at_its_middle_term_in_any_order(starts):
+    radius = max(starts) // 2
+    stencil = sum(X[:, n : n + 6 - 2 * radius] for n in starts)
+    np.testing.assert_array_equal(stencil.coords["r"], R[radius:-radius])
+    (found,) = SIM.values(alert(stencil[:, :1, 3:4]))
+    assert (found.index, found.coords) == ((radius, 3), {"r": R[radius], "z": Z[3]})
+    assert SIM.values(alert(stencil[:, 0, 3]))[0].index == (radius, 3)
+
+
+@pytest.mark.parametrize(
+    ("stencil", "r"),
+    [
+        (X[:, 2:] - X[:, :-2], None),
+        (X[:, 3:] - 3 * X[:, 2:-1] + 3 * X[:, 1:-2] - X[:, :-3], None),
+        ((X[:, 2:] - X[:, 1:-1]) - (X[:, 1:-1] - X[:, :-2]), R[1:-1]),
+        ((X[:, 2:] - X[:, :-2])[:, 1:] * X[:, 2:-1], R[2:-1]),
+        (X[:, (np.arange(6) + 1) % 6] - 2 * X + X[:, np.arange(6) - 1], R),
+        (np.roll(X[:, 2:] + X[:, :-2] + X[:, 1:-1], 1, "r") + np.roll(X[:, 1:-1], 1, "r"), R[[4, 1, 2, 3]]),
+    ],
+)
+def test_a_stencil_has_coordinates_only_if_it_has_a_middle_term(stencil, r):
+    np.testing.assert_array_equal(stencil.coords.get("r"), r)
+
+
+@pytest.mark.parametrize(
+    "f",
+    [
+        lambda r: np.concatenate([[0], np.diff(r)]),
+        lambda r: np.hstack([0, np.diff(r)]),
+        lambda r: np.r_[0, np.diff(r)],
+        lambda r: np.searchsorted([0.3, 0.6], r),
+        lambda r: np.choose(np.digitize(r, [0.3, 0.6]), [1, 2, 3]),
+        lambda r: np.correlate(r, [1, 2, 1], "same"),
+    ],
+)
+def test_other_numpy_functions_of_coordinates_lie_along_their_axis(f):
+    np.testing.assert_allclose(SIM.values(X * f(X.coords["r"])), DATA * f(R)[:, None])
 
 
 @pytest.mark.parametrize("r", [np.arange(13) / 10, np.arange(300) / 256])
@@ -137,6 +179,47 @@ MATRIX = np.stack([0.1 * COUNTS, 0.3 * COUNTS, np.sin(COUNTS)], 1)
 def test_numpy_calls_inside_map_give_numpys_answer(step, f):
     sim = Simulation({"x": step[None]}, (2,))
     np.testing.assert_allclose(sim.values(sim["x"].map(f))[0], f(step), atol=1e-12)
+
+
+BLOBS = np.zeros((12, 16))
+BLOBS[1:3, 12:], BLOBS[3, 1], BLOBS[9, 9] = 2 + COUNTS.reshape(2, 4) / 8, 2.5, 4
+EDGE = np.arange(16) % 5 == 3
+
+
+@pytest.mark.parametrize(
+    "f",
+    [
+        lambda a: a[a > 1].std(),
+        lambda a: da.var(a[a > 1], ddof=1),
+        lambda a: np.where(a > 3, np.nan, a).std(),
+        lambda a: np.argwhere(a > 1).std(axis=0),
+        lambda a: np.argwhere(a > 1).max(axis=0),
+        lambda a: a[:, a.max(0) > 1].cumsum(1),
+        lambda a: np.cumprod(a[a > 1], 0),
+        lambda a: a.sum() / a[a > 1].size,
+        lambda a: a.sum() / a[:, a.max(0) > 1].shape[1],
+        lambda a: (a > 1).argmax(),
+        lambda a: (a < 1).argmin(keepdims=True),
+        lambda a: np.delete(a, EDGE, axis=1),
+        lambda a: np.insert(a, EDGE, 7, axis=1),
+        lambda a: np.apply_along_axis(np.sort, 1, a)[:, -1],
+        lambda a: np.apply_along_axis(np.roll, 0, a, 3)[-1],
+        lambda a: np.unique(np.where(a > 2.9, np.nan, a), return_counts=True)[1],
+        lambda a: np.unique(np.where(a > 2.9, np.nan, a), return_inverse=True)[1],
+    ],
+)
+@pytest.mark.filterwarnings("ignore::RuntimeWarning")
+def test_selections_and_ties_inside_map_do_not_depend_on_the_ranks(f):
+    sim = Simulation({"x": BLOBS[None]}, (3, 4))
+    np.testing.assert_allclose(sim.values(sim["x"].map(f))[0], f(BLOBS), strict=np.ndim(f(BLOBS)) > 0)
+
+
+def test_what_dask_cannot_count_inside_map_is_refused_or_fails():
+    sim = Simulation({"x": BLOBS[None]}, (3, 4))
+    with pytest.raises(TypeError, match="cannot count"):
+        sim["x"].map(lambda a: np.cov(a[a > 1]))
+    (result,) = sim.run(sim["x"].map(lambda a: np.bincount(a.ravel().astype(int), minlength=2)[-1]))
+    assert result.status == "failed" and "raise `minlength`" in result.reason
 
 
 KEYS = [

@@ -18,7 +18,7 @@ from dask.delayed import delayed
 from numpy.lib.array_utils import normalize_axis_tuple
 
 from tailrace.executor import nested
-from tailrace.graph.dask import noise, numpy_indexing
+from tailrace.graph.dask import lengths, noise, numpy_indexing, reductions
 from tailrace.graph.rules.calls import (
     USE_APPLY,
     WITHOUT_EFFECT,
@@ -53,17 +53,20 @@ def with_numpy_meanings(f: Callable[..., Any]) -> Callable[..., Any]:
             "__setitem__": numpy_indexing.set_item,
         }
         before = {name: getattr(array_class, name) for name in own if hasattr(array_class, name)}
+        sizes = {name: getattr(array_class, name) for name in ("shape", "size")}
 
         def on_this_thread(name: str) -> Callable[..., Any]:
             return lambda *call, **options: (own if get_ident() == thread else before)[name](*call, **options)
 
         for name in before:
             setattr(array_class, name, on_this_thread(name))
+        for name, dasks in sizes.items():
+            setattr(array_class, name, property(partial(lengths.counted, dasks, thread)))
         try:
-            with noise.refusing_draws(f):
+            with noise.refusing_draws(f), reductions.corrected():
                 return f(*args)
         finally:
-            for name, method in before.items():
+            for name, method in (before | sizes).items():
                 setattr(array_class, name, method)
 
     return traced
@@ -117,7 +120,7 @@ def _dispatch(array: da.Array, function: Any, types: Any, args: Any, options: di
 def _for_dask(function: Any, in_dask: Any, args: Any, options: dict[str, Any]) -> tuple[Any, Any]:
     """NumPy's arguments as Dask takes them. Required ones go by position, since their names differ."""
     kinds = {parameter.kind for parameter in signature(in_dask).parameters.values()}
-    if Parameter.VAR_POSITIONAL in kinds and function not in _REPLACED:
+    if Parameter.VAR_POSITIONAL in kinds and function is not np.gradient:
         return args, options
     positional, named = bind(function, args, options)
     named = {name: value for name, value in named.items() if name not in WITHOUT_EFFECT}
@@ -207,14 +210,6 @@ def _select(condlist: Any, choicelist: Any, default: Any = 0) -> Any:
     return result
 
 
-def _place_of_extreme(function: Any, x: Any, axis: int | None = None, keepdims: bool = False) -> Any:
-    """Without an axis Dask gives a tie to the first chunk, and NumPy to the first element."""
-    find = getattr(da, function.__name__)
-    if axis is not None:
-        return find(x, axis, keepdims=keepdims)
-    return find(x.ravel(), 0).reshape((1,) * x.ndim * keepdims)
-
-
 def _inexact(x: Any) -> Any:
     """Dask would multiply small integers in their own type, where they wrap."""
     x = da.asarray(x)
@@ -271,7 +266,61 @@ def _cholesky(x: Any, upper: bool = False) -> Any:
 def _insert(x: Any, obj: Any, values: Any, axis: int | None = None) -> Any:
     """NumPy casts the new values to the array's type, and Dask widens the array."""
     x = da.asarray(x)
-    return da.insert(x.ravel() if axis is None else x, obj, da.asarray(values).astype(x.dtype), axis or 0)
+    values = da.asarray(values).astype(x.dtype)
+    return da.insert(x.ravel() if axis is None else x, _as_indices(obj), values, axis or 0)
+
+
+def _of_known_shape(function: Any, x: Any, y: Any = None, **options: Any) -> Any:
+    """Dask would divide by the unknown number of samples, which it takes for NaN."""
+    if np.isnan(da.asarray(x).size):
+        raise TypeError(f"Dask's {function.__name__} cannot count the elements of a selection: {USE_APPLY}")
+    return function(x, y, **options)
+
+
+def _delete(x: Any, obj: Any, axis: int | None = None) -> Any:
+    return da.delete(x.ravel() if axis is None else x, _as_indices(obj), axis or 0)
+
+
+def _as_indices(obj: Any) -> Any:
+    """Dask would take a mask for the indices 0 and 1."""
+    return np.flatnonzero(obj) if np.ndim(obj) and np.asarray(obj).dtype == bool else obj
+
+
+def _apply_along_axis(func1d: Any, axis: int, arr: Any, *args: Any, **options: Any) -> Any:
+    """Dask learns the shape of a line's result from a line of one element."""
+    if "shape" not in options and (length := arr.shape[axis]) > 0:
+        with np.errstate(all="ignore"):
+            named = {name: value for name, value in options.items() if name != "dtype"}
+            trial = np.asarray(func1d(np.ones(length, arr.dtype), *args, **named))
+        options = {"shape": trial.shape, "dtype": trial.dtype} | options
+    return da.apply_along_axis(func1d, axis, arr, *args, **options)
+
+
+def _bincount(x: Any, weights: Any = None, minlength: int = 0) -> Any:
+    """Dask takes `minlength` for the number of bins, so later indices would miss if there are more."""
+    counts = da.bincount(x, weights, minlength)
+    return counts.map_blocks(partial(_in_bins, minlength), meta=counts._meta) if minlength else counts
+
+
+def _in_bins(minlength: int, counts: Any) -> Any:
+    if len(counts) > minlength:
+        raise ValueError(f"np.bincount met the value {len(counts) - 1}: raise `minlength` above that")
+    return counts
+
+
+def _unique(
+    x: Any, return_index: bool = False, return_inverse: bool = False, return_counts: bool = False
+) -> Any:
+    """Dask finds a value's elements by `==`, and so counts no NaN."""
+    found = da.unique(x, return_index, return_inverse, return_counts)
+    if x.dtype.kind not in "fc" or not (return_inverse or return_counts):
+        return found
+    values, *others = found
+    if return_inverse:
+        others[return_index] = da.where(np.isnan(x), (values == values).sum(), others[return_index])
+    if return_counts:
+        others[-1] = da.where(np.isnan(values), np.isnan(x).sum(), others[-1])
+    return values, *others
 
 
 def _lstsq(a: Any, b: Any, rcond: float | None = None) -> Any:
@@ -309,7 +358,12 @@ _REPLACED: dict[Any, Callable[..., Any]] = {
     np.linalg.svd: _svd,
     np.linalg.lstsq: _lstsq,
     np.insert: _insert,
-    **{f: partial(_place_of_extreme, f) for f in (np.argmax, np.argmin, np.nanargmax, np.nanargmin)},
+    np.cov: partial(_of_known_shape, da.cov),
+    np.corrcoef: partial(_of_known_shape, da.corrcoef),
+    np.delete: _delete,
+    np.apply_along_axis: _apply_along_axis,
+    np.bincount: _bincount,
+    np.unique: _unique,
     **{f: partial(_nan_spread, f) for f in (np.nanvar, np.nanstd)},
     **{f: partial(_quantile, f) for f in (np.percentile, np.nanpercentile, np.quantile, np.nanquantile)},
 }

@@ -10,7 +10,7 @@ from abc import ABC, abstractmethod
 from bisect import bisect_left, bisect_right
 from collections.abc import Callable, Hashable, Sequence
 from dataclasses import dataclass, replace
-from functools import cache, cached_property, lru_cache, partial, reduce
+from functools import cache, cached_property, lru_cache, partial
 from itertools import pairwise
 from math import prod
 from operator import call
@@ -282,16 +282,16 @@ class Expression(Leaf, ABC):
     def origin(self) -> Origin | None:
         """Where its elements lie in the simulation's array.
 
-        If it combines different slices, this is the origin of the first, and a changing array comes before a
-        static one.
+        If it combines different slices, this is their centre. Of several arrays the first counts, and a
+        changing array comes before a static one.
         """
         views = [view for view in self._by_precedence() if view.field.origin and view.shape == self.shape]
-        origins = (
+        origins = [
             view.field.origin.part([*map(as_slice, view.ranges)], view.axes)
             for view in views
             if view.field.origin and view.field.static == views[0].field.static
-        )
-        return reduce(Origin.beside, origins) if views else None
+        ]
+        return Origin.among(origins) if views else None
 
     @property
     def places(self) -> Places:
@@ -304,7 +304,7 @@ class Expression(Leaf, ABC):
             [place for view in views if view.shape[n] == length and (place := view.place(n))]
             for n, length in enumerate(self.shape)
         )
-        return tuple(reduce(Place.beside, places) if places else None for places in by_axis)
+        return tuple(Place.among(places) if places else None for places in by_axis)
 
     def _by_precedence(self) -> list["Selection"]:
         return sorted(self.views, key=lambda view: (view.field.static, view.field.stage > 0))

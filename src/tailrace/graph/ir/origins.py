@@ -2,10 +2,21 @@
 
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field, replace
+from functools import reduce
+from statistics import median
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
+
+
+def _centre(terms: Sequence[range]) -> range:
+    """Where a stencil of these slices of one axis lies. If that is between cells, it is the first slice."""
+    first = terms[0]
+    if any(len(term) != len(first) or (len(term) > 1 and term.step != first.step) for term in terms):
+        return first
+    shift, half = divmod(median({term.start for term in terms}) - first.start, 1)
+    return first if half else range(first.start + int(shift), first.stop + int(shift), first.step)
 
 
 @dataclass(frozen=True, eq=False)
@@ -42,6 +53,13 @@ class Place:
         rolled = self.rolled if self._is_rolled_like(other) else None
         own = self.axis_by_array
         return replace(self, axis_by_array={**own, **other.axis_by_array, **own}, rolled=rolled)
+
+    @staticmethod
+    def among(places: Sequence["Place"]) -> "Place":
+        """As in `Origin`."""
+        arrays = places[0].axis_by_array.items()
+        own = [place.indices for place in places if place.axis_by_array.items() & arrays]
+        return replace(reduce(Place.beside, places), indices=_centre(own))
 
     def after_roll(self, distance: int) -> "Place":
         return replace(self, rolled=np.roll(self.sources, distance))
@@ -97,6 +115,12 @@ class Origin:
             if n not in paired or np.array_equal(own, other.rolled.get(paired[n], ()))
         }
         return replace(self, rolled=alike)
+
+    @staticmethod
+    def among(origins: Sequence["Origin"]) -> "Origin":
+        """The origin of several's combination, which is the centre of the first array's slices."""
+        own = [origin.ranges for origin in origins if origin.array == origins[0].array]
+        return replace(reduce(Origin.beside, origins), ranges=tuple(map(_centre, zip(*own, strict=True))))
 
     def part(self, key: Sequence[slice], axes: Sequence[int | None]) -> "Origin":
         """Returns the origin of the slice `key` of the virtual array, with its axes arranged as in `axes`."""

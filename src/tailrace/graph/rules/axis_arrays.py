@@ -11,7 +11,8 @@ from tailrace.executor import nested
 from tailrace.graph.rules.calls import bind
 from tailrace.graph.rules.labelling import Axis, same_coordinates
 
-_MAKE_A_NEW_AXIS = (np.dot, np.inner, np.tensordot, np.einsum)
+_MAKE_A_NEW_AXIS = (np.dot, np.inner, np.tensordot, np.einsum, np.linalg.matmul, np.linalg.solve, np.polyfit)
+_JOINS = (np.concatenate, np.hstack, np.block)
 _OF_ALL_OPERANDS = (np.where, np.select, np.polyval, np.clip, np.isclose, np.gradient, np.emath.power)
 _OF_THE_FIRST = (
     np.interp,
@@ -73,7 +74,15 @@ class AxisArray(np.ndarray[Any, Any]):
             return self.along(getattr(args[0], "dims", None), result)
         if function in _OF_THE_FIRST:
             return _like(args[:1], result)
-        return _like([*args, *options.values()], result) if function in _OF_ALL_OPERANDS else result
+        operands = [*args, *options.values()]
+        if function is np.searchsorted:
+            return _like([options.get("v", args[1:2])], result)
+        if function in _OF_ALL_OPERANDS:
+            return _like(operands, result)
+        # Any other result that is as long as its operand lies along that axis, at places that are not known.
+        named = [x for x in nested.split(operands, AxisArray)[1] if x.dims]
+        dims = {x.dims for x in named if function in _JOINS or x.shape == result.shape}
+        return self.along(dims.pop(), result) if len(dims) == 1 and type(result) is np.ndarray else result
 
     def copy(self, *args: Any, **options: Any) -> Any:
         return _like([self], super().copy(*args, **options))

@@ -3,9 +3,11 @@
 A label that an operation would make untrue is dropped, so a label that remains can be trusted.
 """
 
+from bisect import bisect_left
 from collections import Counter
 from collections.abc import Callable, Iterable, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
+from itertools import chain
 from typing import Any
 
 import numpy as np
@@ -41,12 +43,15 @@ class Axis:
     """After an index or a roll: the coordinates of the whole axis."""
     made_from: "Axis | None" = None
     """For maths on `x.coords`, which pairs by position: the axis whose coordinates those were."""
+    stencil: tuple[NDArray[Any], ...] = ()
+    """If it combines different slices of the axis: the coordinates of each, before any roll."""
 
     def take(self, key: Any) -> "Axis":
         coords, unrolled, places = (
             None if each is None else each[key] for each in (self.coords, self.unrolled, self.rolled_places)
         )
-        return Axis(self.name, coords, self.units, unrolled, places, self.whole)
+        stencil = tuple(term[key] for term in self.stencil)
+        return Axis(self.name, coords, self.units, unrolled, places, self.whole, stencil=stencil)
 
     def name_only(self) -> "Axis":
         return Axis(self.name)
@@ -55,11 +60,16 @@ class Axis:
         """`places` are the axis' indices in the simulation's array, unless it knows an earlier roll's."""
         before = places if self.rolled_places is None else self.rolled_places
         coords, moved = (None if each is None else np.roll(each, distance) for each in (self.coords, before))
-        return Axis(self.name, coords, self.units, self.at_rest, moved, self.whole)
+        return Axis(self.name, coords, self.units, self.at_rest, moved, self.whole, stencil=self.stencil)
 
     @property
     def at_rest(self) -> NDArray[Any] | None:
         return self.coords if self.unrolled is None else self.unrolled
+
+    @property
+    def terms(self) -> tuple[NDArray[Any], ...]:
+        """The coordinates of all the slices that it is made of."""
+        return self.stencil or (() if self.at_rest is None else (self.at_rest,))
 
     @property
     def whole(self) -> NDArray[Any] | None:
@@ -99,8 +109,52 @@ def _agreed(values: Iterable[Any], same: Callable[[Any, Any], bool] = np.array_e
     return first if all(other is first or same(first, other) for other in others) else None
 
 
+def _in_order(axes: Sequence[Axis]) -> list[NDArray[Any]]:
+    """The axes' different terms, by their first coordinates."""
+    longest, *others = sorted((axis.terms for axis in axes), key=len, reverse=True)
+    terms = sorted(longest, key=_first)
+    for term in chain(*others):
+        n = bisect_left(terms, _first(term), key=_first)
+        if not any(same_coordinates(term, other) for other in terms[max(0, n - 1) : n + 1]):
+            terms.insert(n, term)
+    return terms
+
+
+def _first(coords: NDArray[Any]) -> list[Any]:
+    return [] if coords.dtype.kind == "U" else [*coords[:1].tolist(), *coords[-1:].tolist()]
+
+
+def _middle(terms: Sequence[NDArray[Any]], whole: NDArray[Any] | None) -> NDArray[Any] | None:
+    """Where a stencil lies: at the term that has as many others on either side, if there is one.
+
+    If one term is the whole axis, the others have wrapped around, and it is that one.
+    """
+    if whole is not None and len(whole) == len(terms[0]) and any(same_coordinates(t, whole) for t in terms):
+        return whole
+    low, middle, high = terms[0], terms[len(terms) // 2], terms[-1]
+    if len(terms) % 2 == 0 or any(term.dtype.kind == "U" for term in (low, middle, high)):
+        return None
+    return middle if ((low <= middle) & (middle <= high)).all() else None
+
+
 def common(axes: Sequence[Axis]) -> Axis:
-    """The labels of an axis along which several arrays are combined element by element."""
+    """The labels of an axis along which several arrays are combined element by element.
+
+    They do not depend on the order in which a sum's terms are written.
+    """
+    combined = _common(axes)
+    if combined.name is None or len(terms := _in_order(axes)) < 2:
+        return combined
+    made_of = [axis for axis in axes if axis.terms]
+    units, whole = _agreed(a.units for a in made_of), _agreed((a.whole for a in made_of), same_coordinates)
+    middle = _middle(terms, whole) if len({axis.units for axis in made_of}) == 1 else None
+    if middle is None or combined.at_rest is None or not same_coordinates(middle, combined.at_rest):
+        combined = Axis(combined.name, middle, units, None, combined.rolled_places, whole)
+    return replace(combined, stencil=tuple(terms))
+
+
+def _common(axes: Sequence[Axis]) -> Axis:
+    """The labels that those of the axes which have coordinates agree on."""
     rolls = [axis.rolled_places for axis in axes]
     places = None if any(each is None for each in rolls) else _agreed(rolls)
     name = _agreed(axis.name for axis in axes)
