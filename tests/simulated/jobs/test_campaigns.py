@@ -247,6 +247,23 @@ def test_a_restarts_own_time_tells_a_mistaken_run_from_a_new_phase(tmp_path, is_
     assert runs[-1].follows == runs[0 if is_mistake else 1].run
 
 
+@pytest.mark.parametrize("first_step", [2, 6])
+@pytest.mark.parametrize("is_mistake", [False, True])
+def test_a_link_without_a_step_leaves_that_choice_to_the_next(tmp_path, is_mistake, first_step):
+    campaign = Campaign(0)
+    campaign.path, campaign.world.task_s = tmp_path, 0.001
+    campaign.propose()
+    first = put_and_end(campaign, "first", range(4), 0)
+    second = put_and_end(campaign, "second", range(4), 4)
+    put_and_end(campaign, "empty", range(4, 4), 0)
+    last = put_and_end(campaign, "last", range(first_step, 14), 0 if is_mistake else 4)
+    runs = files.read_history(tmp_path).segments
+    assert list(snapshots.surviving(runs))[-1] == runs[0 if is_mistake else 1].run
+    if first_step > 4:
+        weights = [*(first if is_mistake else second), *last]
+        assert chunked_values(campaign)[13] == expected("chunked", weights, Edition())
+
+
 def test_a_restart_whose_times_are_all_nan_does_not_wait_for_ever(tmp_path):
     campaign = Campaign(0)
     campaign.path, campaign.world.task_s = tmp_path, 0.001

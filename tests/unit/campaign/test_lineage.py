@@ -199,8 +199,21 @@ def test_a_rollback_is_believed_though_the_time_step_had_collapsed_just_after_it
     assert (latest.follows, latest.rivals) == ("b", ())
 
 
-@pytest.mark.xfail(strict=True, reason="bug 1406")
-def test_a_new_phase_outlasts_a_link_without_a_step():
-    runs = [timed("a", 0, range(10), (5, 10)), timed("b", 0, range(10, 20), (5, 10))]
-    history = lineage.with_run(History(runs), Segment("d", 10, 10))
-    assert lineage.predecessor_by_time(restarted(history, 5), Moment(5, 15)) == "b"
+@pytest.mark.parametrize("first_step", [5, 10, 15, 25])
+@pytest.mark.parametrize("is_new_phase", [False, True])
+@pytest.mark.parametrize("empty_links", [[10], [10, 10], [10, 20]])
+def test_a_new_phase_outlasts_a_link_without_a_step(first_step, is_new_phase, empty_links):
+    history = History([timed("a", 0, range(10), (5, 10)), timed("b", 0, range(10, 20), (5, 10))])
+    for n, step in enumerate(empty_links):
+        history = lineage.with_run(history, Segment(f"empty{n}", step, step))
+        history = lineage.following(history, lineage.predecessor_by_time(history, Moment(step, step)))
+    first = Moment(first_step, first_step + 10 * is_new_phase)
+    history = restarted(history, first_step)
+    history = lineage.following(history, lineage.predecessor_by_time(history, first))
+    assert snapshots.surviving(history.segments).keys() & {"a", "b"} == {"b" if is_new_phase else "a"}
+
+
+def test_a_run_whose_state_is_built_on_a_guess_keeps_its_predecessor():
+    """Its times were all NaN."""
+    runs = [timed("a", 0, range(10), (10,)), timed("b", 0, range(10, 20), (10,)), Segment("d", 10, 15, "a")]
+    assert not restarted(History(runs), 15).segments[-1].rivals

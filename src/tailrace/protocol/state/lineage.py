@@ -58,25 +58,34 @@ def with_run(history: History, new: Segment) -> History:
             return history
         # It has no time yet, and a directory does not keep its rivals.
         before = History(history.segments[:-1], history.snapshots)
-        return History([*before.segments, replace(known, rivals=_rivals(before, known))], history.snapshots)
+        return History([*before.segments, _with_rivals(before, known)], history.snapshots)
     earlier = [each for each in history.segments if each is not known]
-    new = _linked(History(earlier, history.snapshots), new)
+    *earlier, new = _linked(History(earlier, history.snapshots), new)
     return History([*earlier, _merged(known, new) if known else new], history.snapshots)
 
 
+def undecided(segments: Sequence[Segment], segment: Segment) -> Segment:
+    """The run whose predecessor this one's first time decides. As a rule it is that run itself."""
+    return next((each for each in segments if each.run == segment.decides_for), segment)
+
+
 def following(history: History, predecessor: str) -> History:
-    """The history in which the latest run is known to follow that one."""
+    """The history in which the latest run, or the one that it decides for, is known to follow that one."""
     *earlier, latest = history.segments
-    return History([*earlier, replace(latest, follows=predecessor, rivals=())], history.snapshots)
+    run, segments = undecided(earlier, latest).run, [*earlier, replace(latest, rivals=())]
+    return History(
+        [replace(s, follows=predecessor) if s.run == run else s for s in segments], history.snapshots
+    )
 
 
 def predecessor_by_time(history: History, first: Moment) -> str:
     """Of the runs that the latest may follow, the one whose clock leads nearest to its first known time."""
     latest = history.segments[-1]
-    moments = {run: _moments_of(history, run) for run in (latest.follows, *latest.rivals)}
+    heir = undecided(history.segments, latest)
+    moments = {run: _moments_of(history, run) for run in (heir.follows, *latest.rivals)}
     pace = max(map(_time_step, filter(None, moments.values())), default=0.0)
-    errors = {run: _clock_error(own, latest.first_step, first, pace) for run, own in moments.items()}
-    return latest.follows if errors[latest.follows] == inf else min(errors, key=errors.__getitem__)
+    errors = {run: _clock_error(own, heir.first_step, first, pace) for run, own in moments.items()}
+    return heir.follows if errors[heir.follows] == inf else min(errors, key=errors.__getitem__)
 
 
 def merged_segments(older: History, newer: Sequence[Segment]) -> list[Segment]:
@@ -87,8 +96,9 @@ def merged_segments(older: History, newer: Sequence[Segment]) -> list[Segment]:
     for run in interleaved(list(known), [each.run for each in newer]):
         segment = by_run[run]
         if segment.unserved and not segment.follows:
-            segment = _linked(History(merged, older.snapshots), segment)
-        merged.append(segment)
+            merged = _linked(History(merged, older.snapshots), segment)
+        else:
+            merged.append(segment)
     return merged
 
 
@@ -220,14 +230,37 @@ def _ancestries(segments: Sequence[Segment]) -> Iterator[dict[str, int]]:
         segments = before_latest_start(segments)
 
 
-def _linked(before: History, new: Segment) -> Segment:
-    """The run with the one that it follows, and with any rivals of that unless its own times are known."""
-    new = replace(new, follows=_predecessor(before, new))
-    new = replace(new, rivals=_rivals(before, new))
+def _linked(before: History, new: Segment) -> list[Segment]:
+    """The runs and the new one, which names its predecessor, and any rivals unless its times are known."""
+    new = _with_rivals(before, replace(new, follows=_predecessor(before, new)))
+    history = History([*before.segments, new], before.snapshots)
     if new.rivals and new.clock.times:
-        history = History([*before.segments, new], before.snapshots)
-        return replace(new, follows=predecessor_by_time(history, new.clock.times[0]), rivals=())
-    return new
+        history = following(history, predecessor_by_time(history, new.clock.times[0]))
+    return history.segments
+
+
+def _with_rivals(before: History, new: Segment) -> Segment:
+    """A run that follows empty ones has their choice to make, unless it has one of its own."""
+    if rivals := _rivals(before, new):
+        return replace(new, rivals=rivals, decides_for="")
+    by_run, heir = {each.run: each for each in before.segments}, new
+    while (earlier := by_run.pop(heir.follows, None)) and _is_empty(before, earlier):
+        heir = earlier
+    rivals = () if heir is new else _rivals(_before(before, heir), heir)
+    return replace(new, rivals=rivals, decides_for=heir.run if rivals else "")
+
+
+def _is_empty(history: History, segment: Segment) -> bool:
+    """Whether a run has left no time and no state, so that nothing is built on its choice of predecessor."""
+    return (segment.unserved or segment.end == segment.first_step) and not _moments(history, segment)
+
+
+def _has_guessed(history: History, segment: Segment) -> bool:
+    return _is_empty(history, segment) and bool(_with_rivals(_before(history, segment), segment).rivals)
+
+
+def _before(history: History, segment: Segment) -> History:
+    return History(history.segments[: history.segments.index(segment)], history.snapshots)
 
 
 def _predecessor(history: History, new: Segment) -> str:
@@ -243,7 +276,9 @@ def _rivals(history: History, new: Segment) -> tuple[str, ...]:
     """The other runs that the new one would follow if every odd clock showed a mistake, or if none did."""
     step, segments = new.first_step, without_strangers(history.segments, new.arrays)
     # A run that ended before its first time has only guessed whom it follows, and is no evidence.
-    while segments and segments[-1].first_step == step and not _moments(history, segments[-1]):
+    while segments and (last := segments[-1]).first_step >= step and not _moments(history, last):
+        if last.first_step > step and not _has_guessed(history, last):
+            break
         segments.pop()
     doubted: set[str] = set()
     for each in segments:

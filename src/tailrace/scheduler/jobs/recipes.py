@@ -406,7 +406,7 @@ class Campaigns:
         if clock and clock.times:
             predecessor = lineage.predecessor_by_time(campaign.history, clock.times[0])
         elif (clock and clock.is_blank) or registry.ended or not is_present:
-            predecessor = latest.follows
+            predecessor = lineage.undecided(campaign.history.segments, latest).follows
         else:
             return
         self._table.put_campaign(replace(campaign, history=lineage.following(campaign.history, predecessor)))
@@ -452,7 +452,7 @@ class Campaigns:
             return likeliest
         if own.rivals and own is segments[-1]:
             return None
-        chosen = past.by_predecessor.get(own.follows, likeliest)
+        chosen = past.by_predecessor.get(lineage.undecided(segments, own).follows, likeliest)
         if (heir := self._table.active_campaign(job.name)) and self._is_inherited(job, heir):
             kept = [*heir.history.snapshots, *_restart_points([chosen], job.run, own.first_step)]
             self._table.put_campaign(replace(heir, history=History(heir.history.segments, kept)))
@@ -549,7 +549,8 @@ class Campaigns:
         self, campaign: Campaign, job_id: int, spec: JobSpec, history: History
     ) -> list[RestoreSource | None]:
         """As `_restore_sources`, for each run that the present one may follow."""
-        runs = [history.segments[-1].follows, *history.segments[-1].rivals]
+        latest = history.segments[-1]
+        runs = [lineage.undecided(history.segments, latest).follows, *latest.rivals]
         pasts = [
             self._restore_sources(campaign, job_id, spec, lineage.following(history, run)) for run in runs
         ]
