@@ -1,6 +1,6 @@
 # 1406: A rollback is judged by the pace of the steps that it abandons
 
-State: partly fixed. Harm: wrong. Found by the tester of the campaigns' fixes.
+State: fixed. Harm: wrong. Found by the tester of the campaigns' fixes.
 
 ## How it showed
 
@@ -14,17 +14,18 @@ The fix of [1402](1402-rollback-taken-for-a-mistake.md) expected the rollback's 
 
 A first step is also believed if the clock leads to the run's first time at the run's own pace.
 
-One case is left to the guess. A new phase counts from 0 with a clock that goes on, a link without any time begins at the old phase's last step number, and the next begins at yet another step. That run goes on from the old phase's state. The manual asks for a new directory for a new start.
-`test_a_new_phase_outlasts_a_link_without_a_step` in `tests/unit/campaign/test_lineage.py` is expected to fail.
+One case outlasted that. A new phase counted from 0 with a clock that went on, a link without any time began at the old phase's last step number, and the next began at yet another step. It went on from the old phase's state.
+Such an empty link has built nothing on its guess, so its choice now stays open. A restart at an earlier step passes over it. One that follows it gets its rivals (`Segment.decides_for`), and its first time then links the empty run anew.
 
 ## Test
 
-`test_a_rollback_is_believed_though_the_time_step_had_collapsed_just_after_its_checkpoint` in `tests/unit/campaign/test_lineage.py`.
+`test_a_rollback_is_believed_though_the_time_step_had_collapsed_just_after_its_checkpoint` and `test_a_new_phase_outlasts_a_link_without_a_step` in `tests/unit/campaign/test_lineage.py`. `test_a_link_without_a_step_leaves_that_choice_to_the_next` in `tests/simulated/jobs/test_campaigns.py` has the states.
 
 ## Cost
 
-None that was measured.
+None that was measured. The clock is extrapolated across the empty link, so its pace must not be wrong by half the distance between the two candidates. No stored format changes.
 
 ## What did not work
 
-Nothing else was tried.
+Having the restart follow the rival directly was rejected on paper: if the empty link was a rollback, the steps that it abandoned would come back.
+The first version passed over an empty link only if that had rivals of its own, and so failed for two empty links in a row.

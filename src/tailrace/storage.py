@@ -3,6 +3,7 @@
 import errno
 import hashlib
 import logging
+import math
 import os
 import secrets
 import shutil
@@ -84,14 +85,14 @@ def sync(path: Path) -> None:
         os.close(descriptor)
 
 
-def despite_disk_faults(action: Callable[[], T], meanwhile: str) -> T:
-    """Calls `action` again for as long as the disk is full or fails. It logs `meanwhile` once."""
-    has_warned = False
+def despite_disk_faults(action: Callable[[], T], meanwhile: str, patience_s: float = math.inf) -> T:
+    """Calls `action` again while the disk is full or fails, up to `patience_s`. It logs `meanwhile` once."""
+    has_warned, give_up_at = False, time.monotonic() + patience_s
     while True:
         try:
             return action()
         except OSError as error:
-            if error.errno not in PASSING_FAULTS:
+            if error.errno not in PASSING_FAULTS or time.monotonic() >= give_up_at:
                 raise
             if not has_warned:
                 logger.warning("%s: %s. It is tried again every %g s.", meanwhile, error, RETRY_S)

@@ -4,6 +4,7 @@ A folder has `parts.json` and one `.npz` file from each worker, and never change
 That file is made before any folder and replaced last, so a save that fails leaves the one before it whole.
 """
 
+import math
 import os
 import pickle
 import re
@@ -11,6 +12,7 @@ import shutil
 import zipfile
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager, suppress
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -45,6 +47,12 @@ def read_history(directory: Path) -> History:
     if not has_history(directory):
         return History()
     return file_formats.decode_history(path.read_bytes(), path, read_parts)
+
+
+def await_history(directory: Path, patience_s: float = math.inf) -> History:
+    """As `read_history`, for a caller that has no second try of its own if the disk fails."""
+    read = partial(read_history, directory)
+    return storage.despite_disk_faults(read, f"{directory} cannot be read", patience_s)
 
 
 def write_history(lock: storage.WriterLock, history: History) -> None:
@@ -121,7 +129,11 @@ def write_slot(archive: zipfile.ZipFile, number: int, value: Any, is_object: boo
 def read_slots(path: Path, numbers: Iterable[int]) -> dict[int, Any]:
     """Returns those of the slots that the file holds. The archive's checksums reveal a damaged file."""
     slots = {}
-    with zipfile.ZipFile(path) as archive:
+    try:
+        archive = zipfile.ZipFile(path)
+    except zipfile.BadZipFile as error:  # It is also raised for a read that has failed, and may yet succeed.
+        raise error.__context__ if isinstance(error.__context__, OSError) else error from None
+    with archive:
         members = {int(Path(name).stem): name for name in archive.namelist()}
         for number in members.keys() & set(numbers):
             with archive.open(name := members[number]) as member:

@@ -5,12 +5,14 @@ Each of those is a generator, which yields messages for the store and is sent th
 
 import pickle
 from bisect import bisect_right
-from collections.abc import Generator
+from collections.abc import Callable, Generator
+from functools import partial
 from pathlib import Path
-from typing import Any, TypeAlias
+from typing import Any, TypeAlias, TypeVar
 
 from msgspec.structs import replace
 
+from tailrace import storage
 from tailrace.campaign import files, stored_values
 from tailrace.campaign.rechunk import Rechunk
 from tailrace.campaign.recipes import compile_recipe, with_present_digests
@@ -25,6 +27,10 @@ from tailrace.protocol.wire.messages import Fetch
 
 Output: TypeAlias = tuple[Message, Payload]
 _Work: TypeAlias = Generator[Output, Payload, None]
+T = TypeVar("T")
+
+READ_PATIENCE_S = 20.0
+"""A saved state counts as unreadable once the disk has failed for this long. Its job waits meanwhile."""
 
 
 class HelperTask:
@@ -71,7 +77,7 @@ def _carry_out(order: e.Order) -> _Work:
 def _compile(order: e.Compile) -> _Work:
     recipe = yield Fetch(str(order.campaign)), b""
     run = documents.unpack((yield Fetch(order.run), b""), Run)
-    saved = files.read_history(Path(order.saved)) if order.saved else History()
+    saved = files.await_history(Path(order.saved)) if order.saved else History()
     job = compile_recipe(recipe, run, replace(order, earlier=saved.snapshots + order.earlier))
     if (states := with_present_digests(saved.snapshots, job, recipe, run, order)) != saved.snapshots:
         saved = History(saved.segments, states)
@@ -106,9 +112,13 @@ def _classes_of(states: StateMap) -> list[type]:
     return pickle.loads(states.classes)[1] if states.classes else []
 
 
+def _patiently(read: Callable[[], T]) -> T:
+    return storage.despite_disk_faults(read, "A saved state cannot be read", READ_PATIENCE_S)
+
+
 def _resume(order: e.Resume) -> _Work:
     origin, folder = order.origin, Path(order.origin.folder)
-    parts = files.read_parts(folder) if origin.folder and not origin.held else None
+    parts = _patiently(partial(files.read_parts, folder)) if origin.folder and not origin.held else None
     old = parts.map if parts else (yield from _state_map(origin.job, origin.pipeline))
     new = yield from _state_map(order.job, order.pipeline)
     is_unchanged = new.signature is not None and new.signature.whole == origin.signature.whole
@@ -119,8 +129,8 @@ def _resume(order: e.Resume) -> _Work:
         if slots := origin.held and (yield from _borrow(origin, partition)):
             stored = stored_values.from_carried(slots, old)
         elif origin.folder:
-            parts = parts or files.read_parts(folder)
-            stored = files.read_slots(folder / parts.files[partition], numbers)
+            parts = parts or _patiently(partial(files.read_parts, folder))
+            stored = _patiently(partial(files.read_slots, folder / parts.files[partition], numbers))
         elif slots is None:
             raise LookupError("no copy is left")
         classes = _classes_of(new)  # Opening the old state may have given one of them its old attributes.

@@ -74,7 +74,7 @@ def submit_and_keep(client: Client, wanted: Submission, keep: Keep) -> None:
     was_killed = _has_lost_recorder(keep.directory)
     with Recorder(keep.directory) as recorder:
         storage.despite_disk_faults(lambda: saving.take_directory(states).release(), f"{states} is not ready")
-        recorder.note_runs(files.read_history(states).segments)
+        recorder.note_runs(files.await_history(states).segments)
         before = recorder.manifest
         earlier = _jobs_of_recording(client, before, states)
         for job in list(earlier):
@@ -121,7 +121,7 @@ def submit_and_keep(client: Client, wanted: Submission, keep: Keep) -> None:
 
 
 def has_campaign(directory: Path) -> bool:
-    return bool(files.read_history(directory.expanduser() / STATES).segments)
+    return bool(files.await_history(directory.expanduser() / STATES).segments)
 
 
 def is_left_running(client: Client, directory: Path) -> bool:
@@ -148,7 +148,7 @@ def note_run(client: Client, directory: Path, timeout_s: float) -> None:
     if (run := wait_for_run(client, timeout_s)).is_sequel:
         return
     with saving.take_directory(states) as lock:
-        history = files.read_history(states)
+        history = files.await_history(states)
         segments = lineage.merged_segments(
             history, [lineage.new_segment(run.id, run.first_step, run.layouts, run.launch)]
         )
@@ -193,7 +193,7 @@ def _has_gone_on_elsewhere(campaign: Campaign, states: Path, contents: Contents)
 
 def _is_idle_and_noted(client: Client, campaign: Campaign) -> bool:
     """Whether the job is between two runs, and its own directory has them all or is gone."""
-    noted = {each.run for each in files.read_history(Path(campaign.saved)).segments}
+    noted = {each.run for each in files.await_history(Path(campaign.saved)).segments}
     is_noted = not noted or noted.issuperset(each.run for each in campaign.attempts)
     return _state(client, campaign.name) == "waiting" and is_noted
 

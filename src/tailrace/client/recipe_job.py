@@ -40,12 +40,12 @@ def propose(
     pickled = recipes.pack(recipe)
     if resume is not None:
         path = Path(resume).expanduser().resolve()
-        if not files.has_history(path):
+        runs = [each.run for each in files.await_history(path, directory.timeout_s).segments]
+        if not (runs or files.has_history(path)):
             raise FileNotFoundError(
                 f"{resume} has no {files.MANIFEST}: resume takes a path given to job.save"
             )
-        latest = next((each.run for each in reversed(files.read_history(path).segments)), "")
-        request = replace(request, resume=str(path), resumed_run=latest)
+        request = replace(request, resume=str(path), resumed_runs=runs)
     answer, _ = loops.call(directory.ask(request, m.Answer, pickled, directory.timeout_s))
     if answer.refusal:
         raise JobRefused(f"job {request.name!r} is refused: {answer.refusal}")

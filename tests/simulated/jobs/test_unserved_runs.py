@@ -2,8 +2,11 @@
 
 import pytest
 
+from tailrace.campaign import files
+from tailrace.protocol.wire.messages import GiveUp
 from tests.simulated.campaign import Campaign, Run, expected
-from tests.simulated.jobs.test_campaigns import chunked_values
+from tests.simulated.jobs.test_campaigns import chunked_values, put_and_end
+from tests.simulated.users import Operator
 
 
 @pytest.mark.parametrize("has_short_run", [False, True])
@@ -37,3 +40,34 @@ def test_the_steps_of_a_hung_analysis_enter_its_state_after_a_run_without_a_job(
     weights = first.weights | last.weights
     assert {*range(8), last.position - 1} <= values.keys()
     assert values[max(values)] == expected("chunked", [weights[step] for step in sorted(values)], edition)
+
+
+@pytest.mark.parametrize("restart", [None, range(4, 4), range(4, 12), range(12)])
+def test_ranks_that_were_given_up_go_on_only_if_the_simulation_was_not_restarted(tmp_path, restart):
+    campaign = Campaign(0)
+    world, campaign.path, campaign.world.task_s = campaign.world, tmp_path, 0.001
+    campaign.propose()
+    first = Run(world, "the-ranks-that-sleep", 0, 0.2)
+    assert world.run(20, first.is_admitted)
+    first.stop = 6
+    first.put()
+    world.run(5)
+    for node in first.nodes:
+        node.paused = True
+    world.run(5)
+    world.start("operator", Operator(world, GiveUp(None)))
+    assert world.run(60, lambda: all(job.is_over for job in campaign.placement.jobs))
+    weights = [] if restart is None else put_and_end(campaign, "second", restart, 0)
+    before = campaign.placement.run
+    for node in first.nodes:
+        node.paused = False
+    world.heal(())
+    assert world.run(60, lambda: campaign.placement.campaigns[0].attempts[-1].run != before)
+    campaign.save()
+    attempt, runs = campaign.placement.campaigns[0].attempts[-1], files.read_history(tmp_path).segments
+    assert ("has been restarted" in attempt.error, runs[-1].run != attempt.run) == (bool(restart),) * 2
+    first.end(killed=False)
+    if restart:
+        weights += put_and_end(campaign, "last", range(12, 14), 0)
+        weights = [*first.weights.values()][: restart.start] + weights
+        assert chunked_values(campaign)[13] == expected("chunked", weights, campaign.editions.popitem()[1])

@@ -50,6 +50,20 @@ def lacks_restart(segments: Sequence[Segment], launch: str, first_step: int) -> 
     return len(own) < len(segments) and not is_noted
 
 
+def was_restarted(history: History, sequel: Segment, first_step: int) -> bool:
+    """Whether the simulation has been started again since the run that these ranks come from.
+
+    They were then given up for dead, and must not undo that. `first_step` is where they were launched.
+    A run that counted from 0, while they had begun later, is taken for another simulation.
+    """
+    others = [each for each in history.segments if each.run != sequel.run]
+    count = next((n + 1 for n in reversed(range(len(others))) if others[n].launch == sequel.launch), 0)
+    return bool(count) and any(
+        each.arrays == sequel.arrays and (each.first_step or not first_step) and not _is_empty(history, each)
+        for each in others[count:]
+    )
+
+
 def with_run(history: History, new: Segment) -> History:
     """Adds a run after the one that it restarted from. A run that a job has served keeps its place."""
     known = next((each for each in history.segments if each.run == new.run), None)

@@ -26,8 +26,8 @@ class Propose(Message):
     replace: bool = False
     deadline_s: float | None = None
     resume: str = ""
-    resumed_run: str = ""
-    """The latest run that is noted in that directory."""
+    resumed_runs: list[str] = []
+    """The runs that are noted in that directory, oldest first."""
 
 
 class Pin(Message):

@@ -36,6 +36,7 @@ PIN_TICKS = 50
 """A save has this long to reach the workers, before the states that it has named may be dropped."""
 COMPILE_WAIT_TICKS = 300
 """The longest that a run's first step waits for a recipe to be compiled."""
+OUTDATED = "these ranks come from an earlier run, and the simulation has been restarted since. Stop them."
 
 
 class _Offer(NamedTuple):
@@ -58,10 +59,10 @@ def _carries_on(old: Campaign, request: Propose, is_mid_run: bool) -> bool:
     """
     if request.resume in ("", old.saved):
         return True
-    if not request.resumed_run:
+    if not request.resumed_runs:
         return is_mid_run or not old.is_kept
-    return request.resumed_run in [segment.run for segment in old.history.segments[-1:]] or (
-        not old.is_kept and any(attempt.run == request.resumed_run for attempt in old.attempts)
+    return (latest := request.resumed_runs[-1]) in [segment.run for segment in old.history.segments[-1:]] or (
+        not old.is_kept and any(attempt.run == latest for attempt in old.attempts)
     )
 
 
@@ -251,9 +252,12 @@ class Campaigns:
         admission.await_recipes(self._unready_priorities() if may_wait else ())
 
     def _note_run(self) -> None:
-        """Enters the run in the history of each recipe that came before it, without waiting for a job."""
+        """Enters the run in the history of each recipe that came before it, without waiting for a job.
+
+        Whether a sequel belongs there is known only once the saved runs have been read.
+        """
         run, first_step = self._registry.open_run, self._first_step()
-        if run is None or first_step is None:
+        if run is None or first_step is None or run.is_sequel:
             return
         for campaign in [
             c for c in self._table.campaigns.values() if c.awaits(run.id) and c.joined != run.id
@@ -511,11 +515,14 @@ class Campaigns:
             if lineage.lacks_restart(known.segments, run.launch, run.first_step)
             else first_step
         )
-        history = lineage.with_run(known, lineage.new_segment(run.id, began, run.layouts, run.launch))
+        segment = lineage.new_segment(run.id, began, run.layouts, run.launch)
+        is_outdated = run.is_sequel and lineage.was_restarted(known, segment, run.first_step)
+        history = known if is_outdated else lineage.with_run(known, segment)
         # Compiling again may give another program, which a worker that was away must not take for the first.
         digest = hashlib.sha256(f"{campaign.id} {placement.epoch} {self._table.revision}".encode()).digest()
         job_id, kept = (int.from_bytes(digest[:8]) >> 4) + 1, campaign.history.snapshots
-        spec = offer.compiled.error or validation.open_job(offer.packed, registry.open_run)
+        refusal = OUTDATED if is_outdated else offer.compiled.error
+        spec = refusal or validation.open_job(offer.packed, registry.open_run)
         error = spec if isinstance(spec, str) else ""
         pasts = [] if isinstance(spec, str) else self._possible_sources(campaign, job_id, spec, history)
         request = Submit(job_id, campaign.priority, replace=True)

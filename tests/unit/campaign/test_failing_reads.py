@@ -1,0 +1,58 @@
+"""A disk that fails for a moment, just as a batch job reads its saved states."""
+
+import errno
+import io
+from types import SimpleNamespace
+
+import pytest
+
+from tailrace import Block, storage
+from tailrace.campaign import files, recipes
+from tailrace.campaign.helper_tasks import HelperTask
+from tailrace.protocol.arrays.declaration import assemble
+from tailrace.protocol.state import snapshots
+from tailrace.protocol.wire import campaign_messages, documents
+from tests.unit.campaign.test_campaign_states import SAMPLE, average, compiled
+
+
+@pytest.fixture
+def fail(monkeypatch):
+    """Has the next reads of the files with some ending fail. Pauses take no time."""
+    pauses, real_open = [], io.open
+    monkeypatch.setattr(storage, "time", SimpleNamespace(sleep=pauses.append, monotonic=lambda: sum(pauses)))
+
+    def fail(ending, count, at_open=True):
+        def read(*_):
+            raise OSError(errno.EIO, "Input/output error")
+
+        def failing_open(path, *arguments, **options):
+            if not str(path).endswith(ending) or len(pauses) >= count:
+                return real_open(path, *arguments, **options)
+            return read() if at_open else type("Unreadable", (io.FileIO,), {"read": read})(path)
+
+        monkeypatch.setattr(io, "open", failing_open)
+
+    return fail
+
+
+@pytest.mark.parametrize(("ending", "at_open"), [(files.PARTS, True), (".npz", True), (".npz", False)])
+@pytest.mark.parametrize("count", [3, 1000])
+def test_a_state_is_given_up_only_if_it_stays_unreadable(fail, ending, at_open, count):
+    (origin,) = snapshots.usable(files.read_history(SAMPLE), "x")[-1:]
+    job = compiled(average, (3, 1), shape=(6, 4))
+    fail(ending, count, at_open)
+    helper, partitions = HelperTask(), list(job.analyses[0].state_bytes)
+    ((said, _),) = helper.receive(campaign_messages.Resume(7, 7, partitions, origin), b"")
+    if not isinstance(said, campaign_messages.Done):
+        *_, (said, _) = helper.receive(said, documents.pack(job))
+    assert bool(said.error) == (count == 1000)
+
+
+def test_a_recipe_waits_for_the_list_of_states_however_long_that_fails(fail):
+    fail(files.MANIFEST, 1000)
+    blocks = [{"phi": Block((6, 4), (0, 0), (6, 4), "float64")}]
+    run, helper = documents.Run("run", assemble(blocks), [""], [None], 0.2), HelperTask()
+    (ask,) = helper.receive(campaign_messages.Compile(1, "job", run.id, None, str(SAMPLE), 1 << 30, 1), b"")
+    (ask,) = helper.receive(ask[0], recipes.pack(lambda arrays: {"x": arrays["phi"]}))
+    ((answer, _),) = helper.receive(ask[0], documents.pack(run))
+    assert (answer.error, answer.saved.segments) == ("", files.read_history(SAMPLE).segments)
