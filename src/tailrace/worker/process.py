@@ -187,6 +187,15 @@ class _StoreShell(Shell[Store]):
         """Idle buffers are given back above this, so that they never take memory that executors are using."""
         return min(self._shares.data_bytes, self._shares.common_bytes - self._executor_bytes)
 
+    @property
+    def _idle_room_bytes(self) -> int:
+        """Spare buffers stay out of the executors' share, which can fill up between two measurements.
+
+        They also leave each executor room for its start, since the plan counts only the least that it takes.
+        """
+        task_bytes = self._shares.task_bytes + len(self._executors) * memory.EXECUTOR_BASE_BYTES
+        return min(self._arena_room_bytes, self._shares.common_bytes - task_bytes)
+
     def exchange_notes_beside(self, contact_file: str) -> None:
         if contact_file and contact_file not in self._noting:
             notes = Notes(contact_file, self.machine.member)
@@ -279,7 +288,7 @@ class _StoreShell(Shell[Store]):
                 logger.info("benched" if serving else "serving")
             self._intake.expect(sizes := view.piece_sizes())
             self._step_timer.install(view, sum(sizes))
-            self.spawn(self._arena.prepare(sizes, view.steps_kept, self._arena_room_bytes))
+            self.spawn(self._arena.prepare(sizes, view.steps_kept, self._idle_room_bytes))
 
     def dial(self, link: Link, address: str, use: Use) -> None:
         if address == HELPER:
@@ -351,6 +360,7 @@ class _StoreShell(Shell[Store]):
         self.follow_contact()
         super().tick()
         self._arena.tick(self._arena_room_bytes)
+        self._arena.trim(self._idle_room_bytes)
         for link, executor in list(self._executors.items()):
             executor.watch()
             if executor.is_dead:
@@ -401,7 +411,9 @@ class _StoreShell(Shell[Store]):
 
         A gigabyte of fresh pages can take seconds, which would block the event loop.
         """
-        is_fresh, buffer = not self._arena.has_idle(size_bytes), self._arena.take(size_bytes)
+        if is_fresh := not self._arena.has_idle(size_bytes):
+            self._arena.trim(self._idle_room_bytes - size_bytes)
+        buffer = self._arena.take(size_bytes)
         if is_fresh and size_bytes >= LARGE_BYTES:
             self._intake.hold_until(link, asyncio.ensure_future(fault_in(buffer)))
         return buffer

@@ -5,7 +5,6 @@ from contextlib import suppress
 from pathlib import Path
 
 import numpy as np
-import pytest
 
 import tailrace
 
@@ -30,7 +29,6 @@ def submit_longest_lag(client, x):
     raise AssertionError("no lag fits")
 
 
-@pytest.mark.xfail(strict=False, reason="bug 1473")
 def test_a_worker_stays_within_its_limit_as_many_analyses_follow_a_long_lag():
     arrays, values = {"x": tailrace.Block((LENGTH,), (0,), (LENGTH,), "float64")}, {"x": np.ones(LENGTH)}
     with (

@@ -85,3 +85,14 @@ def test_a_full_span_overflows_to_the_heap_and_is_used_again_by_other_sizes():
     rest(arena)
     assert arena.offset(arena.take(4 * PIECE_BYTES)) == 0
     os.close(arena.fd)
+
+
+def test_trimming_keeps_one_step_of_the_sizes_that_were_used_last(arena):
+    asyncio.run(arena.prepare([PIECE_BYTES], 0, 0))
+    fill(arena, 4)
+    arena.take(2 * PIECE_BYTES)[:] = bytes(2 * PIECE_BYTES)
+    fill(arena, 1)
+    arena.trim(5 * PIECE_BYTES)
+    assert (arena.resident_bytes, arena.has_idle(2 * PIECE_BYTES)) == (4 * PIECE_BYTES, False)
+    arena.trim(0)
+    assert arena.resident_bytes == PIECE_BYTES

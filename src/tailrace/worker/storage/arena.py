@@ -52,9 +52,11 @@ class Arena:
         self._unused = [(0, span_bytes)]
         """The stretches of the span that no buffer has, as sorted starts and ends."""
         self._pools: dict[int, Pool] = {}
+        """By buffer size. The pool that was last taken from comes last."""
         self._spare: dict[int, int] = {}
         """By buffer size, the lowest recent number of idle buffers. That many were never needed."""
         self._wanted: Counter[Pool] = Counter()
+        self._step_bytes = 0
         self._needless: Counter[Pool] = Counter()
         """How many idle buffers are still to be given back."""
         self._ticks = 0
@@ -78,6 +80,7 @@ class Arena:
 
     def take(self, size_bytes: int) -> memoryview:
         pool = self._pool(size_bytes)
+        self._pools[pool.size_bytes] = self._pools.pop(pool.size_bytes)
         taken = pool.take(size_bytes)
         self._spare[pool.size_bytes] = min(self._spare.get(pool.size_bytes, 0), len(pool.idle))
         return taken
@@ -86,6 +89,7 @@ class Arena:
         """Faults in buffers for these steps and a reserve: a fresh page takes four times as long to fill."""
         steps += max(1, min(RESERVE_STEPS, RESERVE_BYTES // max(1, sum(sizes))))
         self._wanted = Counter([*map(self._pool, sizes)] * steps)
+        self._step_bytes = sum(self._pool(size_bytes).size_bytes for size_bytes in sizes)
         for pool in list(self._wanted):
             while len(pool) < self._wanted[pool] and self._has_room(pool.size_bytes, budget_bytes):
                 buffer = self._make(pool.size_bytes)
@@ -110,11 +114,27 @@ class Arena:
             while pool.idle and (over or self._needless[pool] > 0) and released_bytes < RELEASE_BYTES:
                 self._needless[pool] -= 1
                 released_bytes += size_bytes
-                if (offset := self.offset(pool.idle.popleft().data)) != INLINE:
-                    self._map.madvise(mmap.MADV_REMOVE, offset, size_bytes)
-                    self._free(offset, size_bytes)
-                self._spare[size_bytes] = min(self._spare.get(size_bytes, 0), len(pool.idle))
+                self._release(pool)
             self._needless[pool] = min(self._needless[pool], len(pool.idle))
+
+    def trim(self, budget_bytes: int) -> None:
+        """Gives idle buffers back while it is over the budget, but keeps one step's worth for the next step.
+
+        The sizes that have not been used for longest go first.
+        """
+        excess_bytes = min(self.resident_bytes - budget_bytes, RELEASE_BYTES)
+        spare_bytes = self.idle_bytes - self._step_bytes if excess_bytes > 0 else 0
+        for size_bytes, pool in self._pools.items():
+            while pool.idle and excess_bytes > 0 and spare_bytes >= size_bytes:
+                excess_bytes, spare_bytes = excess_bytes - size_bytes, spare_bytes - size_bytes
+                self._release(pool)
+
+    def _release(self, pool: Pool) -> None:
+        size_bytes = pool.size_bytes
+        if (offset := self.offset(pool.idle.popleft().data)) != INLINE:
+            self._map.madvise(mmap.MADV_REMOVE, offset, size_bytes)
+            self._free(offset, size_bytes)
+        self._spare[size_bytes] = min(self._spare.get(size_bytes, 0), len(pool.idle))
 
     def _pool(self, size_bytes: int) -> Pool:
         """Sizes are rounded up by a sixteenth at most, so that uneven pieces share buffers."""
