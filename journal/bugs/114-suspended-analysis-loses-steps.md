@@ -29,7 +29,11 @@ After a loss the standby has the only copy, in room that the plan always had for
 Random stories of a hang, a `close`, a next run and faults then found that a worker which reaches the scheduler and no peer is benched, and so was not "silent". Its only copies were called lost. The wait now lasts until every benched worker has handed over.
 It also goes on after the analysis has woken, for as long as it leases a step that was left `pending`.
 
-**What remains.** A step is lost if its one worker crashes while there is no room for its backup, or in about the first second after `close`, before the backup is made.
+The backups were at first made only once every rank had left, and a second late, since the standby took them for spares. A crash just then lost steps that had room.
+A rank now keeps such steps, and sends `BackUp`. That tells the scheduler that the run is ending, and the primary answers once each tile is on the standby or has been found no room.
+If the primary dies meanwhile, the rank sends the steps to the next one. In 70 random stories of a hang, a `close` and a fault, 8 lost a step before this, and none after.
+
+**What remains.** A step is lost if its one worker crashes while there is no room for its backup. No rank that sent a part of it has been told `accepted`, and the status is `degraded`.
 On many workers the cover is small, so a next run that needs all of the memory leaves none. `close` still reports the steps as undelivered, so the case, which demands that none is, fails on that count.
 
 Plain copies cannot close that gap. `submit` accepts a job with room for one step and no more, and until a task has run for some periods nothing tells a slow one from a hung one. By then the window's steps are admitted.
@@ -41,7 +45,7 @@ Two tests in `tests/simulated/jobs/test_memory.py` asserted the loss. They now d
 and `test_the_next_run_has_room_beside_the_steps_of_a_hung_analysis`. `tests/simulated/priorities.py` allows no lost step either.
 `test_a_suspended_analysis_waits_for_a_silent_worker_that_has_the_only_copy_of_a_pending_step` has the pause.
 
-`tests/simulated/jobs/test_stranded_steps.py` has the backups and the two further waits. On real processes, seeds 1 to 6 passed while backups could fill the whole share for input. Since [1321](1321-backups-take-the-executors-memory.md) took part of that room away, seed 4 loses a pending step again: its workers have 230 MB.
+`tests/simulated/jobs/test_stranded_steps.py` has the backups, the crashes during and just after `close`, and the two further waits. On real processes, seeds 1 to 6 passed while backups could fill the whole share for input. Since [1321](1321-backups-take-the-executors-memory.md) took part of that room away, seed 4 loses a pending step again: its workers have 230 MB.
 
 For what remains, `test_the_last_steps_of_a_hung_analysis_outlive_the_crash_of_a_worker` in `tests/simulated/jobs/test_memory.py` is expected to fail.
 
@@ -49,7 +53,8 @@ For what remains, `test_the_last_steps_of_a_hung_analysis_outlive_the_crash_of_a
 
 In one of the first test's four forms, the next run's equal job now skips until the hung task ends. It has Halden's ratio of room to step, a lag, and a suspension during the run. See [515](515-hung-job-blocks-the-next-run.md).
 A job with a lag may leave one more step `pending` at `close`.
-Backups cross the network once more. They stay out of the executors' share: see [1321](1321-backups-take-the-executors-memory.md).
+Backups cross the network once more, and `close` waits for that. Without a scheduler it waits up to 9 s, where it returned at once.
+They stay out of the executors' share: see [1321](1321-backups-take-the-executors-memory.md).
 
 ## What did not work
 

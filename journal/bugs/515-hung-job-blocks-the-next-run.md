@@ -16,17 +16,21 @@ A run made way only once every unfinished pipeline was stuck in a task. And what
 - **A job is admitted as if the draining jobs were gone.** It is offered steps only as far as there really is room, and its skips name the jobs of earlier runs.
 - **A job of summaries alone needs no room,** so it is admitted and gets every step even if the workers are full.
 - A recipe needs its own last state. So its next job waits for its draining job, unless that hangs. Other jobs do not wait for it.
+- **A lag that only `pending` steps need gives up its second copy,** if the next run would otherwise get no step. 0.5.0 made room beside a hung job with a lag by dropping those steps, which was the loss of [114](114-suspended-analysis-loses-steps.md).
+  Without that, the next run starved at Halden's ratio of room to step: the lag had been copied to free a buffer during the run. But that copy saves nothing while the steps that need it have one copy, so it now counts as a backup.
 
 **What remains.** If a hung analysis' steps fill the workers, a job that needs elements skips until the task ends or is cancelled. The case without `slow` is of that kind.
-No rule can mend that. The steps were accepted, so they must stay, and the next run may ask for any job that fits an empty cluster.
-0.5.0 made room in one such case, a hung job with a lag, by dropping the steps that were left `pending`. That was the loss of [114](114-suspended-analysis-loses-steps.md), so the skips that have replaced it stay.
+No rule can mend that. `submit` takes a job with room for one step. If its first task hangs, that step fills the workers, and it must stay: nothing tells the hang from a long task whose result is owed.
+The next run's like job needs the same room, the old ranks are gone, and nothing may go to disk.
 Only refusing every job that needs over half of the memory would leave room for the same job again.
 
 ## Test
 
 `test_the_next_run_does_not_wait_for_an_analysis_that_is_merely_slow` in `tests/simulated/jobs/test_draining.py`, with a fault of each kind, and
 `test_a_recipe_waits_for_its_own_slow_job_of_the_run_before_and_leaves_no_step_out` in `test_campaigns.py`.
-In `tests/simulated/priorities.py` a second run follows at once, and its alert must get every step. What remains is an expected failure of `test_a_hung_analysis_keeps_its_pending_steps_beside_the_next_run`.
+In `tests/simulated/priorities.py` a second run follows at once, and its alert must get every step.
+`test_a_hung_analysis_keeps_its_pending_steps_beside_the_next_run` in `test_memory.py` has the lag, and `test_a_lag_that_only_they_need_is_copied_again_once_the_next_run_leaves_it_room` in `test_stranded_steps.py` its return.
+For what remains, `test_the_next_run_goes_on_beside_a_hung_analysis_on_the_least_memory` is expected to fail.
 
 ## Cost
 

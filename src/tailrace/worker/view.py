@@ -144,6 +144,12 @@ class View:
         cursors = filter(None, map(self.run_state.cursors.get, key.readers))
         return any(key.step in cursor.leased and key.step not in cursor.single for cursor in cursors)
 
+    def is_single(self, key: Key) -> bool:
+        """Whether it is a tile of an earlier run's step, and the scheduler has room for only one copy."""
+        return (
+            key.kind is Kind.PIECE and key.step >= 0 and self.is_draining(key) and not self.is_backed_up(key)
+        )
+
     def was_left_pending(self, pipeline: Pipeline) -> bool:
         """Whether its ranks may have closed with steps that only one worker had."""
         cursor, schedule = self.run_state.cursors.get(pipeline.id), self.run_state.schedule

@@ -1,7 +1,7 @@
 """What a rank does when a job comes or goes beside another one's backlog."""
 
 import time
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack
 
 import numpy as np
 import pytest
@@ -49,8 +49,8 @@ def test_a_rank_does_not_wait_for_a_step_that_another_has_skipped(cluster, clien
         raise TimeoutError("the rank waited for a step that could no longer be admitted")
 
 
-@pytest.mark.xfail(strict=True, raises=MemoryError, reason="bug 1323")
-def test_a_static_array_waits_for_the_room_that_a_backlog_of_its_own_run_takes(tmp_path):
+@pytest.mark.parametrize("is_summarised", [False, True])
+def test_a_static_array_waits_for_the_room_that_a_backlog_of_its_own_run_takes(tmp_path, is_summarised):
     limit_bytes, gate = 300_000_000, tmp_path / "gate"
     arrays = {"x": np.ones(3_000_000), "mesh": np.ones(14_000_000)}
     blocks = {
@@ -66,12 +66,17 @@ def test_a_static_array_waits_for_the_room_that_a_backlog_of_its_own_run_takes(t
         for step in range(3):
             assert bridge.wait_for_analysis(30)
             bridge.put({"x": arrays["x"]} if step else arrays)
-        with suppress(tailrace.JobRefused):
-            client.submit({"scaled": client.array("x")[:, 0] * client.array("mesh").mean()})
-        room_bytes, until = memory.divide(limit_bytes).data_bytes, time.monotonic() + 8
+        x, mesh = client.array("x"), client.array("mesh")
+        scaled = (x.max(axis=1) if is_summarised else x[:, 0]) * mesh.mean()
+        job = client.submit({"scaled": scaled}, priority=int(is_summarised))
+        room_bytes, until = memory.divide(limit_bytes).data_bytes, time.monotonic() + 3
         # No step has been committed, so the worker holds all that was sent.
         while (held_bytes := bridge.statistics().sent_bytes) <= room_bytes and time.monotonic() < until:
             time.sleep(0.05)
         gate.touch()
-    if held_bytes > room_bytes:
-        raise MemoryError(f"the worker holds {held_bytes} bytes, and has room for {room_bytes}")
+        assert held_bytes <= room_bytes
+        for _ in range(8):  # Some were promised before the job came.
+            assert bridge.wait_for_analysis(30)
+            bridge.put({"x": arrays["x"]})
+        bridge.close()
+        assert {(result.status, result.value) for result in job.results("scaled")} == {("ok", 1.0)}

@@ -168,17 +168,8 @@ def test_the_next_run_has_room_beside_the_steps_of_a_hung_analysis(hung_for_s, s
         assert set(used(hung)) >= set(kept)
 
 
-@pytest.mark.parametrize(
-    ("steps", "hung_for_s"),
-    [
-        (5.2, 4),
-        (5.2, 2 * STUCK_S),
-        (6.27, 4),
-        pytest.param(
-            6.27, 2 * STUCK_S, marks=pytest.mark.xfail(strict=True, reason="bug 515", raises=StarvedError)
-        ),
-    ],
-)
+@pytest.mark.parametrize("steps", [5.2, 6.27])
+@pytest.mark.parametrize("hung_for_s", [4, 2 * STUCK_S])
 @pytest.mark.usefixtures("without_spare_cover")
 def test_a_hung_analysis_keeps_its_pending_steps_beside_the_next_run(steps, hung_for_s):
     with tight_story(steps) as story:
@@ -204,6 +195,23 @@ def test_a_hung_analysis_keeps_its_pending_steps_beside_the_next_run(steps, hung
         assert {got.value for got in hung.reading.results if got.status == "ok"} == {
             users.cell(SIZE - 1, step) - users.cell(SIZE - 1, before) for before, step in pairwise(used(hung))
         }
+    if beside_it != {"ok"}:
+        raise StarvedError
+
+
+@pytest.mark.xfail(strict=True, reason="bug 515", raises=StarvedError)
+@pytest.mark.usefixtures("without_spare_cover")
+def test_the_next_run_goes_on_beside_a_hung_analysis_on_the_least_memory():
+    with tight_story(1.5) as story:
+        close_beside_a_hang(story)
+        simulation = Simulation(story.world, SIZE, 1.0, 4 * PIECE_BYTES, name="next")
+        assert story.world.run(STUCK_S, lambda: all(node.machine.session for node in simulation.nodes))
+        following = story.submit(300, "total")
+        simulation.start()
+        story.world.run(10)
+        beside_it = statuses(following)
+        story.world.hung.clear()
+        assert goes_on(story, following) and "lost" not in statuses(story.reader)
     if beside_it != {"ok"}:
         raise StarvedError
 

@@ -114,6 +114,26 @@ def test_the_next_run_takes_their_room_only_for_as_long_as_it_needs_it():
         assert_all_are_analysed(story)
 
 
+def test_a_lag_that_only_they_need_is_copied_again_once_the_next_run_leaves_it_room():
+    with tight_story(6.27, analysis="climb") as story:
+        story.submit(200, "total")
+        story.world.hung.add(100)
+        story.world.run(STUCK_S)
+        close_beside_a_hang(story)
+        lag = story.cursors[100].leased[0]
+        assert lag not in story.scheduler.registry.admission.run_state.schedule.unreplicated
+        start_next_run(story, "climb", 2 * SIZE)
+        assert copies_by_piece(story) == {1}
+        story.cancel(300)
+        story.world.run(3)
+        assert copies_by_piece(story) == {2}
+        story.world.kill(story.primary(1))
+        story.world.run(10)
+        story.world.hung.clear()
+        assert story.world.run(20, lambda: story.reader.done)
+        assert "lost" not in statuses(story.reader)
+
+
 def test_they_are_copied_once_more_workers_have_come():
     with tight_story(3.2) as story:
         close_beside_a_hang(story)

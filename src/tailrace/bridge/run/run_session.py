@@ -315,11 +315,11 @@ class RunSession:
         return sum({id(view.obj): len(view) for view in views}.values())
 
     def _note_static_due(self) -> None:
-        """Beside the jobs of earlier runs, only the offer of a step shows that a job has room."""
+        """A job that shares a promised step has room too, though the schedule may not say so yet."""
         schedule = self.schedule
         for term in self.buffers.terms:
             if term.static_step not in self._static_due and (
-                schedule.statics_fit
+                term.static_step in schedule.statics_due
                 or any(
                     step in term.steps and term.pipeline not in schedule.withheld.get(step, ())
                     for step in (*schedule.offers, *schedule.admitted)

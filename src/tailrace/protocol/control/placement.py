@@ -112,6 +112,14 @@ class Backlog(NamedTuple):
     """The size of one copy of its states and static arrays."""
     single: tuple[int, ...] = ()
     """The steps for which the plan has room for one copy only."""
+    optional: tuple[int, ...] = ()
+    """The lagged steps that have two copies, although only those single steps need them.
+
+    Their second copies save nothing by themselves, so they count as backups.
+    """
+
+    def without_optional(self) -> "Backlog":
+        return self._replace(single=(*self.optional, *self.single), optional=())
 
 
 class Draining(Struct, frozen=True, tag=True, array_like=True):

@@ -107,8 +107,8 @@ class Schedule(Message):
 
     A rank without a free slot cannot vote. So on slow links, elements are then offered only for free slots.
     """
-    statics_fit: bool = False
-    """No job of an earlier run holds memory, so each job has room for its static arrays from the start."""
+    statics_due: list[int] = []
+    """The static steps of the jobs whose static arrays the workers have been found to have room for."""
     recalled: list[int] = []
     """The future steps that were promised for a cancelled job alone, until they may be offered again."""
     withdrawn: list[int] = []

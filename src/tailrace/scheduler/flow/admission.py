@@ -210,6 +210,12 @@ class Admission:
             room = min(room, int(budget.room / (1 + budget.copy_cost)))
         return future[-room - 1] + 1 if len(future) > room else schedule.reached
 
+    def has_room_for_statics(self, job: int, budget: Budget) -> bool:
+        """Whether a new job's static arrays fit in its budget, beside the steps that were promised before."""
+        earlier = {step: self._budgets.get(step, self.budget) for step in self.run_state.schedule.leased}
+        in_use = Credit(self.run_state, self._running, budget, MAX_CREDITS, earlier).in_use
+        return budget.has_room_for_statics(job, in_use)
+
     def blocking(self, job: JobEntry, budget: Budget) -> list[JobEntry]:
         """The jobs whose hung pipelines would leave no room for a step, with this new job and its budget."""
         stuck = self.hung
@@ -344,6 +350,7 @@ class Admission:
         if is_flooded and now - self._sent_at < FLOODED_BATCH_S:
             return None
         self._admit_copies()  # They free the ranks' buffers for the offers.
+        self._admit_statics()
         if is_flooded and self._offers_can_wait(now):
             self._refused_before = max(self._refused_before, self.run_state.schedule.reached + 1)
             if self.run_state.schedule.offers == self._sent.schedule.offers:
@@ -455,6 +462,16 @@ class Admission:
         credit = Credit(self.run_state, self._running, self.budget, MAX_CREDITS, self._budgets)
         schedule = replace(self.run_state.schedule, unreplicated=credit.admit_copies(is_ending=is_ending))
         self._run_state = replace(self.run_state, schedule=schedule)
+
+    def _admit_statics(self) -> None:
+        """Lets the ranks send the static arrays that there is room for. Until then their jobs get no step."""
+        run_state, budget, before = self.run_state, self.budget, self.run_state.schedule.statics_due
+        jobs = [job for job in self._running if job.id in budget.static_bytes]
+        if any(job.static_step not in before for job in jobs):
+            in_use = Credit(run_state, self._running, budget, MAX_CREDITS, self._budgets).in_use
+            jobs = [n for n in jobs if n.static_step in before or budget.has_room_for_statics(n.id, in_use)]
+        if (due := [job.static_step for job in jobs]) != before:
+            self._run_state = replace(run_state, schedule=replace(run_state.schedule, statics_due=due))
 
     def _fit_stranded_copies(self) -> None:
         """Says which steps that their ranks have left behind have no room for a second copy."""

@@ -365,6 +365,8 @@ class Credit:
         return [step for step in reversed(cursor.leased) if step < cursor.watermark.step][:depth]
 
     def _has_room(self, level: Level, asking: list[Pipeline], step: int) -> bool:
+        if any(self._awaits_statics(self._jobs[pipeline.id]) for pipeline in asking):
+            return False
         # Pipelines of fewer steps each have a credit kept for them, or skips could hit all of theirs.
         rarest = max(pipeline.steps.stride for pipeline in asking)
         rarer = len({pipeline.steps.stride for pipeline in level.pipelines if pipeline.steps.stride > rarest})
@@ -383,6 +385,10 @@ class Credit:
             and self._memory(level.priority) + needed * cost <= level.room
             and (not is_lower or self._memory(None, but=step) + max(1, cost) <= self._budget.room)
         )
+
+    def _awaits_statics(self, job: JobEntry) -> bool:
+        is_due = job.static_step in self._run_state.schedule.statics_due
+        return job.id in self._budget.static_bytes and not is_due
 
     def _stretch_to_begin(self, level: Level, asking: list[Pipeline], step: int) -> int:
         """The longest time window that would begin to fill again with this step, or 0 if none would.

@@ -132,7 +132,6 @@ def summarise(run_state: RunState, running: Sequence[JobEntry], budget: Budget, 
         unreplicated=[step for step in schedule.unreplicated if step in leased or step in schedule.offers],
         kept=_kept(run_state, running, budget),
         guarded_slots=_guarded_slots(run_state, running, budget),
-        statics_fit=len(cursors) == len(run_state.cursors),
     )
     skips = [skip for skip in run_state.skips if skip.stop > low]
     return replace(run_state, schedule=schedule, refused=refused, skips=skips)

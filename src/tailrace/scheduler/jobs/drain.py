@@ -29,11 +29,15 @@ def start_draining(job: JobEntry, run_state: RunState, demand: Demand) -> tuple[
         state_bytes = versions * states[pipeline.id]
         if not is_finished:  # The job's static arrays count once.
             state_bytes, static_bytes = state_bytes + static_bytes, 0
+        backlog = stranded.backlog_of(pipeline, run_state, demand, state_bytes)
+        if backlog.single and all(n in backlog.single for n in cursor.uncommitted() if n < run_state.end):
+            lags = (step for step in cursor.leased if step < cursor.watermark.step)
+            backlog = backlog._replace(optional=tuple(step for step in lags if step not in backlog.single))
         draining = Draining(
             run_state.end_of(pipeline),
             run_state.schedule.unknown_before,
             int(copies / 2 * demand.pinned[pipeline.id].sum() + state_bytes),
-            backlog=stranded.backlog_of(pipeline, run_state, demand, state_bytes),
+            backlog=backlog,
         )
         pipelines.append(replace(pipeline, phase=draining))
         cursors[pipeline.id] = replace(cursor, skips=[*run_state.skips, *cursor.skips], is_draining=True)

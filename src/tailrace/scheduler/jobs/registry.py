@@ -183,10 +183,12 @@ class JobRegistry:
             return refusal
         reached = self.admission.run_state.schedule.reached
         first = reached if is_light else self._first_step(claims, plan, placement)
+        if statics_wait := not self.admission.has_room_for_statics(request.job, plan):
+            first = self.admission.run_state.schedule.after_promised  # A promised step would call for them.
         past = [each.name for each in spec.analyses if not each.steps.between(first)]
         if past and not campaign:
             return f"it could start at step {first}, which is past all the steps that {past[0]!r} asks for."
-        if campaign and first == reached:
+        if campaign and first == reached and not statics_wait:
             first = self.run.first_step  # No promised step is in the way, so none is cut off.
         return _Plan(first, rooms, emptied, plan, is_light)
 

@@ -102,6 +102,16 @@ class Demand:
         other.reserved, other.draining_bytes, other.backlogs = reserved, draining_bytes or {}, backlogs
         return other
 
+    def without_optional_copies(self) -> Self:
+        """The same, once the jobs of earlier runs have given up the second copies that they can spare."""
+        draining_bytes = dict(self.draining_bytes)
+        for backlog in (each for each in self.backlogs if each.optional):
+            step_bytes = sum(size_bytes * ranks for size_bytes, ranks in backlog.pieces)
+            ranks = sum(ranks for _, ranks in backlog.pieces)
+            draining_bytes[ranks] -= len(backlog.optional) * step_bytes // 2  # It counts half of each copy.
+        backlogs = [backlog.without_optional() for backlog in self.backlogs]
+        return self.with_reserved(self.reserved, draining_bytes, backlogs)
+
     def is_of(self, claims: Sequence[Claim]) -> bool:
         return [(n, p, id(s)) for n, p, s, _ in claims] == [(n, p, id(s)) for n, p, s, _ in self.claims]
 

@@ -85,6 +85,8 @@ class Budget:
     """Whether the ranks could serve them, whatever the workers' memory."""
     summarised: frozenset[int] = frozenset()
     """The pipelines that ranks send no elements for. A step that only they get takes no slot."""
+    static_bytes: dict[int, float] = field(default_factory=dict)
+    """By job that reads static arrays: their size. `room` is what they leave."""
     own_slots: dict[int, int] = field(default_factory=dict)
     """By priority, where that is more than `slots`: how many there would be without the lower priorities."""
     without_cover: "Budget | None" = None
@@ -96,6 +98,11 @@ class Budget:
     @property
     def is_lean(self) -> bool:
         return self.copy_cost > 0
+
+    def has_room_for_statics(self, job: int, in_use: float) -> bool:
+        """Whether a job's static arrays fit beside this many steps, which a larger budget may have let in."""
+        has_room = self.room > 0 and in_use <= self.room
+        return has_room or self.static_bytes.get(job, 0) <= LIGHT_STATE_BYTES
 
     def forwarding_room(self, room: float) -> float:
         """How much of `room` is kept back to take one step off the ranks, if an analysis hangs.
@@ -308,7 +315,7 @@ def plan(placement: Placement, demand: Demand) -> Budget:
         return replace(covered, shortfall=shortfall, is_covered=False)
     if not covered.shortfall and covered.credits == MAX_CREDITS:
         return covered
-    loads = _Loads(placement, demand, with_cover=False)
+    loads = _Loads(placement, demand.without_optional_copies(), with_cover=False)
     if covered.fits:
         return replace(covered, without_cover=_plan(loads, demand, is_tight=covered.is_lean))
     return replace(_plan(loads, demand), shortfall=covered.shortfall)
@@ -367,6 +374,7 @@ def _plan(loads: _Loads, demand: Demand, *, is_tight: bool = False) -> Budget:
         is_covered=loads.with_cover,
         lagging=frozenset(claim.pipeline for claim in lagging),
         summarised=frozenset(pipeline for pipeline, pinned in demand.pinned.items() if not pinned.any()),
+        static_bytes={job: float(sizes.sum()) for job, sizes in demand.static.items() if sizes.any()},
     )
     shortfall, beyond_ranks = "", _why_beyond_ranks(demand, slots, rank)
     # A job that has lost its cover would rather go on than be ready for a hang as well.

@@ -35,7 +35,7 @@ class SpareRoom:
         An open run keeps the room for this many `steps`, in the units of a budget with this `copy_cost`.
         The oldest steps are copied first, because the later ones may lag to them.
         """
-        backlogs = self._backlogs(run_state)
+        backlogs = [(pipeline, backlog.without_optional()) for pipeline, backlog in self._backlogs(run_state)]
         if not any(backlog.single for _, backlog in backlogs):
             return {}
         now = self._present
@@ -46,7 +46,7 @@ class SpareRoom:
         second_copies: dict[int, Bytes] = {}
         for pipeline, backlog in backlogs:
             leased = run_state.cursors[pipeline.id].leased
-            own = single[pipeline.id] = [step for step in backlog.single if step in leased]
+            own = single[pipeline.id] = [step for step in leased if step in backlog.single]
             left = backlog._replace(steps=len(leased), single=tuple(own))
             held, second_copies[pipeline.id] = memory_plan.backlog_loads(self._placement, left)
             free = free - held

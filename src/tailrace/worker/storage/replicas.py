@@ -156,8 +156,12 @@ class Replicas:
         view = self._view
         if view.is_sealed or not (view.run_state.has_backups or len(view.fed) < len(view.analyses)):
             return
-        idle = (item for item in self.items.values() if not (item.shared or item.waiting))
-        self._announce([item for item in idle if item.is_backed_up != view.is_backed_up(item.copy.key)])
+        idle = [item for item in self.items.values() if not item.waiting]
+        for item in idle:
+            if item.shared and view.is_single(item.copy.key):
+                item.shared, item.is_backed_up = False, True
+        unshared = (item for item in idle if not item.shared)
+        self._announce([item for item in unshared if item.is_backed_up != view.is_backed_up(item.copy.key)])
 
     def announce_more(self) -> None:
         """Announces more of the older results to their holders.
