@@ -12,6 +12,7 @@ from typing import Any
 from tailrace.executor import bytecode, namespaces, scopes
 from tailrace.executor.variables import UNSET, Variable, fingerprint, fingerprints_of
 from tailrace.graph.rules import foreign, settings
+from tailrace.graph.rules.memos import Memos
 from tailrace.graph.rules.reach import Reach, is_own
 
 _IMPORTED: set[str] = set()
@@ -23,9 +24,8 @@ def pack_recipe(recipe: Any) -> bytes:
         bytecode.dumps(value)
         return value
 
-    return foreign.sent(
-        bytecode.dumps, (recipe, settings.settings_of(Reach([recipe]), checked)), "the recipe"
-    )
+    changes = settings.Settings(Reach([recipe]), checked)
+    return foreign.sent(bytecode.dumps, (recipe, changes.found, changes.unread), "the recipe")
 
 
 class OpenRecipe:
@@ -37,13 +37,16 @@ class OpenRecipe:
                 sys.modules.pop(_IMPORTED.pop(), None)
         self._before, earlier_copies = set(sys.modules), set(namespaces.COPIES)
         reader = pickle.Unpickler(io.BytesIO(pickled))  # It keeps the copies of modules alive.
-        self._recipe, sent = reader.load()
+        self._recipe, sent, unread = reader.load()
         self._copies = {each.__name__: _Copy(each) for each in set(namespaces.COPIES) - earlier_copies}
         loaded = scopes.differing(sent)
         for name in self._newly_imported():
             settings.note_as_imported(name, [variable for each in sent for variable in each.variables])
+        own = {each: each.get() for each in unread if each.module in sys.modules}
         for each in loaded:
             each.variable.set(each.value)
+        for variable, value in own.items():  # What a trial call has left there must not enter a definition.
+            variable.set(value)
 
     def run(self, arrays: Any) -> Any:
         try:
@@ -70,11 +73,11 @@ class OpenRecipe:
             except Exception:  # The function will hear of that, if it ever runs the import.
                 break
             reach = Reach(functions)
-        memos = settings.Memos(reach)
+        memos = Memos(reach)
         for name in self._copies.keys() & sys.modules.keys():
             self._copies[name].note_twin()
         for variable in reach.variables:
-            for copy in () if memos.cover(variable, ()) else self._copies.values():
+            for copy in () if memos.is_memo(variable) else self._copies.values():
                 copy.pass_on_to(variable)
 
 
@@ -82,7 +85,8 @@ class _Copy:
     """A module that has come as a copy. Its twin is the module that is imported by the same name."""
 
     def __init__(self, module: ModuleType) -> None:
-        self._module, self._fingerprints = module, fingerprints_of(module)
+        self._module = module
+        self._fingerprints = {key: each.parts for key, each in fingerprints_of(module).items()}
         self._first_values = {each: each.get(module) for each in self._fingerprints}
         self._in_twin: dict[int, tuple[Variable, Any]] = {}
         """By `id`: the objects that the twin was imported with."""
@@ -101,6 +105,6 @@ class _Copy:
             return
         with suppress(AttributeError):  # Only some of the module's functions may have come.
             value = source.get(self._module)
-            if value is not UNSET and fingerprint(value) != self._fingerprints.get(source):
+            if value is not UNSET and fingerprint(value).parts != self._fingerprints.get(source):
                 self._fingerprints.pop(source, None)  # So a later change back is passed on too.
                 target.set(value)

@@ -15,25 +15,28 @@ from weakref import WeakValueDictionary
 
 import numpy as np
 
-from tailrace.executor.sharing import Together
+from tailrace.executor import nested
+from tailrace.executor.sharing import Contents, Together, layout_of
 from tailrace.executor.variables import Fingerprint, Variable, fingerprint
 
 
 class Setting(NamedTuple):
     """A variable as it was when a call was written."""
 
-    variable: Variable | Together
+    variable: Variable | Together | Contents
     fingerprint: Fingerprint
     value: Callable[[], Any]
 
     @property
     def variables(self) -> Iterable[Variable]:
+        if isinstance(self.variable, Contents):
+            return [self.variable.variable]
         return self.variable if isinstance(self.variable, Together) else [self.variable]
 
 
 @dataclass
 class Loaded:
-    variable: Variable | Together
+    variable: Variable | Together | Contents
     value: Any
 
     def swap(self) -> None:
@@ -51,6 +54,8 @@ def differing(settings: Iterable[Setting]) -> list[Loaded]:
     found = []
     for variable, wanted, value in settings:
         try:
+            if isinstance(variable, Contents) and layout_of(variable.variable.get()) != variable.layout:
+                variable = variable.variable
             present = variable.get()
         except ImportError:  # The call may never need that module, and otherwise fails by itself.
             continue
@@ -72,6 +77,10 @@ def scoped(function: Any, settings: Iterable[Setting], successors: Iterable[tupl
     return _Scoped(function, loaded, classes) if loaded or classes else function
 
 
+def _copied(value: Any) -> Any:
+    return value.copy() if isinstance(value, np.ndarray) else value
+
+
 @dataclass
 class _Scoped:
     function: Callable[..., Any]
@@ -82,7 +91,10 @@ class _Scoped:
         for each in self.settings:
             each.swap()
         try:
-            return self.function(*(map(self._converted, arguments) if self.successors else arguments))
+            result = self.function(*(map(self._converted, arguments) if self.successors else arguments))
+            # The result may be a view of an array that is about to get its earlier contents back.
+            is_borrowed = any(isinstance(each.variable, Contents) for each in self.settings)
+            return nested.apply(_copied, result) if is_borrowed else result
         finally:
             for each in reversed(self.settings):
                 each.swap()

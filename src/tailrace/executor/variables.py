@@ -10,14 +10,17 @@ import os
 import pickle
 import re
 import sys
-from collections import defaultdict
+from collections import Counter, OrderedDict, defaultdict
 from collections.abc import Container, Iterable, Iterator, Set
 from contextlib import suppress
 from ctypes import CDLL
+from functools import reduce
 from importlib import import_module
 from operator import attrgetter
-from types import FunctionType, ModuleType
+from types import CellType, FunctionType, MemberDescriptorType, ModuleType
 from typing import Any, NamedTuple, TypeAlias
+
+import numpy as np
 
 from tailrace.executor.namespaces import closure_of
 
@@ -25,18 +28,23 @@ UNSET: Any = object()
 """The value of a variable that does not exist."""
 DEFAULTS = "__defaults__", "__kwdefaults__"
 MOST_KEYS = 100
-"""A dict with more is one part of a fingerprint."""
+"""A dict or a list with more is one part of a fingerprint."""
+MOST_STEPS = 12
+"""All that lies deeper is one part, since the cells of a mesh may each lead to the next."""
 LONG_TABLE = 1000
 NESTED_SETS = 2
 """A set that lies deeper in others counts only by its size, since sets may link all cells of a mesh."""
 HASHED_BYTES = 256 << 20
 """Of a larger array, which no job could take along, only the start counts."""
+COMPARED_BYTES = 1 << 20
+"""Of an array up to this size it can be told which elements have changed."""
 _WHOLE = ".__getstate__"
 """The step to a state without attributes, such as a random generator's. It is one part of a fingerprint."""
+_DICTS = dict, defaultdict, Counter, OrderedDict
 _ATOMS = {type(None), bool, int, float, complex, str, bytes}
 
 Path: TypeAlias = tuple[str, ...]
-"""The way into a value, with steps such as `.gain` for an attribute and `[gain` for a key."""
+"""The way into a value. A step is `.gain` for an attribute, `.<gain>` in a closure, `[gain` or `#0`."""
 
 
 class Variable(NamedTuple):
@@ -44,24 +52,74 @@ class Variable(NamedTuple):
     owner: str
     """The name in that module of the class or function that has it. Empty if the module itself does."""
     name: str
+    inner: Path = ()
+    """With any steps, it is just that part of the variable."""
 
     def __str__(self) -> str:
-        return ".".join(filter(None, self))
+        steps = (f"[{each[1:]}]" if each[0] in "[#" else each for each in self.inner)
+        return ".".join(filter(None, self[:3])) + "".join(steps)
 
     def get(self, copy: ModuleType | None = None) -> Any:
         """Its value in the module that is imported by that name, or else in a `copy` of it."""
-        holder = self._holder(copy)
-        return getattr(holder, self.name) if self.name in DEFAULTS else vars(holder).get(self.name, UNSET)
+        return part_of(*self.place(copy))
 
     def set(self, value: Any) -> None:
-        if value is not UNSET:
-            setattr(self._holder(), self.name, value)
+        holder, step = self.place()
+        if cell := cell_of(holder, step):
+            cell.cell_contents = value
+        elif self.inner and not (step[0] == "." and _is_slot(holder, step[1:])):
+            items, key = (
+                vars(holder) if step[0] == "." else holder,
+                int(step[1:]) if step[0] == "#" else step[1:],
+            )
+            items[key] = value
+            if value is UNSET:
+                del items[key]
+        elif value is not UNSET:
+            setattr(holder, step[1:], value)
         elif self.get() is not UNSET:
-            delattr(self._holder(), self.name)
+            delattr(holder, step[1:])
 
-    def _holder(self, copy: ModuleType | None = None) -> Any:
-        module = copy or import_module(self.module)
-        return attrgetter(self.owner)(module) if self.owner else module
+    def place(self, copy: ModuleType | None = None) -> tuple[Any, str]:
+        """What holds it, and the step from there."""
+        module, steps = copy or import_module(self.module), (f".{self.name}", *self.inner)
+        return reduce(part_of, steps[:-1], attrgetter(self.owner)(module) if self.owner else module), steps[
+            -1
+        ]
+
+    def below(self, path: Path) -> "Variable":
+        return self._replace(inner=(*self.inner, *path))
+
+
+def unset() -> Any:
+    """A pickle of `UNSET` itself would load as another object."""
+    return UNSET
+
+
+def part_of(holder: Any, step: str) -> Any:
+    name = step[1:]
+    with suppress(LookupError, TypeError, ValueError):
+        if cell := cell_of(holder, step):
+            return cell.cell_contents
+        if step[0] == ".":
+            is_built_in = name in DEFAULTS or _is_slot(holder, name)
+            return getattr(holder, name, UNSET) if is_built_in else vars(holder)[name]
+        if isinstance(holder, dict):
+            return dict.get(holder, name, UNSET) if step[0] == "[" else UNSET
+        if type(holder) in (list, tuple) and step[0] == "#":
+            return holder[int(name)]
+    return UNSET
+
+
+def _is_slot(holder: Any, name: str) -> bool:
+    return type(getattr(type(holder), name, None)) is MemberDescriptorType
+
+
+def cell_of(holder: Any, step: str) -> CellType | None:
+    """The variable of a closure that the step leads to, if it is one."""
+    if type(holder) is FunctionType and step.startswith(".<") and step[2:-1] in holder.__code__.co_freevars:
+        return (holder.__closure__ or ())[holder.__code__.co_freevars.index(step[2:-1])]
+    return None
 
 
 class Fingerprint(NamedTuple):
@@ -70,18 +128,38 @@ class Fingerprint(NamedTuple):
     size_bytes: int
 
 
-def fingerprint(value: Any, around: tuple[Container[int], ...] = ()) -> Fingerprint:
+class FirstArray(NamedTuple):
+    shape: tuple[int, ...]
+    dtype: str
+    is_zero: bool
+    content: bytes
+    """Empty for a large one."""
+
+
+class Imported(NamedTuple):
+    """A variable as an import makes it."""
+
+    parts: dict[Path, bytes]
+    arrays: dict[Path, FirstArray]
+
+
+def fingerprint(
+    value: Any, around: tuple[Container[int], ...] = (), met: dict[Path, list[Any]] | None = None
+) -> Fingerprint:
     """Code counts by its name. A pickle would not do, since it varies with the order of sets.
 
     For a set's member, `around` has the ids of what each walk further out has already seen.
+    `met` is given the objects in each part, the outermost first.
     """
     digests: dict[Path, Any] = defaultdict(hashlib.sha256)
-    stack: list[tuple[Path, Any]] = [((), value)]
+    stack: list[tuple[Path, Any, bool]] = [((), value, True)]
     seen: dict[int, Any] = {}
     size_bytes = 0
     while stack:
-        path, item = stack.pop()
+        path, item, is_named = stack.pop()
         data: Any = b""
+        if met is not None and (path not in met or type(item) not in _ATOMS):
+            met.setdefault(path, []).append(item)
         if type(item) in _ATOMS:
             data = item if type(item) is bytes else (hex(item) if type(item) is int else ascii(item)).encode()
         elif type(item) is pickle.PickleBuffer:
@@ -91,7 +169,10 @@ def fingerprint(value: Any, around: tuple[Container[int], ...] = ()) -> Fingerpr
         elif type(item) is tuple or not (id(item) in seen or any(id(item) in each for each in around)):
             seen[id(item)] = item
             parts = _members(item, (*around, seen)) if isinstance(item, set | frozenset) else _parts(item)
-            stack += [((*path, step) if step and _WHOLE not in path else path, part) for step, part in parts]
+            for step, part in parts:  # The tuples that an object is pickled as are not its parts.
+                has_step = bool(step) and (is_named or step[0] != "#")
+                has_step &= _WHOLE not in path and len(path) < MOST_STEPS
+                stack.append(((*path, step) if has_step else path, part, has_step))
         digests[path].update(f"{type(item).__name__} {len(data)} ".encode())
         digests[path].update(data)
         size_bytes += len(data)
@@ -117,10 +198,14 @@ def _members(items: Set[Any], around: tuple[Container[int], ...]) -> list[tuple[
 
 def _parts(item: Any) -> Iterable[tuple[str, Any]]:
     """What an object is made of, each with the step that leads to it, if that has a name."""
-    if type(item) is dict and len(item) <= MOST_KEYS and all(type(key) is str for key in item):
-        return [(f"[{key}", each) for key, each in item.items()]
+    if type(item) in _DICTS and len(item) <= MOST_KEYS and all(type(key) is str for key in item):
+        items = [(f"[{key}", each) for key, each in item.items()]
+        return [*items, ("", item.default_factory)] if type(item) is defaultdict else items
     attributes: dict[str, Any] = {}
     parts: Iterable[Any]
+    if type(item) in (tuple, list) and len(item) <= MOST_KEYS:
+        steps = ("" if type(each) in _ATOMS else f"#{n}" for n, each in enumerate(item))
+        return [("", len(item)), *zip(steps, item, strict=True)]
     if type(item) in (tuple, list):
         parts = [len(item), *item]
     elif type(item) is dict:
@@ -132,7 +217,8 @@ def _parts(item: Any) -> Iterable[tuple[str, Any]]:
     elif isinstance(item, FunctionType):
         parts = [item.__module__, item.__qualname__, item.__code__.co_firstlineno]
         if not is_found_by_name(item):
-            parts += [closure_of(item), item.__defaults__, item.__kwdefaults__]
+            attributes = {f"<{name}>": each for name, each in closure_of(item).items()}
+            attributes |= {name: getattr(item, name) for name in DEFAULTS}
     elif type(item).__name__ == "memmap":  # It may be far larger than the memory.
         parts = item.filename, item.offset, item.shape, item.strides, item.dtype
     elif isinstance(item, CDLL):  # Its handle is an address.
@@ -153,6 +239,11 @@ def _reduced(item: Any) -> tuple[list[Any], dict[str, Any]]:
         parts = [make, arguments, list(items or ()), list(pairs or ())]
         if state is not None and not (hasattr(item, "__dict__") or hasattr(item, "__slots__")):
             return parts, {_WHOLE[1:]: state}
+        if type(state) is tuple and [*map(type, state)] in (
+            [type(None), dict],
+            [dict, dict],
+        ):  # It has slots.
+            state = (state[0] or {}) | state[1]
         return (parts, state or {}) if state is None or type(state) is dict else ([*parts, state], {})
     with suppress(Exception):
         return [re.sub("0x[0-9a-f]+", "", repr(item))], {}
@@ -173,7 +264,8 @@ def variables_of(module: ModuleType) -> Iterator[Variable]:
     while holders:
         owner, holder = holders.popitem()
         if isinstance(holder, FunctionType):
-            yield from (Variable(module.__name__, owner, name) for name in DEFAULTS)
+            names = (*DEFAULTS, *(f"<{name}>" for name in closure_of(holder)))
+            yield from (Variable(module.__name__, owner, name) for name in names)
         for name, value in list(vars(holder).items()):
             if not is_special(name):
                 yield Variable(module.__name__, owner, name)
@@ -188,8 +280,20 @@ def is_special(name: str) -> bool:
     return name.startswith("__") and name.endswith("__")
 
 
-def fingerprints_of(module: ModuleType) -> dict[Variable, Fingerprint]:
-    return {variable: fingerprint(variable.get(module)) for variable in variables_of(module)}
+def fingerprints_of(module: ModuleType) -> dict[Variable, Imported]:
+    found = {}
+    for variable in variables_of(module):
+        met: dict[Path, list[Any]] = {}
+        parts = fingerprint(variable.get(module), met=met).parts
+        arrays = {path: _first(item) for path, (item, *_) in met.items() if type(item) is np.ndarray}
+        found[variable] = Imported(parts, arrays)
+    return found
+
+
+def _first(array: Any) -> FirstArray:
+    is_numbers = array.dtype.kind in "biufc"
+    content = array.tobytes() if is_numbers and array.nbytes <= COMPARED_BYTES else b""
+    return FirstArray(array.shape, str(array.dtype), is_numbers and not array.any(), content)
 
 
 is_importing_afresh = False

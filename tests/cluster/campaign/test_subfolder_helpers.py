@@ -109,7 +109,7 @@ def test_each_run_of_a_recipe_starts_from_its_helper_as_it_is_imported(tmp_path)
     helper = "GAIN = [5]\ndef doubled(x):\n    GAIN[0] *= 2\n    return GAIN[0] * x"
     thrice = (
         "from tailrace.campaign.recipe_modules import OpenRecipe; "
-        "from tailrace.executor import bytecode; packed = bytecode.dumps((recipe, [])); "
+        "from tailrace.executor import bytecode; packed = bytecode.dumps((recipe, [], [])); "
         "del sys.modules['lib'], sys.modules['lib.gains']; "
         "print([OpenRecipe(packed).run(1) for _ in range(3)][-1])"
     )

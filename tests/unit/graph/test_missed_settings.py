@@ -1,4 +1,4 @@
-"""Settings that do not reach the workers, and what the search for settings costs."""
+"""Settings that are easily missed, and what the search for settings costs."""
 
 import io
 import logging
@@ -23,7 +23,6 @@ def test_a_number_of_an_installed_package_arrives(imported, text):
     assert on_a_worker(sent(own.f))() == 2
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1367")
 @pytest.mark.parametrize(
     ("text", "change"),
     [

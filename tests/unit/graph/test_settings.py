@@ -171,12 +171,17 @@ def test_a_setting_in_a_module_that_the_worker_lacks_stops_no_call_that_does_wit
     assert on_a_worker(pickled)(False) is False
 
 
-@pytest.mark.xfail(strict=True, reason="bug 813")
 @pytest.mark.parametrize(
     "text",
     [
-        "import time\nLEVEL = time.time_ns()\ndef f(): return LEVEL",
         "LEVEL = None\ndef f():\n    global LEVEL\n    LEVEL = LEVEL or 1\n    return LEVEL",
+        *(
+            pytest.param(text, marks=pytest.mark.xfail(strict=True, reason="bug 813"))
+            for text in [
+                "import time\nLEVEL = time.time_ns()\ndef f(): return LEVEL",
+                "LEVEL = None\ndef f(x=()):\n    global LEVEL\n    LEVEL = LEVEL or len(x)\n    return LEVEL",
+            ]
+        ),
     ],
 )
 def test_a_setting_arrives_that_the_module_could_have_made_itself(module, text):

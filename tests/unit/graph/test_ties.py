@@ -9,7 +9,6 @@ from tests.unit.graph.test_settings import on_a_worker, sent
 module = test_settings.module
 
 
-@pytest.mark.xfail(strict=True, reason="bug 1452")
 def test_a_view_in_a_closure_stays_a_view(module):
     own = module(
         "import numpy as np\nPADDED = np.zeros(3)\n"
@@ -20,7 +19,6 @@ def test_a_view_in_a_closure_stays_a_view(module):
     assert on_a_worker(sent(own.f))(2) == 2
 
 
-@pytest.mark.xfail(strict=True, reason="bug 1453")
 def test_a_flag_does_not_travel_without_what_was_prepared_through_an_argument(module):
     own = module(
         "import threading, types\nSTATE = types.SimpleNamespace(n=0, lock=None)\n"
@@ -31,7 +29,6 @@ def test_a_flag_does_not_travel_without_what_was_prepared_through_an_argument(mo
     assert on_a_worker(sent(own.f))(3)
 
 
-@pytest.mark.xfail(strict=True, reason="bug 1454")
 def test_a_work_array_that_is_filled_through_an_argument_is_no_setting(module):
     own = module(
         "import numpy as np\nWORK = np.zeros(2)\ndef load(work, x): work[:] = x\n"
@@ -47,3 +44,24 @@ def test_a_setting_arrives_though_it_lies_in_one_table_with_a_work_array(module)
     )
     own.GAIN[:] = 2
     assert on_a_worker(sent(own.f))(3) == 6
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1452")
+def test_an_array_is_set_whose_address_a_library_has_kept(module):
+    own = module(
+        "import ctypes, numpy as np\nTABLE = np.ones(1)\n"
+        "def hand_over(table): return table.ctypes.data\nADDRESS = hand_over(TABLE)\n"
+        "def f(): return ctypes.c_double.from_address(ADDRESS).value - TABLE[0]"
+    )
+    own.TABLE[0] = 2
+    assert on_a_worker(sent(own.f))() == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1454")
+def test_a_work_array_that_a_library_fills_is_no_setting(module):
+    own = module(
+        "import ctypes, numpy as np\nWORK = np.zeros(1)\n"
+        "def f(x): return ctypes.memmove(WORK.ctypes, np.float64(x).tobytes(), 8) and WORK.sum()"
+    )
+    assert own.f(1) == 1
+    assert sent(own.f) == bytecode.dumps(own.f)

@@ -25,7 +25,7 @@ from tailrace.executor.kernels.elementwise import same
 from tailrace.graph.rules.axis_arrays import AxisArray
 from tailrace.graph.rules.foreign import sent
 from tailrace.graph.rules.reach import Reach, travels_by_name
-from tailrace.graph.rules.settings import settings_of
+from tailrace.graph.rules.settings import Settings
 
 _EARLIER_VERSIONS: WeakKeyDictionary[type, dict[bytes, type]] = WeakKeyDictionary()
 """By their descriptions: the classes that stand for a script's class as it was."""
@@ -51,7 +51,7 @@ class Scope:
         """`earlier` has the scopes of the calls whose objects this one is given."""
         reach = Reach([*values, *(kind for each in earlier for kind in each._classes)])
         self._classes: list[type] = list(reach.classes)
-        self._settings = settings_of(reach, frozen)
+        self._settings = Settings(reach, frozen).found
         self._versions: dict[tuple[type, bytes], Any] = {}
         """By a class and its description: a copy of each version that the call's objects may belong to."""
         for each in earlier:

@@ -1,15 +1,16 @@
-"""What the text of a module tells about its variables: which are plain numbers, and which are memos."""
+"""What the text of a module tells about its variables: which are constants, and where they are written."""
 
 import ast
 import inspect
+import sys
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 from contextlib import suppress
 from functools import cached_property
-from types import ModuleType
-from typing import Any
+from types import CodeType, ModuleType
+from typing import Any, NamedTuple
 
-from tailrace.executor.variables import DEFAULTS, Path
+from tailrace.executor.variables import Path
 
 _GROWING = {"add", "append", "appendleft", "extend", "insert", "pop", "popitem", "remove", "setdefault"}
 """The methods whose outcome depends on what a container held before."""
@@ -17,32 +18,113 @@ _CHANGING = {*_GROWING, "clear", "discard", "fill", "update"}
 _ARITHMETIC = ast.Constant, ast.BinOp, ast.UnaryOp, ast.operator, ast.unaryop
 
 
+class Change(NamedTuple):
+    target: ast.expr
+    value: ast.expr | None = None
+    """None if the text does not have it."""
+    builds_on_old: bool = False
+    is_inside: bool = False
+    """Whether what the target holds is changed. Otherwise it is replaced."""
+
+
+class Definition:
+    """The text of one function, together with the functions inside it."""
+
+    def __init__(self, function: ast.FunctionDef | ast.Lambda) -> None:
+        self.nodes = list(ast.walk(function))
+        self.changes = list(_changes(self.nodes))
+        self.results = [each.value for each in self.nodes if isinstance(each, ast.Return) and each.value]
+        if isinstance(function, ast.Lambda):
+            self.results = [function.body]
+        self.first_line = min(each.lineno for each in (function, *getattr(function, "decorator_list", ())))
+        outer = {name for each in self.nodes if isinstance(each, ast.Global) for name in each.names}
+        self.bindings: dict[str, list[ast.AST | None]] = {}
+        """By each local name: the parameter or the values that it is given."""
+        self.updated: set[str] = set()
+        """The names that an operator such as `+=` changes."""
+        for node in self.nodes:
+            if isinstance(node, ast.arg):
+                self.bindings.setdefault(node.arg, []).append(node)
+        for target, value, builds_on_old, is_inside in self.changes:
+            if isinstance(target, ast.Name) and target.id not in outer and not is_inside:
+                if builds_on_old:
+                    self.updated.add(target.id)
+                else:
+                    self.bindings.setdefault(target.id, []).append(value)
+        statements = function.body if isinstance(function.body, list) else []
+        always = {node for each in statements if isinstance(each, ast.Assign) for node in ast.walk(each)}
+        self.stored_arguments = {
+            each
+            for each in always
+            if isinstance(each, ast.Name) and isinstance(self.bindings.get(each.id, [None])[0], ast.arg)
+        }
+        """The parameters in those assignments that are under no condition."""
+
+    @cached_property
+    def is_setter(self) -> bool:
+        """Whether it only stores what it is given, and so is there for the analyst to call."""
+        if not {each.arg for each in self.nodes if isinstance(each, ast.arg)} - {"self", "cls"}:
+            return False
+        in_targets = {each for change in self.changes for each in ast.walk(change.target)}
+        reads = [
+            (_path_of(each), each.lineno)
+            for each in self.nodes
+            if isinstance(each, ast.expr) and each not in in_targets
+        ]
+        for target, _, builds_on_old, _ in self.changes:
+            path = _path_of(target)
+            variable = path[:2] if path[:1] in (("self",), ("cls",)) else path[:1]
+            is_outer = len(variable) == 2 or (variable and variable[0] not in self.bindings)
+            is_read_first = any(each == variable and at <= target.lineno for each, at in reads)
+            if is_outer and (builds_on_old or is_read_first):
+                return False
+        return all(_path_of(each) == ("self",) for each in self.results)
+
+
 class ModuleText:
     def __init__(self, module: ModuleType) -> None:
-        self._tree = ast.Module([], [])
+        self.spec, self._tree = module.__spec__, ast.Module([], [])
         with suppress(OSError, SyntaxError, TypeError, ValueError):
             self._tree = ast.parse(inspect.getsource(module))
         self.imported = dict(self._imported())
         """The variables that imports make, each with its module, and its name there if it has one."""
-        self.memos: dict[str, set[Path]] = defaultdict(set)
-        """By a function's name: what it keeps for itself. A path starts at a global variable or `self`."""
-        self.stored: dict[str, set[Path]] = defaultdict(set)
-        """Likewise all that it writes, even if it only stores what it is given."""
         self.defaults: dict[Path, Any] = {}
         """The constants that `setdefault` gives to options."""
+        self._functions: dict[str, list[ast.FunctionDef | ast.Lambda]] = defaultdict(list)
+        self._definitions: dict[str, list[Definition]] = {}
         for node in ast.walk(self._tree):
             match node:
-                case ast.FunctionDef(name):
-                    written, keeps_state = _written_by(node)
-                    self.stored[name] |= written
-                    self.memos[name] |= written if keeps_state else set()
+                case ast.FunctionDef() | ast.Lambda():
+                    self._functions[getattr(node, "name", "<lambda>")].append(node)
                 case ast.Call(ast.Attribute(whole, "setdefault"), [ast.Constant(key), ast.Constant(default)]):
                     self.defaults[(*_path_of(whole), f"[{key!s}")] = default
+
+    def definitions_of(self, code: CodeType) -> list[Definition]:
+        """A line may hold several lambdas. In a file that has been edited since, all of that name count."""
+        if (name := code.co_name) not in self._definitions:
+            self._definitions[name] = [*map(Definition, self._functions[name])]
+        named = self._definitions[name]
+        return [each for each in named if each.first_line == code.co_firstlineno] or named
 
     @cached_property
     def literals(self) -> dict[str, Any]:
         """The variables that importing the module assigns just once, with a literal or a sum such as 5/3."""
         return dict(self._literals())
+
+    @cached_property
+    def addressed(self) -> set[str]:
+        """The variables whose addresses the import takes, as by `TABLE.ctypes.data`."""
+        statements = (
+            each for each in self._tree.body if not isinstance(each, ast.FunctionDef | ast.ClassDef)
+        )
+        found = set()
+        for node in (node for each in statements for node in ast.walk(each)):
+            match node:
+                case ast.Attribute(ast.Name(name), "ctypes") | ast.Call(
+                    ast.Attribute(_, "from_buffer" | "as_ctypes"), [*_, ast.Name(name)]
+                ):
+                    found.add(name)
+        return found
 
     @cached_property
     def uses(self) -> dict[str, set[str]]:
@@ -94,10 +176,21 @@ class ModuleText:
         """Whether it defines a function that only stores its arguments, and that the module never calls."""
         return (
             isinstance(statement, ast.FunctionDef)
-            and not (statement.decorator_list or self.memos[statement.name])
-            and bool(self.stored[statement.name])
+            and not statement.decorator_list
+            and any(isinstance(each, ast.Global) for each in ast.walk(statement))
+            and Definition(statement).is_setter
             and statement.name not in _words_in(self._tree)
         )
+
+
+_TEXTS: dict[str, ModuleText] = {}
+
+
+def text_of(name: str) -> ModuleText:
+    """The text of a module that has been imported. It is read again if that is reloaded."""
+    if name not in _TEXTS or _TEXTS[name].spec is not sys.modules[name].__spec__:
+        _TEXTS[name] = ModuleText(sys.modules[name])
+    return _TEXTS[name]
 
 
 def _value_of(given: ast.expr) -> Any:
@@ -113,67 +206,61 @@ def _words_in(whole: ast.AST) -> Iterator[str]:
                 yield word
 
 
-def _written_by(function: ast.FunctionDef) -> tuple[set[Path], bool]:
-    """All that a function writes, and whether it is more than a setter, which stores what it is given."""
-    nodes = list(ast.walk(function))
-    parameters = {each.arg for each in nodes if isinstance(each, ast.arg)}
-    declared = {name for each in nodes if isinstance(each, ast.Global) for name in each.names}
-    assigned = {each.id for each in nodes if isinstance(each, ast.Name) and isinstance(each.ctx, ast.Store)}
-    local = (assigned | parameters) - declared - {"self", "cls"}
-    every_write = [(path, target, grows) for target, grows in _writes(nodes) if (path := _path_of(target))]
-    writes = [each for each in every_write if each[0][0] not in local]
-    changed_in_place = {
-        path[0] for path, target, grows in every_write if grows or type(target) is not ast.Name
-    }
-    if not changed_in_place.isdisjoint(_with_containers(function.args)):
-        writes += [((function.name, f".{name}"), ast.Name(function.name), True) for name in DEFAULTS]
-    in_targets = {each for _, target, _ in writes for each in ast.walk(target)}
-    reads = [
-        (path, each.lineno)
-        for each in nodes
-        if isinstance(each, ast.expr) and each not in in_targets and (path := _path_of(each))
-    ]
-
-    def is_read_first(written: Path, line: int) -> bool:
-        variable = written[: 2 if written[0] in ("self", "cls") else 1]
-        return any(path == variable and at <= line for path, at in reads)
-
-    is_method = not parameters.isdisjoint({"self", "cls"})
-    has_result = any(isinstance(each, ast.Return) and each.value for each in nodes)
-    keeps_state = (
-        (has_result and not is_method)
-        or not parameters - {"self", "cls"}
-        or any(grows or is_read_first(path, target.lineno) for path, target, grows in writes)
-    )
-    return {path for path, _, _ in writes if path not in (("self",), ("cls",))}, keeps_state
-
-
-def _with_containers(arguments: ast.arguments) -> list[str]:
-    """The parameters whose default is a dict or a list of their own, as in `def table(n, _made={})`."""
-    positional = reversed([*arguments.posonlyargs, *arguments.args])
-    pairs = [
-        *zip(positional, reversed(arguments.defaults), strict=False),
-        *zip(arguments.kwonlyargs, arguments.kw_defaults, strict=True),
-    ]
-    return [each.arg for each, default in pairs if isinstance(default, ast.Dict | ast.List | ast.Call)]
-
-
-def _writes(nodes: list[ast.AST]) -> Iterator[tuple[ast.expr, bool]]:
-    """Each expression that is changed, and whether its new value builds on the old."""
+def _changes(nodes: list[ast.AST]) -> Iterator[Change]:
+    """The nodes are in the order of `ast.walk`, in which a statement comes before its targets."""
+    given: dict[ast.AST, ast.expr | None] = {}
+    updated: set[ast.AST] = set()
     for node in nodes:
         match node:
+            case ast.Assign(targets, value):
+                given |= (pair for each in targets for pair in _assigned(each, value))
+            case ast.AnnAssign(target, _, value) | ast.NamedExpr(target, value):
+                given[target] = value
+            case ast.For(target, items) | ast.comprehension(target, items):
+                given[target] = ast.Subscript(items, ast.Name(""))  # It may be the item at any index.
             case ast.AugAssign(target):
-                yield target, True
-            case ast.Name(ctx=ast.Store()) | ast.Attribute(ctx=ast.Store()) | ast.Subscript(ctx=ast.Store()):
-                yield node, False
-            case ast.keyword("out", target) | ast.Call(ast.Attribute(_, "copyto"), [target, *_]):
-                yield target, False
-            case ast.Call(ast.Attribute(_, "setdefault"), [ast.Constant(str()), ast.Constant()]):
-                pass  # It gives an option its default, which the analyst may have set.
-            case ast.Call(ast.Attribute(whole, "setdefault"), [ast.Constant(str()) as key, *_]):
-                yield ast.copy_location(ast.Subscript(whole, key), node), True
-            case ast.Call(ast.Attribute(whole, method)) if method in _CHANGING:
-                yield whole, method in _GROWING
+                updated.add(target)
+                yield Change(target, builds_on_old=True, is_inside=True)
+            case ast.Name(ctx=ctx) | ast.Attribute(ctx=ctx) | ast.Subscript(ctx=ctx) if (
+                type(ctx) is not ast.Load
+            ):
+                yield Change(node, given.get(node), node in updated)
+            case ast.Call():
+                yield from _changes_by(node)
+
+
+def _assigned(target: ast.expr, value: ast.expr) -> Iterator[tuple[ast.expr, ast.expr]]:
+    match target, value:
+        case ast.Tuple(targets), ast.Tuple(values) if len(targets) == len(values):
+            yield from zip(targets, values, strict=True)
+        case ast.Tuple(targets), _:
+            yield from ((each, ast.Subscript(value, ast.Constant(n))) for n, each in enumerate(targets))
+        case _, ast.BoolOp(ast.Or(), [old, new]) if ast.unparse(old) == ast.unparse(target):
+            yield target, new
+        case _:
+            yield target, value
+
+
+def _changes_by(call: ast.Call) -> Iterator[Change]:
+    for each in call.keywords:
+        if each.arg in ("out", "output"):
+            yield Change(each.value, None, ast.dump(each.value) in map(ast.dump, call.args), is_inside=True)
+    match call:
+        case ast.Call(ast.Attribute(_, "copyto"), [target, *_]):
+            yield Change(target, is_inside=True)
+        case ast.Call(ast.Name("setattr"), [whole, ast.Constant(str(name)), value]):
+            yield Change(ast.copy_location(ast.Attribute(whole, name), call), value)
+        case ast.Call(ast.Attribute(_, "setdefault"), [ast.Constant(str()), ast.Constant()]):
+            pass  # It gives an option its default, which the analyst may have set.
+        case ast.Call(ast.Attribute(whole, "setdefault"), [key, *_]):
+            yield Change(ast.copy_location(ast.Subscript(whole, key), call), builds_on_old=True)
+        case ast.Call(ast.Attribute(whole, "update"), [], named) if all(each.arg for each in named):
+            for each in named:
+                yield Change(
+                    ast.copy_location(ast.Subscript(whole, ast.Constant(each.arg)), call), each.value
+                )
+        case ast.Call(ast.Attribute(whole, method)) if method in _CHANGING:
+            yield Change(whole, None, method in _GROWING, is_inside=True)
 
 
 def _path_of(part: ast.expr) -> Path:

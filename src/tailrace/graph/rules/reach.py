@@ -6,7 +6,7 @@ import logging
 import sys
 from collections.abc import Iterable
 from contextlib import suppress
-from functools import cached_property, lru_cache
+from functools import lru_cache
 from importlib.util import resolve_name
 from types import CodeType, FunctionType, MethodType, ModuleType
 from typing import Any
@@ -39,8 +39,6 @@ class Reach:
         """The names of those packages' functions and classes that were met."""
         self.bound: set[str] = set()
         """The names of the bound methods."""
-        self.cached: set[str] = set()
-        """The names of the cached properties."""
         self._holders: set[tuple[Any, bool]] = set()
         """The modules, classes and functions in which any of the names may be looked up."""
         self._stack = [(value, False) for value in values]
@@ -56,6 +54,8 @@ class Reach:
                         self._look_up(holder, name, is_imported)
                 self._stack = [each for each in self._stack if (id(each[0]), each[1]) not in seen]
                 self._stack = [each for each in self._stack if type(each[0]) not in _LEAVES]
+        self.objects = [*{id(each): each for each in seen.values() if type(each) in self.classes}.values()]
+        """The instances of `classes`."""
 
     def _is_followed(self, module: ModuleType) -> bool:
         if not (is_followed := is_own(module)):
@@ -82,8 +82,6 @@ class Reach:
         elif not (issubclass(kind, logging.Logger) or plain_table(item)):  # A logger's handlers stay behind.
             if kind is MethodType:
                 self.bound.add(getattr(item, "__name__", ""))
-            elif kind is cached_property:
-                self.cached.add(item.attrname)
             is_imported |= hasattr(kind, "cache_info") and is_found_by_name(item)  # It is never copied.
             parts = [kind, *gc.get_referents(item)]
         self._stack += [(each, is_imported) for each in parts]
@@ -108,6 +106,8 @@ class Reach:
         self.names |= names
         for name, *attributes in chains:
             if name in closure:
+                if not issubclass(type(closure[name]), type | FunctionType | ModuleType):
+                    self._note(function, f"<{name}>", is_imported)
                 self._follow(closure[name], attributes, is_imported)
             elif home and is_imported:
                 self._follow(home, [name, *attributes], is_imported)

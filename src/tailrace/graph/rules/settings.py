@@ -11,22 +11,24 @@ import sys
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from contextvars import ContextVar
-from functools import cache, partial
+from functools import cache, partial, reduce
 from tempfile import NamedTemporaryFile
 from types import FunctionType, ModuleType
 from typing import Any, TypeAlias
+from weakref import WeakKeyDictionary
 
 import numpy as np
 
 from tailrace.executor import bytecode, scopes, sharing, variables
 from tailrace.executor.kernels.elementwise import same
-from tailrace.executor.namespaces import names_in
 from tailrace.executor.own_modules import OwnModules
 from tailrace.executor.scopes import Setting
-from tailrace.executor.variables import UNSET, Fingerprint, Path, Variable, fingerprint
+from tailrace.executor.variables import UNSET, Fingerprint, Imported, Path, Variable, fingerprint
 from tailrace.graph.rules.libraries import files_of_small_package
-from tailrace.graph.rules.module_texts import ModuleText
-from tailrace.graph.rules.reach import Reach, is_own, travels_by_name
+from tailrace.graph.rules.memos import Memos
+from tailrace.graph.rules.module_texts import ModuleText, text_of
+from tailrace.graph.rules.reach import Reach, is_own
+from tailrace.graph.rules.writes import is_a_librarys
 
 IMPORT_S = 60
 UNCOMPARED_BYTES = 16 << 20
@@ -35,28 +37,17 @@ _REPORT = """import sys
 _, name, file, *sys.path[:] = sys.argv
 from tailrace.executor.variables import report
 report(name, file)"""
-_CONSTRUCTORS = {"__init__", "__post_init__"}
 _STAYS_HERE = ContextVar("stays_here", default=False)
 
-_Import: TypeAlias = dict[Variable, Fingerprint]
+_Import: TypeAlias = dict[Variable, Imported]
 
 
-class _Known:
-    """What is known of a module, until it is reloaded."""
-
-    def __init__(self, module: ModuleType) -> None:
-        self.spec, self.text = module.__spec__, ModuleText(module)
-        self.imports: list[_Import | None] = []
-        """The variables after each fresh import, or None if that failed."""
+_IMPORTS: WeakKeyDictionary[ModuleText, list[_Import | None]] = WeakKeyDictionary()
 
 
-_KNOWN: dict[str, _Known] = {}
-
-
-def _known(name: str) -> _Known:
-    if name not in _KNOWN or _KNOWN[name].spec is not sys.modules[name].__spec__:
-        _KNOWN[name] = _Known(sys.modules[name])
-    return _KNOWN[name]
+def _imports(module: str) -> list[_Import | None]:
+    """Its variables after each fresh import, or None if that failed. They serve until it is reloaded."""
+    return _IMPORTS.setdefault(text_of(module), [])
 
 
 @contextmanager
@@ -69,56 +60,156 @@ def staying_here() -> Iterator[None]:
         _STAYS_HERE.reset(token)
 
 
-def settings_of(reach: Reach, copy: Callable[[Any], Any]) -> list[Setting]:
-    """`copy` takes a value as it is now."""
-    memos = Memos(reach)
-    found = [
-        Setting(variable, fingerprint(value), partial(same, copy(value)))
-        for variable, value in installed_settings(reach).items()
-    ]
-    unsteady: set[Variable] = set()
-    scratch = [each.get() for each in reach.variables if memos.cover(each, ())]
-    for variable in sorted(reach.variables):
-        value = variable.get()
-        if any(sharing.overlap(value, each) for each in scratch):  # The function writes it through a view.
-            continue
-        if memos.cover(variable, ()) or _is_code(variable, value) or _is_a_librarys(variable, value):
-            continue
-        now = fingerprint(value)
+class Settings:
+    def __init__(self, reach: Reach, copy: Callable[[Any], Any]) -> None:
+        """`copy` takes a value as it is now."""
+        self._memos, self._copy = Memos(reach), copy
+        self.found = [
+            Setting(variable, fingerprint(value), partial(same, copy(value)))
+            for variable, value in installed_settings(reach).items()
+        ]
+        self.unread: list[Variable] = []
+        """The parts of those that the functions write and never read, such as a sum of running times."""
+        self._optional: list[Variable] = []
+        """The other variables that may go along if they share something with a setting."""
+        self._behind: list[Variable] = []
+        """Those that the workers have already, and must keep."""
+        self._homes: dict[Variable, dict[int, Variable]] = {}
+        """By variable and `id`: where the workers have its unchanged objects."""
+        for variable in sorted(reach.variables):
+            value = variable.get()
+            if self._memos.is_memo(variable):
+                self._optional.append(variable)
+            elif not (_is_code(variable, value) or _is_a_librarys(variable, value)):
+                self._compare(variable, value)
+        if not all(is_fixed(variable) for each in self.found for variable in each.variables):
+            self._keep_ties()
+
+    def _compare(self, variable: Variable, value: Any) -> None:
+        met: dict[Path, list[Any]] = {}
+        now = fingerprint(value, met=met)
         if (fresh := _fresh(variable, 0)) is None:
             with suppress(Exception):  # Pickling runs the analyst's code, which may raise anything.
-                if now.size_bytes <= UNCOMPARED_BYTES:
-                    found.append(Setting(variable, now, partial(pickle.loads, bytecode.dumps(value))))
-            continue
-        changed = {path for path in _differences(now.parts, fresh) if not memos.cover(variable, path)}
-        changed -= _at_their_defaults(variable, now) - fresh.keys()
-        # What differs between two imports is nobody's setting: a start time, or a generator without a seed.
-        if changed and changed - _differences(fresh, _fresh(variable, 1, fresh) or {}):
-            found += _sent(variable, value, now, changed, copy)
-        elif changed:
-            unsteady.add(variable)
-    return _with_their_ties(found, reach.variables - unsteady)
-
-
-def _with_their_ties(found: list[Setting], candidates: set[Variable]) -> list[Setting]:
-    """The candidates that share something with a setting go along in one pickle, unless they are large."""
-    changed = {variable for each in found for variable in each.variables}
-    if all(map(is_fixed, changed)):
-        return found
-    for group in sharing.groups(each for each in sorted(candidates) if not is_fixed(each)):
-        if changed.isdisjoint(group):
-            continue
-        group = sharing.Together(
-            each
-            for each in group
-            if each in changed or fingerprint(each.get()).size_bytes <= UNCOMPARED_BYTES
-        )
-        with suppress(Exception):  # Pickling runs the analyst's code, which may raise anything.
-            whole = Setting(
-                group, fingerprint(group.get()), partial(pickle.loads, sharing.dumps(group.get()))
+                if now.size_bytes <= UNCOMPARED_BYTES and not self._memos.among([()], met, None):
+                    self.found.append(Setting(variable, now, partial(pickle.loads, bytecode.dumps(value))))
+                    return
+            self._optional.append(variable)
+            self._homes[variable] = {}
+            return
+        different = _differences(now.parts, fresh.parts)
+        memos = self._memos.among(different, met, fresh.arrays)
+        changed = different - memos - (_at_their_defaults(variable, now) - fresh.parts.keys())
+        touched = {path[:length] for path in changed for length in range(len(path) + 1)}
+        self._homes[variable] = {
+            id(item): variable.below(path)
+            for path, (item, *_) in met.items()
+            if not (path in touched or _is_immutable(item) or isinstance(item, tuple))
+            and different.isdisjoint(
+                path[:length] for length in range(len(path) + (type(item) is not np.ndarray))
             )
-            found = [*(each for each in found if each.variable not in group), whole]
-    return found
+            and path in fresh.parts
+            and variable.below(path).get() is item
+        }
+        # What differs between two imports is nobody's setting: a start time, or a generator without a seed.
+        if changed and (steady := changed - _differences(fresh.parts, (_fresh(variable, 1) or fresh).parts)):
+            self._send(variable, (), steady, different, met)
+            written = {path[:length] for path in memos for length in range(1, len(path) + 1)} - touched
+            self.unread += [
+                variable.below(path)
+                for path in sorted(written)
+                if path[:-1] in touched - different and not self._memos.is_read(path[-1])
+            ]
+        else:
+            (self._behind if changed else self._optional).append(variable)
+
+    def _send(
+        self,
+        whole: Variable,
+        path: Path,
+        changed: set[Path],
+        different: set[Path],
+        met: dict[Path, list[Any]],
+    ) -> None:
+        """Of what cannot be pickled, the workers keep their own, and get just the parts that have changed."""
+        value = (variable := whole.below(path)).get()
+        try:
+            copy = partial(same, self._copy(value)) if value is not UNSET else variables.unset
+            self.found.append(Setting(variable, fingerprint(value), copy))
+            return
+        except Exception as error:  # Pickling runs the analyst's code, which may raise anything.
+            literal = _literal_of(variable)
+            is_cache = _literal_of(whole) in (UNSET, [], {}) or literal in ([], {})  # Those begin empty.
+            if path in changed and not is_cache:
+                refusal = partial(scopes.made_here, variable, literal, str(error))
+                self.found.append(Setting(variable, fingerprint(value), refusal))
+                return
+        if path in different and path and type(value) is not dict:
+            return
+        inners = sorted(each for each in {*met, *changed} if each[:-1] == path != each)
+        has_set_up = not all(
+            sharing.can_be_sent(whole.below(each).get()) for each in changed.intersection(inners)
+        )
+        for inner in inners:
+            part = whole.below(inner).get()
+            # A pool or a library's handle changes its private attributes as it is used.
+            is_private = inner[-1].startswith("._") and is_a_librarys(value)
+            if is_private or type(value) is tuple or part is not met.get(inner, [UNSET])[0]:
+                continue
+            if has_set_up and self._memos.is_stored(inner[-1]):  # It may be the flag of that set-up.
+                continue
+            if any(each[: len(inner)] == inner for each in changed):
+                self._send(whole, inner, changed, different, met)
+            elif inner not in different:
+                self._behind.append(whole.below(inner))
+                homes = self._homes[whole].items()
+                self._homes[self._behind[-1]] = {
+                    key: at for key, at in homes if at.inner[: len(inner)] == inner
+                }
+
+    def _keep_ties(self) -> None:
+        """Variables that share something go in one pickle. That refers to what they share with any others."""
+        changed = {variable for each in self.found for variable in each.variables}
+        shared = (each for each in sorted({*changed, *self._optional, *self._behind}) if not is_fixed(each))
+        for group in sharing.groups(shared):
+            if changed.isdisjoint(group):
+                continue
+            going = sharing.Together(each for each in group if each in changed or self._can_go_along(each))
+            staying = [each for each in group if each not in going and each in self._homes]
+            homes = {key: home for each in staying for key, home in self._homes[each].items()}
+            own, pinned = [each for each in going if each in changed], sharing.held_by(staying)
+            kept = [each for each in self.found if each.variable not in going]
+            if all(_is_pinned(each, pinned) and id(each.get()) not in homes for each in own):
+                self.found = [*kept, *map(_in_place, own)]
+            elif len(going) > 1 or homes or sharing.has_views(going.get()):
+                with suppress(Exception):  # Pickling runs the analyst's code, which may raise anything.
+                    copy = partial(sharing.loads, sharing.dumps(going.get(), homes))
+                    self.found = [*kept, Setting(going, fingerprint(going.get()), copy)]
+
+    def _can_go_along(self, variable: Variable) -> bool:
+        """A copy of a function would have copies of its global variables."""
+        return (
+            variable not in self._behind
+            and type(value := variable.get()) is not FunctionType
+            and fingerprint(value).size_bytes <= UNCOMPARED_BYTES
+            and sharing.can_be_sent(value)
+        )
+
+
+def _is_pinned(variable: Variable, held: set[int]) -> bool:
+    """Whether it is an array whose memory is used by something that cannot be copied along with it."""
+    if sharing.layout_of(value := variable.get()) is None:
+        return False
+    is_addressed = (
+        not (variable.owner or variable.inner) and variable.name in text_of(variable.module).addressed
+    )
+    return is_addressed or sharing.is_lent(value) or id(sharing.base_of(value)) in held
+
+
+def _in_place(variable: Variable) -> Setting:
+    copy = np.array(value := variable.get())
+    return Setting(
+        sharing.Contents(variable, sharing.layout_of(value)), fingerprint(copy), partial(same, copy)
+    )
 
 
 def installed_settings(reach: Reach) -> dict[Variable, Any]:
@@ -129,7 +220,7 @@ def installed_settings(reach: Reach) -> dict[Variable, Any]:
     return {
         variable: value
         for module in _installed_modules(reach)
-        for name, literal in _known(module).text.literals.items()
+        for name, literal in text_of(module).literals.items()
         if not name.startswith("_")
         and _is_immutable(literal)
         and _is_data(value := (variable := Variable(module, "", name)).get())
@@ -141,7 +232,7 @@ def read_installed_settings(reach: Reach) -> dict[Variable, Any]:
     """Only those to which the packages' texts lead, from the names that the analyst's code uses."""
     if not (settings := installed_settings(reach)):
         return {}
-    texts = [_known(module).text for module in _installed_modules(reach)]
+    texts = [text_of(module) for module in _installed_modules(reach)]
     names, more = set[str](), {"", *reach.names, *reach.entries}
     while more:
         names |= more
@@ -170,29 +261,11 @@ def _is_small(package: str) -> bool:
     )
 
 
-def _sent(
-    variable: Variable, value: Any, now: Fingerprint, changed: set[Path], copy: Callable[[Any], Any]
-) -> list[Setting]:
-    """A pool or a library's handle changes as it is used. It cannot be sent, so the workers keep theirs."""
-    try:
-        return [Setting(variable, now, partial(same, copy(value)))]
-    except Exception as error:  # Pickling runs the analyst's code, which may raise anything.
-        if (literal := _literal_of(variable)) not in (UNSET, [], {}):  # An empty container is a cache.
-            return [Setting(variable, now, partial(scopes.made_here, variable, literal, str(error)))]
-    found, owner = [], f"{variable.owner}.{variable.name}".lstrip(".")
-    for step in sorted({path[0] for path in changed if path and path[0].startswith(".")}):
-        with suppress(Exception):
-            part = (inner := Variable(variable.module, owner, step[1:])).get()
-            if part is not UNSET and not step.startswith("._"):
-                found.append(Setting(inner, fingerprint(part), partial(same, copy(part))))
-    return found
-
-
 def _at_their_defaults(variable: Variable, now: Fingerprint) -> set[Path]:
     """The options in it that hold just what the module's own `setdefault` gives them."""
     return {
         path[1:]
-        for path, default in _known(variable.module).text.defaults.items()
+        for path, default in text_of(variable.module).defaults.items()
         if path[0] == variable.name and now.parts.get(path[1:]) == fingerprint(default).parts[()]
     }
 
@@ -205,6 +278,8 @@ def _is_code(variable: Variable, value: Any) -> bool:
     """Whether it is a module, function, class or method under the name that it was defined with."""
     if issubclass(type(value), ModuleType):
         return variable.name in value.__name__.split(".")
+    if variable.inner:
+        return False
     if variable.name in variables.DEFAULTS:
         return _is_immutable(tuple(value.values()) if isinstance(value, dict) else value)
     if variable.owner and hasattr(type(value), "__get__") and type(value) is not FunctionType:
@@ -223,82 +298,30 @@ def _is_immutable(value: Any) -> bool:
 
 
 def _literal_of(variable: Variable) -> Any:
-    return UNSET if variable.owner else _known(variable.module).text.literals.get(variable.name, UNSET)
+    whole = UNSET if variable.owner else text_of(variable.module).literals.get(variable.name, UNSET)
+    return reduce(variables.part_of, variable.inner, whole)
 
 
 def _is_a_librarys(variable: Variable, value: Any) -> bool:
     """Whether it is what a line such as `from os import environ` has put there."""
-    source, name = _known(variable.module).text.imported.get(variable.name, ("", ""))
+    source, name = text_of(variable.module).imported.get(variable.name, ("", ""))
     library = sys.modules.get(source)
     if not library or is_own(library):
         return False
     return (getattr(library, name, UNSET) if name else library) is value
 
 
-class Memos:
-    """What the reached functions keep for themselves. The workers' functions fill their own."""
-
-    def __init__(self, reach: Reach) -> None:
-        self._paths: set[Path] = set()
-        self._attributes = {f".{name}" for name in reach.cached}
-        functions = reach.functions if reach.variables else set()
-        called = _called(functions, reach.bound)
-        own_calls = set().union(*(names_in(each.__code__) for each in called if travels_by_name(each)))
-        for function in called | {each for each in functions if each.__name__ in _CONSTRUCTORS}:
-            module = function.__globals__.get("__name__")
-            if module != "__main__" and module in sys.modules:
-                text, name = _known(module).text, function.__code__.co_name
-                # A setter that a helper calls is that helper's set-up, as in `if n != N: prepare(n)`.
-                is_set_up = _own_name(function) in own_calls
-                for root, *steps in (text.stored if is_set_up else text.memos)[name]:
-                    if root in ("self", "cls"):
-                        self._attributes.update(steps[:1] if function in called else ())
-                    elif steps and isinstance(other := function.__globals__.get(root), ModuleType):
-                        self._paths.add((other.__name__, steps[0][1:], *steps[1:]))
-                    else:
-                        self._paths.add((module, root, *steps))
-
-    def cover(self, variable: Variable, inner: Path) -> bool:
-        module, owner, name = variable
-        path = (module, owner, f".{name}", *inner) if owner else (module, name, *inner)
-        return any(path[: len(each)] == each for each in self._paths) or not self._attributes.isdisjoint(path)
-
-
-def _called(functions: set[FunctionType], bound: set[str]) -> set[FunctionType]:
-    """Without the constructors, the methods that nothing calls, and what only those call.
-
-    What they write is no memo: `self.options = load()` is just how an object gets its settings.
-    """
-    uses = {each: names_in(each.__code__) - {each.__name__} for each in functions}
-    named, wanted = set().union(*uses.values()), {"__call__", "__getitem__", *bound}
-    called = {each for each in functions if "." not in _own_name(each) and each.__name__ not in named}
-    while True:
-        wanted = wanted.union(*(uses[each] for each in called)) - _CONSTRUCTORS
-        if not (more := {each for each in functions if each.__name__ in wanted} - called):
-            return called
-        called |= more
-
-
-def _own_name(function: FunctionType) -> str:
-    """A method's includes its class, and a local function's leaves out the function around it."""
-    return function.__qualname__.rpartition("<locals>.")[2]
-
-
-def _fresh(
-    variable: Variable, number: int, otherwise: dict[Path, bytes] | None = None
-) -> dict[Path, bytes] | None:
-    """The variable's fingerprint after its module's fresh import of that number."""
+def _fresh(variable: Variable, number: int) -> Imported | None:
+    """The variable after its module's fresh import of that number."""
     if _STAYS_HERE.get() or variables.is_importing_afresh:
         return None
     if _is_immutable(literal := _literal_of(variable)):  # So a module of constants needs no other process.
-        return fingerprint(literal).parts
-    if len(imports := _known(variable.module).imports) == number:
+        return Imported(fingerprint(literal).parts, {})
+    if len(imports := _imports(variable.module)) == number:
         for name, found in _import_afresh(variable.module).items():
-            if name in sys.modules and len(_known(name).imports) == number:
-                _known(name).imports.append(found)
-    if (found := imports[number]) is None:
-        return otherwise
-    return found[variable].parts if variable in found else {}
+            if name in sys.modules and len(_imports(name)) == number:
+                _imports(name).append(found)
+    return None if (found := imports[number]) is None else found.get(variable, Imported({}, {}))
 
 
 def _import_afresh(name: str) -> dict[str, _Import | None]:
@@ -321,10 +344,10 @@ def note_as_imported(name: str, settings: list[Variable]) -> None:
 
     The `settings` count as changed though they may be in place, as when another module's import makes them.
     """
-    found = variables.fingerprints_of(sys.modules[name])
-    _known(name).imports = [{key: each for key, each in found.items() if key not in settings}] * 2
+    found, sent = variables.fingerprints_of(sys.modules[name]), {each[:3] for each in settings}
+    _imports(name)[:] = [{key: each for key, each in found.items() if key[:3] not in sent}] * 2
 
 
 def is_as_imported(name: str) -> bool:
     """False also if that is not known."""
-    return name in sys.modules and variables.fingerprints_of(sys.modules[name]) in _known(name).imports
+    return name in sys.modules and variables.fingerprints_of(sys.modules[name]) in _imports(name)
