@@ -15,8 +15,26 @@ The changed variable is replaced by a copy. Closures, pointers and variables tha
 
 ## Fix
 
-An array that shares its base with a variable that the function writes is no longer sent, which mends the large view. The other forms remain.
+- A work array that is written through a closure or a view is no setting, and is not sent ([1454](1454-trial-call-still-resets-a-state.md)).
+- A copy refers to the worker's own object, wherever it shares an unchanged one with a variable that stays behind. So `PERIODIC` is still `PERIODIC`.
+- An array whose memory something else holds is set in place while the call runs. That is a closure, a pointer, an object that cannot be pickled, memory that NumPy does not own, or an import that takes `TABLE.ctypes`.
+- Of an object that cannot be pickled, the changed parts are sent, at any depth, and they keep their ties too.
+
+The tester's cases `closureview`, `ctypesbuf`, `sentinel`, `sentlock` and `seedless_owner` pass.
+
+What remains is an array whose bare address a library has kept, if the top of the helper does not spell `TABLE.ctypes`. No Python object shows that tie.
 
 ## Test
 
-`test_a_view_in_a_closure_stays_a_view` in `tests/unit/graph/test_ties.py` is expected to fail.
+`test_a_worker_gives_the_answer_of_the_analysts_process` in `tests/unit/graph/test_memos.py`, with and without a trial call.
+`test_an_array_is_set_whose_address_a_library_has_kept` in `tests/unit/graph/test_ties.py` is expected to fail.
+
+## Cost
+
+An array that is set in place is copied four times in each call, and the call's result once.
+
+## What did not work
+
+The first fix only left out an array that shares its base with a work array, which caused [1457](1457-setting-beside-a-work-array.md).
+
+Setting everything in place would keep every tie, and was rejected on paper. Two calls with two filters would share one filter's cached kernel. And a result that holds the array would change when the worker's own contents come back.

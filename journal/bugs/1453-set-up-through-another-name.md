@@ -13,8 +13,20 @@ Those writes are not recognised as the function's own, as in [1364](1364-flag-wi
 
 ## Fix
 
-A setter that any helper calls counts as set-up, which mends the first form. Writes through an argument or a local name remain.
+A setter that any helper calls counts as set-up, which mends the first form. Writes through an argument or a local name are now followed to their objects, as in [1454](1454-trial-call-still-resets-a-state.md).
+
+Such a write may also fill in an option that the analyst has set, as in `if options["dx"] is None`. So it is the function's own only with a sign of a set-up:
+it stores a constant, it builds on the old value, the code compares it by `!=`, the same function sets a global variable, or anything that the functions have stored cannot be pickled.
+The tester's cases `lu_alias`, `lu_dict` and `lu_2mod` pass.
+
+What remains is a set-up with none of those signs, such as `state.handle = library.create()` with a number for a handle. It is sent, and means nothing on a worker.
+Its text and its value are those of `options.dx = library.spacing()`, where the analyst may have set the number, and leaving that behind would give a wrong answer.
 
 ## Test
 
-`test_a_flag_does_not_travel_without_what_was_prepared_through_an_argument` in `tests/unit/graph/test_ties.py` is expected to fail.
+The cases `solver_by_...`, `flag_...` and `size_by_argument` in `tests/unit/graph/test_memos.py`.
+`test_a_librarys_handle_stays_behind_that_was_stored_through_an_argument` in `tests/unit/graph/test_ties.py` is expected to fail.
+
+## Cost
+
+If a call has such a write, what its functions have stored is pickled once for a test, without the arrays' contents.

@@ -13,8 +13,40 @@ The work array counts as a setting, as in [1369](1369-work-array-resets-a-state.
 
 ## Fix
 
-An array that the function writes through a view is no longer a setting. The other two forms remain.
+`graph/rules/writes.py` follows the text of the helper's functions over the real objects of the analyst's process: through arguments, results, closures, views, and local names that are assigned once.
+So it knows which array `fill(WORK, x)` writes. `graph/rules/memos.py` then takes a difference from a fresh import for a memo if those writes can have made it:
+
+| Write | It is the function's own |
+|---|---|
+| To an array, at indices that the text spells. | If no other element has changed. Above 1 MiB elements are not compared, and a write through an argument counts only as in the next row. |
+| To an array in place, as `w /= w.sum()`, or through an argument at other indices. | If the import leaves the array as zeros. Weights are scaled and masked in the same way. |
+| Of a constant. | If the variable has that constant now. |
+| To an attribute or a key, through an argument. | See [1453](1453-set-up-through-another-name.md). |
+| Any other. | Always. |
+
+An object with a setting still travels whole. But the process that compiles the recipe keeps its own value of each attribute that the functions write and never read, such as a sum of timings.
+
+The tester's chains `objwork`, `padview` and `passwork` now resume a state of 0.5.0, and `set_timing` resumes its own.
+
+What remains is a write that no Python text shows: compiled code fills the work array, or the recipe's own function does. The answers are right, but the state starts afresh once after 0.5.0, or in each batch job if the trial's data is random.
+The values cannot tell this from a setting. After `kernel(TABLE)` has filled a table of zeros, and after the analyst has filled it for `kernel(TABLE)` to read, the process is the same but for the machine code of `kernel`.
+In the second case the state must start afresh, or it would mix two definitions.
 
 ## Test
 
-`test_a_work_array_that_is_filled_through_an_argument_is_no_setting` in `tests/unit/graph/test_ties.py` is expected to fail.
+`test_a_trial_call_adds_nothing_to_a_job` and `test_a_recipe_takes_a_setting_along_without_the_timings_beside_it` in `tests/unit/graph/test_memos.py`.
+`test_a_work_array_that_a_library_fills_is_no_setting` in `tests/unit/graph/test_ties.py` is expected to fail.
+
+## Cost
+
+A helper with a work array is now imported in a second process, which it was spared if it had nothing else but constants. The code grew by some 850 lines.
+
+## What did not work
+
+The first fix left out only an array that overlaps one which a function writes by its name.
+
+Three simpler rules were rejected on paper:
+
+- Sending all that differs from a fresh import. `READY = True` would arrive without the set-up that a C library did, and every trial would enter a definition.
+- Taking every write through an argument for a memo. `complete(OPTIONS)` and `clip(WEIGHTS)` would then hide settings that arrive today, which trades a new start for a wrong answer.
+- Refusing the job when in doubt. 0.5.0 ran these programs, and gave right answers.

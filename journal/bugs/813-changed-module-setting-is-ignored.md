@@ -25,16 +25,19 @@ Four kinds of variable are left to the workers, so a change to one is still miss
 
 | Variable | Why |
 |---|---|
-| One that the function itself fills or updates. | `if LEVEL is None: LEVEL = 1` leaves the same trace as an analyst's `LEVEL = 1`. And a flag such as `READY = True` must not arrive, since the worker would skip its own set-up. |
+| One that the function itself can have given its present value. | `if N is None: N = len(x)` leaves the same trace as an analyst's `N = 8`. And a flag must not arrive, since the worker would skip its own set-up. Where the function stores only other constants, or writes other elements of an array, the change does arrive ([1454](1454-trial-call-still-resets-a-state.md)). |
 | One that differs between two imports. | An analyst's value cannot be told from a third import's. Sending it would give every executor the same unseeded generator, or the analyst's temporary folder. |
-| One that cannot be pickled. | A pool or a library's handle changes as it is used. Its public attributes are sent if they can be. If the file gave it a literal, the job is refused. |
+| One that cannot be pickled. | A pool or a library's handle changes as it is used. Its changed parts are sent if they can be, except a library's private ones. If the file gave it a literal, the job is refused. |
 | One in a library, or any but a constant in an installed package. | Nothing tells the analyst's settings from the package's own state. |
 
-The first two cannot be told from the values alone. That would take watching every assignment from the import on, which may come before Tailrace's own.
+The first two cannot be told from the values alone. Take `SEED = time.time_ns()`. One analyst leaves it, and wants each executor to have its own. Another sets it to the number that an earlier run printed.
+Both processes hold a number that no import repeats, and a refusal would stop the first, whose program was right in 0.5.0. Only watching every assignment from the import on would tell them apart, and that may come before Tailrace's own.
+
+A value that an import takes from the environment is each worker's own too, as a scratch folder must be.
 
 ## Test
 
-`tests/cluster/own_code` compares 60 ways to use a helper, on real executors, with plain NumPy in the analyst's process. `tests/unit/graph/test_settings.py` has what must not be sent, and two expected failures for what remains.
+`tests/cluster/own_code` compares 60 ways to use a helper, on real executors, with plain NumPy in the analyst's process. `tests/unit/graph/test_memos.py` has some 70 more without a cluster. `tests/unit/graph/test_settings.py` has what must not be sent, and two expected failures for what remains.
 Of the first 44 ways, as a job of analyses, 0.5.0 got 3 right, 39 wrong and 2 failed. With the first fix, 3 were right, 19 wrong and 22 refused or failed.
 
 ## Cost

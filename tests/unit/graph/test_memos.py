@@ -73,6 +73,8 @@ TRIALS = {
     "def f(x):\n    if ONE.n != x: ONE.prepare(x)\n    return ONE.lock and x",
     "flag_beside_a_table": "P = S(n=0)\nT = None\ndef prepare(p, n):\n    global T\n    p.n, T = n, [n]\n"
     "def f(x):\n    if P.n != x: prepare(P, x)\n    return T[0]",
+    "size_by_argument": "P = S(n=0)\ndef prepare(p, n): p.n = n\n"
+    "def f(x):\n    if P.n != x: prepare(P, x)\n    return x",
     "flag_by_argument": "P = S(ready=False)\ndef start(p): p.ready = True\ndef f(x): return start(P) or x",
     "default": "G = None\ndef use(g):\n    global G\n    G = g\ndef f(x):\n"
     "    if G is None: use(5)\n    return G * x",

@@ -44,8 +44,14 @@ def test_a_number_of_an_installed_package_arrives(imported, text):
             "def f(): return Config.get().g",
             "own.Config.get().g = 2",
         ),
+        pytest.param(
+            "import functools\n@functools.cache\ndef options(): return {'g': 5}\n"
+            "def f(): return options()['g']",
+            "own.options()['g'] = 2",
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1367"),
+        ),
     ],
-    ids=["namesake", "decorator", "singleton"],
+    ids=["namesake", "decorator", "singleton", "cached"],
 )
 def test_a_setting_arrives_that_the_function_only_reads(imported, text, change):
     own = imported(text)

@@ -65,3 +65,13 @@ def test_a_work_array_that_a_library_fills_is_no_setting(module):
     )
     assert own.f(1) == 1
     assert sent(own.f) == bytecode.dumps(own.f)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1453")
+def test_a_librarys_handle_stays_behind_that_was_stored_through_an_argument(module):
+    own = module(
+        "import os, types\nSTATE = types.SimpleNamespace(handle=None)\n"
+        "def prepare(state): state.handle = os.getpid()\ndef f(): return STATE.handle or prepare(STATE)"
+    )
+    own.f()
+    assert sent(own.f) == bytecode.dumps(own.f)

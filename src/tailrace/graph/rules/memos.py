@@ -50,7 +50,7 @@ class Memos:
             and each.step
             and not self._may_store(each.holder, each.step, part_of(each.holder, each.step))
         }
-        self._note(_without_options([each for each in writes if each.function not in analysts]))
+        self._note(_without_options([each for each in writes if each.function not in analysts], self._called))
         for item in reach.objects:
             members = (pair for kind in type(item).__mro__ for pair in vars(kind).items())
             for name in (name for name, member in members if type(member) is cached_property):
@@ -106,14 +106,8 @@ class Memos:
 
     def is_stored(self, step: str) -> bool:
         """Whether any function stores something under this name, in whichever object."""
-        changes = (
-            change for each in self._called for text in definitions_of(each) for change in text.changes
-        )
-        for change in changes:
-            match change.target:
-                case ast.Attribute(_, name) | ast.Subscript(_, ast.Constant(name)) if name == step[1:]:
-                    return True
-        return False
+        texts = (text for each in self._called for text in definitions_of(each))
+        return any(_step_of(change.target) == step for text in texts for change in text.changes)
 
     @cached_property
     def _read_names(self) -> set[Any]:
@@ -193,25 +187,47 @@ def _key(holder: Any, step: str) -> tuple[int, str]:
     return (id(cell), ".") if (cell := cell_of(holder, step)) else (id(holder), step)
 
 
-def _without_options(writes: list[Write]) -> list[Write]:
+def _step_of(node: ast.expr) -> str | None:
+    """The last one, as in a `Path`."""
+    match node:
+        case ast.Attribute(_, name):
+            return f".{name}"
+        case ast.Subscript(_, ast.Constant(str(key))):
+            return f"[{key}"
+    return None
+
+
+def _without_options(writes: list[Write], called: set[FunctionType]) -> list[Write]:
     """Leaves out those that may fill in an option which the analyst has set, as `complete(OPTIONS)` does.
 
     They do count beside a set-up that stays behind, since one of them may be its flag.
     """
-
-    def is_plain(write: Write) -> bool:
-        is_table = type(write.holder) is dict and not all(type(key) is str for key in write.holder)
-        is_constant = all(type(each) is Constant for each in write.values)
-        is_table |= issubclass(type(write.holder), np.ndarray)
-        return write.is_by_name or write.builds_on_old or (write.step == ANY_STEP and is_table) or is_constant
-
     with_set_up = {
         each.function for each in writes if each.is_by_name and each.step and not each.builds_on_old
     }
-    doubtful = [each for each in writes if not (is_plain(each) or each.function in with_set_up)]
+    flags = {  # As in `if state.n != len(x)`.
+        _step_of(side)
+        for node in (node for each in called for text in definitions_of(each) for node in text.nodes)
+        if isinstance(node, ast.Compare) and isinstance(node.ops[0], ast.NotEq)
+        if not isinstance(node.comparators[0], ast.Constant)
+        for side in (node.left, *node.comparators)
+    }
+
+    def is_certain(write: Write) -> bool:
+        if write.is_by_name or write.builds_on_old or write.function in with_set_up or write.step in flags:
+            return True
+        if write.step == ANY_STEP and type(write.holder) is dict and {*map(type, write.holder)} - {str}:
+            return True
+        return issubclass(type(write.holder), np.ndarray) or all(
+            type(each) is Constant for each in write.values
+        )
+
+    certain = [*filter(is_certain, writes)]
     stored = (part_of(each.holder, each.step) if each.step else each.holder for each in writes)
-    if doubtful and all(map(sharing.can_be_sent, {id(each): each for each in stored}.values())):
-        return [each for each in writes if is_plain(each) or each.function in with_set_up]
+    if len(certain) < len(writes) and all(
+        map(sharing.can_be_sent, {id(each): each for each in stored}.values())
+    ):
+        return certain
     return writes
 
 
