@@ -612,11 +612,19 @@ def test_a_file_that_a_function_writes_does_not_count_though_it_opens_it(tmp_pat
     assert restart(version("old"), version("new")).origin
 
 
-@pytest.mark.xfail(strict=True, reason="bug 318")
 def test_a_file_counts_that_is_found_by_listing_its_folder(tmp_path):
     (folder := tmp_path / "tables").mkdir()
     head = f"import os\ndef f(x): return sum(np.loadtxt(each) for each in os.scandir({str(folder)!r}))"
     (folder / "gain").write_text("1")
     old = submitted(tmp_path / "old", head)
     (folder / "gain").write_text("2")
+    assert not restart(old, submitted(tmp_path / "new", head)).origin
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 318")
+def test_a_file_counts_whose_name_depends_on_the_step(tmp_path):
+    head = f"def f(x): return np.loadtxt({str(tmp_path)!r} + f'/table_{{len(x) > 0}}')"
+    (tmp_path / "table_True").write_text("1")
+    old = submitted(tmp_path / "old", head)
+    (tmp_path / "table_True").write_text("2")
     assert not restart(old, submitted(tmp_path / "new", head)).origin

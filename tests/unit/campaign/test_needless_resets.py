@@ -4,6 +4,7 @@ import sys
 from unittest import mock
 
 import numpy as np
+import pytest
 
 from tests.unit.campaign.test_identity import restart, submitted
 
@@ -40,4 +41,38 @@ def test_a_log_does_not_count_that_lies_among_the_tables(tmp_path):
     (tmp_path / "gain.txt").write_text("2")
     old = submitted(tmp_path / "old", head)
     (tmp_path / "job.log").write_text("started")
+    assert restart(old, submitted(tmp_path / "new", head)).origin
+
+
+@pytest.mark.parametrize(
+    "body",
+    [
+        "return sum(np.loadtxt(p) for p in FOLDER.glob('*') if p.suffix != '.log')",
+        "return sum(np.loadtxt(p) for p in FOLDER.glob('*') if p.suffix not in ('.log', '.err') and p.name)",
+        "return sum(np.loadtxt(p) for p in FOLDER.glob('*') if not p.name.endswith('.log'))",
+        "return sum(map(np.loadtxt, filter(lambda p: p.suffix != '.log', FOLDER.glob('*'))))",
+        "for p in FOLDER.glob('*'):\n        if p.suffix == '.log': continue\n        return np.loadtxt(p)",
+        "for p in FOLDER.glob('*'):\n        if p.suffix != '.txt': continue\n        return np.loadtxt(p)",
+        "return sum(np.loadtxt(p) for p in sorted(FOLDER.iterdir()) if p.suffix == '.txt')",
+        "return np.loadtxt(f'{FOLDER}/table_{NUMBER:02d}.txt')",
+        "return np.loadtxt(FOLDER / f'table_0{NUMBER}.txt')",
+    ],
+)
+def test_the_table_that_a_function_picks_counts_and_the_log_beside_it_does_not(tmp_path, body):
+    (folder := tmp_path / "tables").mkdir()
+    head = f"import pathlib\nFOLDER, NUMBER = pathlib.Path({str(folder)!r}), 7\ndef f(x):\n    {body}"
+    (folder / "table_07.txt").write_text("2")
+    old = submitted(tmp_path / "old", head)
+    (folder / "job.log").write_text("started")
+    assert restart(old, submitted(tmp_path / "same", head)).origin
+    (folder / "table_07.txt").write_text("3")
+    assert not restart(old, submitted(tmp_path / "new", head)).origin
+
+
+def test_a_growing_folder_does_not_count_of_which_a_function_reads_one_file(tmp_path):
+    (folder := tmp_path / "output").mkdir()
+    head = f"import os\ndef f(x): return np.loadtxt(min(each.path for each in os.scandir({str(folder)!r})))"
+    (folder / "step_0").write_text("2")
+    old = submitted(tmp_path / "old", head)
+    (folder / "step_1").write_text("3")
     assert restart(old, submitted(tmp_path / "new", head)).origin
