@@ -217,3 +217,27 @@ def test_a_run_whose_state_is_built_on_a_guess_keeps_its_predecessor():
     """Its times were all NaN."""
     runs = [timed("a", 0, range(10), (10,)), timed("b", 0, range(10, 20), (10,)), Segment("d", 10, 15, "a")]
     assert not restarted(History(runs), 15).segments[-1].rivals
+
+
+@pytest.mark.parametrize("has_empty_link", [False, True])
+@pytest.mark.parametrize(
+    ("pace", "first", "follows"),
+    [
+        (0.01, (30, 30), "a"),
+        (0.01, (34, 36), "a"),
+        (3, (30, 30), "a"),
+        (0.01, (30, 0.3), "b"),
+        (0.01, (30, 15), "b"),
+        (0.01, (30, 0), "b"),
+        (0.95, (30, 30), "b"),
+        (0.7, (40, 40), "b"),
+    ],
+)
+def test_a_trial_from_step_0_is_passed_over_if_the_restarts_time_rules_it_out(
+    has_empty_link, pace, first, follows
+):
+    """In the last two the time is nearer to the first run's, but a longer time step explains it too."""
+    runs = [timed("a", 0, range(30), (20, 30)), timed("b", 0, [pace * n for n in range(35)], (20, 30))]
+    history = restarted(History(runs + [Segment("d", 30, 30, "b")] * has_empty_link), 30)
+    history = lineage.following(history, lineage.predecessor_by_time(history, Moment(*first)))
+    assert snapshots.surviving(history.segments).keys() & {"a", "b"} == {follows}

@@ -86,20 +86,30 @@ def undecided(segments: Sequence[Segment], segment: Segment) -> Segment:
 def following(history: History, predecessor: str) -> History:
     """The history in which the latest run, or the one that it decides for, is known to follow that one."""
     *earlier, latest = history.segments
-    run, segments = undecided(earlier, latest).run, [*earlier, replace(latest, rivals=())]
+    run, segments = undecided(earlier, latest).run, [*earlier, replace(latest, rivals=(), long_shots=())]
     return History(
         [replace(s, follows=predecessor) if s.run == run else s for s in segments], history.snapshots
     )
 
 
 def predecessor_by_time(history: History, first: Moment) -> str:
-    """Of the runs that the latest may follow, the one whose clock leads nearest to its first known time."""
+    """Of the runs that the latest may follow, the one whose clock leads nearest to its first known time.
+
+    A long shot counts only if its clock can lead there, and that of the best of the others cannot.
+    """
     latest = history.segments[-1]
     heir = undecided(history.segments, latest)
     moments = {run: _moments_of(history, run) for run in (heir.follows, *latest.rivals)}
-    pace = max(map(_time_step, filter(None, moments.values())), default=0.0)
+    likely = [run for run in moments if run not in latest.long_shots]
+    pace = max((_time_step(moments[run]) for run in likely if moments[run]), default=0.0)
     errors = {run: _clock_error(own, heir.first_step, first, pace) for run, own in moments.items()}
-    return heir.follows if errors[heir.follows] == inf else min(errors, key=errors.__getitem__)
+    if errors[heir.follows] == inf:
+        return heir.follows
+    best = min(likely, key=errors.__getitem__)
+    fitting = [
+        run for run in latest.long_shots if _fits_only(moments[run], moments[best], heir.first_step, first)
+    ]
+    return min(fitting, key=errors.__getitem__, default=best)
 
 
 def merged_segments(older: History, newer: Sequence[Segment]) -> list[Segment]:
@@ -255,13 +265,19 @@ def _linked(before: History, new: Segment) -> list[Segment]:
 
 def _with_rivals(before: History, new: Segment) -> Segment:
     """A run that follows empty ones has their choice to make, unless it has one of its own."""
-    if rivals := _rivals(before, new):
-        return replace(new, rivals=rivals, decides_for="")
+    if (own := _with_rivals_of(before, new, new)).rivals:
+        return own
     by_run, heir = {each.run: each for each in before.segments}, new
     while (earlier := by_run.pop(heir.follows, None)) and _is_empty(before, earlier):
         heir = earlier
-    rivals = () if heir is new else _rivals(_before(before, heir), heir)
-    return replace(new, rivals=rivals, decides_for=heir.run if rivals else "")
+    return own if heir is new else _with_rivals_of(_before(before, heir), heir, new)
+
+
+def _with_rivals_of(before: History, heir: Segment, new: Segment) -> Segment:
+    likely = _rivals(before, heir)
+    long_shots = tuple(each for each in _long_shots(before, heir) if each not in likely)
+    decides_for = heir.run if heir is not new and (likely or long_shots) else ""
+    return replace(new, rivals=likely + long_shots, long_shots=long_shots, decides_for=decides_for)
 
 
 def _is_empty(history: History, segment: Segment) -> bool:
@@ -302,6 +318,42 @@ def _rivals(history: History, new: Segment) -> tuple[str, ...]:
     return tuple(
         sorted({_last_before(history, own, step) for own in (segments, trusted)} - {"", new.follows})
     )
+
+
+def _long_shots(history: History, new: Segment) -> Iterator[str]:
+    """The runs from before a start at step 0 that have a checkpoint for the new one, at a very different time.
+
+    What started at 0 may have been a trial, after which the simulation goes on from that checkpoint.
+    """
+    step, segments = new.first_step, without_strangers(history.segments, new.arrays)
+    followed = _moments_of(history, new.follows)
+    for stops in _ancestries(before_latest_start(segments)):
+        for run in [each for each in segments if each.first_step < step <= stops.get(each.run, 0)][-1:]:
+            moments = _moments(history, run)
+            for last in [each for each in moments if each.step < step][-1:]:
+                first = Moment(step, last.time + _time_step(moments) * (step - last.step))
+                if _can_restart(history, run, step) and _fits_only(moments, followed, step, first):
+                    yield run.run
+
+
+def _fits_only(moments: list[Moment], others: list[Moment], restart: int, first: Moment) -> bool:
+    """Whether a restart's first known time can come from the one clock, and cannot from the other."""
+    if not (moments and others):
+        return False
+    pace = max(_time_step(moments), _time_step(others))
+
+    def fits(clock: list[Moment]) -> bool:
+        # The time at the checkpoint lies between the known ones around it.
+        earlier = [each.time for each in clock if each.step < restart]
+        later = next((each for each in clock if each.step >= restart - 1), clock[-1])
+        steps = first.step - min(later.step, restart - 1)
+        return (
+            max(earlier[-1:], default=-inf) - pace
+            <= first.time
+            <= later.time + TIME_STEP_SLACK * pace * steps
+        )
+
+    return fits(moments) and not fits(others)
 
 
 def _last_before(history: History, segments: Sequence[Segment], step: int) -> str:

@@ -101,6 +101,8 @@ class Segment(Struct, frozen=True):
     """Names rank 0's bridge, which stays the same if the simulation outlives its cluster."""
     rivals: tuple[str, ...] = ()
     """The runs that it may follow instead, until its first time has told. Directories do not keep this."""
+    long_shots: tuple[str, ...] = ()
+    """Those of its rivals that it follows only if its first time rules out the others."""
     decides_for: str = ""
     """An ancestor that had no time to tell whom it follows. If this is set, the `rivals` are that run's."""
 
