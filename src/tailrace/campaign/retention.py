@@ -24,6 +24,7 @@ def to_keep(history: History, lines: Set[int], room_bytes: int | None) -> list[S
     nor go. The states of such a run itself do, once a restart has passed it over. Of the states that were
     rolled back, only those of `lines` go. A state that a run with a wrong first step should have gone on from
     stays too. Only the run's times show that, so nothing that it supersedes goes until they are known.
+    The last states of an analysis that was changed or removed neither count nor go.
     """
     states = _without_passed_ends(_with_shared_checkpoints(history.snapshots))
     stops = snapshots.surviving(history.segments)
@@ -40,11 +41,12 @@ def to_keep(history: History, lines: Set[int], room_bytes: int | None) -> list[S
             return history.snapshots
         if not latest.clock.times and all(each.run != latest.run for each in states):
             spared.update(each for each in states if each.run in stops and not survives(each))
+    fixed = _latest(filter(survives, states))
+    spared.update(each for each in fixed if each.line not in lines)
     places: dict[_Place, list[Snapshot]] = defaultdict(list)
     for state in sorted((each for each in states if each not in spared), key=lambda each: each.step):
         if survives(state) or (state.line in lines and state.run not in earlier) or state.run in undone:
             places[state.step, state.run].append(state)
-    fixed = _latest(filter(survives, states))
     # A restart needs the other analyses' states beside a slow one's latest.
     latest_places = {(each.step, each.run) for each in fixed if each.line in lines}
     fixed.update(each for each in states if (each.step, each.run) in latest_places and survives(each))

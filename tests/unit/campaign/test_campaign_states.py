@@ -291,3 +291,14 @@ def test_an_analysts_object_of_format_1_finds_every_public_name_wherever_that_li
     assert state.result == tailrace.Result(3, 0.5, "ok", 1.0, "", "run")
     assert len(state.names) == 27
     assert state.names == {name: getattr(tailrace, name) for name in state.names}
+
+
+@pytest.mark.parametrize(("room_bytes", "least"), [(None, 95), (20_000, 10)])
+def test_the_last_states_of_edited_analyses_take_no_room_from_the_others(room_bytes, least):
+    kept = []
+    for step in range(10, 1801, 10):
+        edited = replace(saved("a", step, line=2 + (step - 10) // 30), analysis="y", pipeline=1)
+        history = History([Segment("a", 0, step)], [*kept, saved("a", step), edited])
+        kept = retention.to_keep(history, {1, edited.line}, room_bytes)
+    assert sum(each.line == 1 for each in kept) >= least
+    assert {each.step for each in kept if each.line == 2} >= {20, 30}

@@ -321,7 +321,7 @@ def _rivals(history: History, new: Segment) -> tuple[str, ...]:
 
 
 def _long_shots(history: History, new: Segment) -> Iterator[str]:
-    """The runs from before a start at step 0 that have a checkpoint for the new one, at a very different time.
+    """The runs from before a start at step 0 that have a checkpoint for the new one at a distant time.
 
     What started at 0 may have been a trial, after which the simulation goes on from that checkpoint.
     """
