@@ -18,6 +18,8 @@ class Timeouts:
     """A seal waits this long for a worker that another has accused."""
     beat: int = 4
     """Between two heartbeats on a link."""
+    witness: int = 7
+    """A worker whose peer has been silent for this long dials a third, to show which of them is cut off."""
     report: int = 8
     """A seal stops waiting once no report has come for this long."""
     download: int = 8

@@ -153,7 +153,7 @@ class Scheduler(Machine):
             case Running() as phase:
                 self._boundaries.watch(registry.admission.run_state.schedule, self.ticks)
                 self._balance.watch(self.placement, self.ticks)
-                self.membership.watch(registry.admission.run_state, self.ticks)
+                self.membership.watch(registry.admission.run_state, self._awaited(), self.ticks)
                 self._watch_root(phase, heard)
                 self._watch_amendments(phase)
                 if self._should_regroup(phase):
@@ -232,10 +232,10 @@ class Scheduler(Machine):
                 running.stalled.add(worker.link)
                 if any(each.id == name for each in self._awaited()):  # A new epoch dials the links again.
                     self.seal()
+            case m.CutOff(self._epoch), Running():
+                worker.is_cut_off = True
             case m.Healed(self._epoch), Running():
-                for each in self.placement.benched:
-                    if each.machine == worker.member.machine:
-                        self.membership.blocklist.release(each.id, self.ticks)
+                self.membership.note_healed(worker, self.placement, self.ticks)
 
     def _from_anyone(self, link: Link, message: Message, payload: Payload) -> None:
         match message:

@@ -119,7 +119,7 @@ class Store(Machine):
             self._epoch_check.answered(link, message)
         elif self.departure.owns(link):
             self.departure.answered(link, message)
-        elif link == self._reconnection.link:
+        elif link in self._reconnection.links:
             self._reconnection.answered()
         elif self._ranks.owns(link):
             self._ranks.receive(link, message, payload, isinstance(message, m.Complaint) and self._stale)
@@ -142,8 +142,8 @@ class Store(Machine):
             self.departure.scheduler_closed(ending)
         elif self.departure.owns(link):
             self.departure.closed(link, ending)
-        elif link == self._reconnection.link:
-            self._reconnection.closed()
+        elif link in self._reconnection.links:
+            self._reconnection.links.remove(link)
         elif self._ranks.owns(link):
             self._ranks.closed(link, ending)
         elif self.pipelines.owns(link):
@@ -207,6 +207,8 @@ class Store(Machine):
             self._scheduler_link.tell_once(unfit)
         if self.view.epoch and self.is_drained:
             self._scheduler_link.tell_once(m.Drained(self.view.epoch))
+        if self.running and self._reconnection.is_cut_off:
+            self._scheduler_link.tell_once(m.CutOff(self.view.epoch))
         if self.running and self._reconnection.has_healed:
             self._scheduler_link.tell_once(m.Healed(self.view.epoch))
         self._results.answer(self.running, self._stale)
@@ -226,8 +228,10 @@ class Store(Machine):
                 self._follow(message)
             case m.Seal() if message.epoch >= self._sealed and message.epoch > self.view.epoch:
                 suspects = self._peers.suspects(TIMEOUTS.uneasy, broken=False)
+                in_touch = self._peers.in_touch()
+                self._reconnection.seal(suspects)
                 self._seal(message.epoch)
-                self._scheduler_link.tell(self._report(message, suspects))
+                self._scheduler_link.tell(self._report(message, suspects, in_touch))
             case m.Install() if message.placement.epoch == self._sealed:
                 self._install(message)
             case m.Amend() if self.running and message.epoch == self.view.epoch:
@@ -246,7 +250,7 @@ class Store(Machine):
             case m.Fetched():
                 self._documents[message.name] = payload
 
-    def _report(self, seal: m.Seal, suspects: list[str]) -> m.Report:
+    def _report(self, seal: m.Seal, suspects: list[str], in_touch: list[str]) -> m.Report:
         placement, run_state = self.view.placement, self.view.run_state
         if placement.version in seal.known:
             placement = Placement(epoch=placement.epoch, revision=placement.revision)
@@ -264,6 +268,8 @@ class Store(Machine):
             delivered,
             copied,
             closed,
+            in_touch,
+            self._reconnection.is_cut_off,
         )
 
     def _find_download(self, name: str) -> tuple[Message, Payload] | None:

@@ -3,7 +3,8 @@
 import pytest
 
 from tailrace.client.cluster_status import _tells_all
-from tests.simulated.story import Story
+from tailrace.worker.cluster.reconnection import Reconnection
+from tests.simulated.story import SIZE, Story
 from tests.simulated.world import both_ways
 
 
@@ -176,9 +177,7 @@ def test_workers_that_cannot_load_a_lower_job_still_work_for_a_higher_one():
     assert not story.world.run(60, lambda: story.scheduler.placement.benched)
 
 
-@pytest.mark.parametrize(
-    "broken", [2, pytest.param(3, marks=pytest.mark.xfail(strict=True, reason="bug 129"))]
-)
+@pytest.mark.parametrize("broken", [2, 3])
 def test_results_go_on_beside_workers_that_reach_no_peer(broken):
     story = Story(workers=6)
     workers = story.cluster.workers
@@ -188,3 +187,85 @@ def test_results_go_on_beside_workers_that_reach_no_peer(broken):
         before = len(story.results)
         story.world.run(10)
         assert len(story.results) > before
+
+
+def cut_from_peers(story, nodes):
+    story.world.cuts |= both_ways(nodes, set(story.cluster.workers).difference(nodes))
+
+
+def beside_a_small_machine():
+    """The last two workers have a machine each. Without them, both copies lie on the first machine."""
+    story = Story(workers=2, machines=1)
+    story.cluster.add_worker(130 << 20, "small")
+    for machine in "cd":
+        story.cluster.add_worker(machine=machine)
+    assert story.world.run(5, lambda: len(serving(story)) == 5)
+    story.cluster.submit(200, SIZE, ("chunked", "change", "rare", "corner", "recent", "peaks"))
+    story.world.run(3)
+    return story
+
+
+def test_no_healthy_worker_is_benched_for_two_that_are_cut_off_together():
+    story = beside_a_small_machine()
+    for node in story.cluster.workers[3:]:
+        cut_from_peers(story, [node])
+    assert not story.world.run(20, lambda: not serving(story) >= {"worker0", "worker1", "worker2"})
+    story.world.heal(set(story.world.cuts))
+    assert story.finish() == []
+
+
+def test_two_workers_that_are_cut_off_in_turn_are_not_tried_until_their_cuts_heal():
+    story = beside_a_small_machine()
+    for node in story.cluster.workers[3:]:
+        cut_from_peers(story, [node])
+        story.world.run(8)
+    assert not story.world.run(20, lambda: serving(story) != {"worker0", "worker1", "worker2"})
+    story.world.heal(set(story.world.cuts))
+    assert story.world.run(3, story.cluster.is_repaired)
+    assert story.finish() == []
+
+
+def test_two_workers_whose_trouble_no_probe_shows_do_not_recall_each_other_from_the_bench(monkeypatch):
+    monkeypatch.setattr(Reconnection, "is_cut_off", False)
+    story = Story(workers=2, machines=1)
+    for machine in "cd":
+        story.cluster.add_worker(machine=machine)
+    story.world.run(3)
+    for node in story.cluster.workers[2:]:
+        cut_from_peers(story, [node])
+        story.world.run(8)
+    story.world.run(40)
+    assert story.world.run(30, lambda: serving(story) == {"worker0", "worker1"})
+    evictions = story.scheduler.membership.evictions
+    story.world.run(40)
+    assert story.scheduler.membership.evictions <= evictions + 2
+
+
+def test_new_workers_that_reach_no_peer_cost_one_failover_and_none_under_the_next_scheduler():
+    story = Story(workers=4)
+    healthy = serving(story)
+    for _ in range(3):
+        story.cluster.add_worker()
+    for node in story.cluster.workers[4:]:
+        cut_from_peers(story, [node])
+    story.world.run(20)
+    assert (serving(story), story.scheduler.membership.evictions) == (healthy, 3)
+    story.world.kill(story.cluster.scheduler)
+    story.cluster.restart_scheduler()
+    story.scheduler = story.cluster.scheduler.machine
+    story.world.run(10)
+    assert (serving(story), story.scheduler.membership.evictions) == (healthy, 0)
+    assert story.finish() == []
+
+
+@pytest.mark.parametrize("workers", [2, 4])
+def test_two_machines_go_on_without_a_larger_one_that_is_cut_off(workers):
+    story = Story(workers=workers, machines=1)
+    large = list(story.cluster.workers)
+    for machine in "bc":
+        story.cluster.add_worker(machine=machine)
+    story.world.run(3)
+    cut_from_peers(story, large)
+    story.world.run(5)
+    assert {member.machine for member in story.scheduler.placement.members} == {"b", "c"}
+    assert story.finish() == []

@@ -20,11 +20,13 @@ def placed(names):
     return Placement(members=[member(name) for name in names], standbys=standbys, jobs=[job(1)])
 
 
-def blame(disputes, history=(), machines="abcd", newcomers=""):
+def blame(disputes, history=(), machines="abcd", newcomers="", contacts=()):
     """The workers are a to d. A dispute such as "ab" says that a accuses b."""
     disputes, history = [tuple(each) for each in disputes], [tuple(each) for each in history]
     machines = {name: f"machine {machine}" for name, machine in zip("abcd", machines, strict=True)}
-    return Blame(disputes, disputes + history, machines, set("abcd"), set(newcomers))
+    return Blame(
+        disputes, disputes + history, machines, set("abcd"), set(newcomers), (), map(tuple, contacts)
+    )
 
 
 @pytest.mark.parametrize(
@@ -41,8 +43,13 @@ def test_the_culprit_is(verdict, culprit):
 
 
 def test_workers_that_share_a_machines_bad_link_are_blamed_together():
-    verdict = blame(["ca", "da", "cb", "db"], machines="xxyz")
+    verdict = blame(["ca", "da", "cb", "db"], machines="xxyz", contacts=["ab", "cd"])
     assert {verdict.culprit, *verdict.accomplices()} == {"a", "b"}
+
+
+def test_the_side_that_is_cut_off_goes_together_though_the_root_has_the_most_opponents():
+    verdict = blame(["ac", "ad", "ca", "da"], contacts=["ab"])
+    assert {verdict.culprit, *verdict.outsiders()} == {"c", "d"}
 
 
 def test_a_worker_is_cleared_only_if_the_culprit_explains_its_disputes():

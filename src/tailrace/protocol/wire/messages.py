@@ -472,6 +472,10 @@ class Report(Message):
     """Those of them with a replicated piece, which shows that a scheduler allowed their second copies."""
     closed: frozenset[int] = frozenset()
     """The ranks whose machines have closed their control links to it."""
+    in_touch: list[str] = []
+    """Some of the workers that it still heard, which shows the sides of a cut."""
+    is_cut_off: bool = False
+    """Whether it has sent `CutOff`, to this scheduler or an earlier one, and no `Healed` since."""
 
 
 class CheckEpoch(Message):
@@ -575,8 +579,14 @@ class Drained(Message):
     epoch: int
 
 
+class CutOff(Message):
+    """From a benched worker: a serving worker does not answer its probes."""
+
+    epoch: int
+
+
 class Healed(Message):
-    """From a benched worker: the one machine that serves was out of its reach, and now answers."""
+    """From a benched worker: a serving worker was out of its reach, and now answers."""
 
     epoch: int
 
@@ -800,7 +810,8 @@ Wire: TypeAlias = (
     | Hello | LinkReport | Alive | Padding | Routed | Saved | Ended | NextState | Committed
     | RunState | ProgressReport
     | Register | Dismissed | Seal | Report | Install | Redirect | Pull | Amend | Fetch | Fetched
-    | Accuse | Unreachable | Unfit | Drained | Healed | Stalled | CheckEpoch | EpochChecked | CheckedRanks
+    | Accuse | Unreachable | Unfit | Drained | CutOff | Healed | Stalled
+    | CheckEpoch | EpochChecked | CheckedRanks
     | Describe | Overview | Count | Counted | Submit | Cancel | Hold | Steer | GiveUp | Answer
     | Poll | Records | Take | Slice | Upload | Uploaded | Probe | WorkerStats
     | campaign_messages.Wire | tasks.Input | tasks.Output

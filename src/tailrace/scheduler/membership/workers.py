@@ -2,6 +2,7 @@
 
 One that does not answer a seal is left out. Of those that answer but cannot reach each other, the one to
 blame is benched, for longer on each occasion. So is one that cannot load a running job (`fitness.py`).
+A term does not end while the worker finds the serving ones out of reach.
 """
 
 from collections.abc import Iterable, Mapping, Sequence, Set
@@ -41,6 +42,8 @@ class Worker:
     report: Report | None = None
     registered_epoch: int = 0
     """The latest epoch that it had heard of when it came to this scheduler."""
+    is_cut_off: bool = False
+    """Whether it is benched, and its probes of a serving worker go unanswered."""
 
 
 class Membership:
@@ -62,6 +65,8 @@ class Membership:
         self._history: dict[Dispute, int] = {}
         self._serving: list[str] = []
         self._newcomers: set[str] = set()
+        self._awaited: set[str] = set()
+        """The workers that may hold the only copies of something, and do not serve."""
         self._on_trial: set[str] = set()
         """The benched workers that were only silent, or that the last epoch did not need."""
         self._spare: set[str] = set()
@@ -83,11 +88,21 @@ class Membership:
         reported = self.reports()
         return any(accuser in reported and suspect in names for accuser, suspect in self._accusations)
 
+    def note_healed(self, worker: Worker, placement: Placement, ticks: int) -> None:
+        """Ends the terms on its machine, if the cluster waits for it or one other machine serves alone."""
+        worker.is_cut_off = False
+        machine, serving = worker.member.machine, {each.machine for each in placement.members}
+        if worker.member.id in self._awaited or (len(serving) == 1 and machine not in serving):
+            for each in placement.benched:
+                if each.machine == machine:
+                    self.blocklist.release(each.id, ticks)
+
     def drop_charges(self) -> None:
         self.has_bad_link = False
         self._accusations.clear()
 
-    def watch(self, run_state: RunState, ticks: int) -> None:
+    def watch(self, run_state: RunState, awaited: Iterable[Member], ticks: int) -> None:
+        self._awaited = {member.id for member in awaited}
         self.has_worked = run_state.complete
         age_ticks = self._backlog_age.watch(run_state, ticks)
         self.blocklist.backlog_age_ticks = self._fitness.terms.backlog_age_ticks = age_ticks
@@ -147,6 +162,8 @@ class Membership:
             self.timeout_factor.evicted(ticks)
             blamed = self._settle(disputes, here, pairs, ticks)
             silenced = blamed if self.has_worked and not self.has_bad_link else silenced
+            if not self.has_worked:  # Two workers that fail their tries would recall each other without end.
+                self._spare.clear()
         for name in self._serving:
             if name not in here and name not in self.departed:
                 self._evict(name, ticks, "it did not answer the scheduler")
@@ -192,7 +209,9 @@ class Membership:
         A condition that no remaining worker meets is ignored, so that some worker always serves. Leaving
         comes first, because a worker that still serves hands nothing over.
         """
-        benched = self.blocklist.avoided(ticks)
+        # One that is awaited gets its tries, since the cluster might go on without its opponent instead.
+        cut_off = {worker.member.id for worker in workers if worker.is_cut_off} - self._awaited
+        benched = self.blocklist.avoided(ticks) | cut_off
         workers = [worker for worker in workers if not worker.leaving] or workers
         fit = set(self._fitness.fit([worker.member.id for worker in workers], priorities, ticks))
         workers = [worker for worker in workers if worker.member.id in fit]
@@ -203,14 +222,19 @@ class Membership:
     ) -> set[str]:
         """Evicts those who are to blame, and returns them."""
         machines = {name: worker.member.machine for name, worker in here.items()}
-        blame = Blame(disputes, self._history, machines, set(self._serving), self._newcomers, pairs)
-        for name in filter(blame.clears, sorted(self.blocklist.avoided(ticks))):
-            self.blocklist.release(name, ticks)
+        contacts = [(name, peer) for name, report in self.reports().items() for peer in report.in_touch]
+        serving = set(self._serving)
+        blame = Blame(disputes, self._history, machines, serving, self._newcomers, pairs, contacts)
+        if blame.culprit not in self._newcomers:  # Nobody can have been benched in a newcomer's place.
+            for name in filter(blame.clears, sorted(self.blocklist.avoided(ticks))):
+                self.blocklist.release(name, ticks)
         others = name_workers([here[other].member for other in blame.against])
         self._evict(blame.culprit, ticks, f"it lost touch with {others}")
         for name in sorted(accomplices := blame.accomplices() - self.blocklist.avoided(ticks)):
             self._evict(name, ticks, "its machine lost touch with others")
-        return {blame.culprit, *accomplices}
+        for name in sorted(outsiders := blame.outsiders() - self.blocklist.avoided(ticks)):
+            self._evict(name, ticks, "it lost touch with the workers that go on")
+        return {blame.culprit, *accomplices, *outsiders}
 
     def _evict(self, name: str, ticks: int, reason: str) -> None:
         self.blocklist.bench(name, ticks)

@@ -47,6 +47,7 @@ class Sealing:
     def hear(self, worker: Worker, report: Report) -> None:
         placement = self._placements.setdefault(report.placement.version, report.placement)
         worker.report, self._reported_at = replace(report, placement=placement), self._machine.ticks
+        worker.is_cut_off = report.is_cut_off
         self._membership.accuse(worker.member.id, report.suspects)
 
     def inherit(self, placement: Placement) -> None:

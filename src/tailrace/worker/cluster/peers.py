@@ -13,6 +13,8 @@ from tailrace.protocol.wire.messages import Beat, Channel, Hello
 from tailrace.worker.view import View
 
 BULK_BYTES = 256 << 10
+WITNESSES = 4
+"""A report names at most this many peers that are heard, so that it does not grow with the workers."""
 
 
 def channel_for(payload: Payload) -> Channel:
@@ -34,6 +36,8 @@ class Peers:
 
         A lost SYN may be all that is wrong, so they may stay silent for `TIMEOUTS.uneasy` longer.
         """
+        self._met: set[str] = set()
+        """The members that have been heard in this epoch."""
         self._broken: set[int] = set()
         self._early: dict[Link, tuple[int, list[tuple[Message, Payload]]]] = {}
 
@@ -42,6 +46,7 @@ class Peers:
             self._machine.hangup(link)
         self._view = None
         self.workers, self._links, self._silent, self._broken = {}, {}, {}, set()
+        self._met = set()
 
     def install(self, view: View, before: View) -> None:
         self._view = view
@@ -103,6 +108,10 @@ class Peers:
         for name in map(self._name, set(self.workers.values())):
             self._unheard[name] = 0 if name in alive else self._unheard.get(name, 0) + 1
         self._dialling -= alive
+        self._met |= alive
+        for worker in sorted(set(self.workers.values())):
+            if self._unheard[self._name(worker)] == TIMEOUTS.witness and self._serves(worker):
+                self._call_witness(worker)
         if ticks % TIMEOUTS.beat == 0:
             recent = [link for link, (at, _) in self._early.items() if ticks - at < TIMEOUTS.install]
             for link in (*self.workers, *recent):
@@ -124,6 +133,25 @@ class Peers:
     def hears_any(self, names: list[str]) -> bool:
         """Whether one of these members is still heard on some link."""
         return any(self._unheard.get(name, 0) < TIMEOUTS.uneasy for name in names)
+
+    def in_touch(self) -> list[str]:
+        """Returns some of the serving workers that it hears: those that follow it in the placement."""
+        names = map(self._name, self._following())
+        return [name for name in names if name in self._met and self.hears_any([name])][:WITNESSES]
+
+    def _call_witness(self, silent: int) -> None:
+        """Dials a third worker, best on a third machine, to show which of the two is cut off."""
+        assert self._view
+        workers = self._view.workers
+        involved = {workers[self._view.me].machine, workers[silent].machine}
+        if others := [worker for worker in self._following() if worker != silent]:
+            self.link(min(others, key=lambda worker: workers[worker].machine in involved))
+
+    def _following(self) -> list[int]:
+        """The other serving workers, from the next one on. There are none unless this one serves."""
+        if (view := self._view) is None or not view.serving:
+            return []
+        return [*range(view.me + 1, len(view.placement.members)), *range(view.me)]
 
     def _grace_ticks(self, name: str) -> int:
         return TIMEOUTS.uneasy if name in self._dialling else 0

@@ -1,8 +1,8 @@
-"""A benched worker watching for the end of the cut that it was benched for.
+"""A benched worker finding out whether it can reach those that serve.
 
-While one machine serves alone, both copies of everything lie there. So the workers of the other machines do
-not sit out their terms, if they find that the serving machine was out of reach and now answers. Where it
-answers from the start, the trouble is one that a probe does not show, and the term runs its course.
+Trying a worker costs two failovers if it cannot, so it stays on the bench for as long as its probes go
+unanswered. Where the first probe is answered, the trouble is over or is one that a probe does not show, and
+the term runs its course.
 """
 
 from tailrace.protocol.state_machine import Link, Machine
@@ -13,42 +13,49 @@ from tailrace.worker.view import View
 
 class Reconnection:
     def __init__(self, machine: Machine) -> None:
-        self.link: Link | None = None
+        self.links: set[Link] = set()
+        """The probes that are under way. An old one stays beside the next, in case the path is slow."""
         self.has_healed = False
         self._machine = machine
         self._address = ""
         """The serving worker that is being probed, if one is."""
+        self._suspects: list[str] = []
+        """The members that this worker had lost touch with when it last served."""
         self._dialled_at = 0
         self._was_cut = False
 
+    @property
+    def is_cut_off(self) -> bool:
+        return self._was_cut and not self.has_healed
+
+    def seal(self, suspects: list[str]) -> None:
+        self._suspects = self._suspects or suspects
+
     def install(self, view: View) -> None:
         self._hang_up()
-        members = view.placement.members
-        machines = {each.machine for each in members}
-        is_needed = len(machines) == 1 and view.workers[view.me].machine not in machines
-        self._address = members[view.me % len(members)].address if is_needed else ""
-        self.has_healed, self._was_cut = False, self._was_cut and is_needed
+        members, machine = view.placement.members, view.workers[view.me].machine
+        lost = [each for each in members if each.id in self._suspects]
+        others = lost or [each for each in members if each.machine != machine] or members
+        self._address = "" if view.serving else others[view.me % len(others)].address
+        if view.serving:
+            self._was_cut, self.has_healed, self._suspects = False, False, []
         self._probe()
 
     def watch(self) -> None:
         if self._address and self._machine.ticks - self._dialled_at >= TIMEOUTS.report:
-            self._was_cut = True
-            self._hang_up()
+            self._was_cut, self.has_healed = True, False
             self._probe()
 
     def answered(self) -> None:
         self._hang_up()
         self.has_healed, self._address = self._was_cut, ""
 
-    def closed(self) -> None:
-        self.link = None
-
     def _probe(self) -> None:
         if self._address:
-            self.link, self._dialled_at = self._machine.dial(self._address), self._machine.ticks
-            self._machine.send(self.link, m.Probe())
+            link, self._dialled_at = self._machine.dial(self._address), self._machine.ticks
+            self.links.add(link)
+            self._machine.send(link, m.Probe())
 
     def _hang_up(self) -> None:
-        if self.link is not None:
-            self._machine.hangup(self.link)
-            self.link = None
+        while self.links:
+            self._machine.hangup(self.links.pop())
