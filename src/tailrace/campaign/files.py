@@ -17,6 +17,7 @@ from pathlib import Path
 from typing import Any
 
 import numpy as np
+from msgspec import DecodeError
 
 import tailrace
 from tailrace import storage
@@ -81,6 +82,15 @@ def _folders(directory: Path) -> set[str]:
 def size_of(folder: Path) -> int:
     """It is 0 for a folder that is gone."""
     return sum(file.stat().st_size for file in folder.iterdir()) if storage.exists(folder) else 0
+
+
+def is_whole(folder: Path) -> bool:
+    """Whether a state's folder still has all of its files."""
+    try:
+        names = set(read_parts(folder).files.values())
+    except (FileNotFoundError, DecodeError):
+        return False
+    return all(storage.exists(folder / name) for name in names)
 
 
 def copy_state(source: Path, folder: Path) -> None:

@@ -74,14 +74,16 @@ def submit_and_keep(client: Client, wanted: Submission, keep: Keep) -> None:
     was_killed = _has_lost_recorder(keep.directory)
     with Recorder(keep.directory) as recorder:
         storage.despite_disk_faults(lambda: saving.take_directory(states).release(), f"{states} is not ready")
-        recorder.note_runs(files.await_history(states).segments)
+        recorder.note_runs(segments := files.await_history(states).segments)
         before = recorder.manifest
         earlier = _jobs_of_recording(client, before, states)
         for job in list(earlier):
             campaign = job.campaign()
-            if _has_gone_on_elsewhere(campaign, states, before):
+            was_restored = campaign.saved == str(states) and campaign.is_older_copy([s.run for s in segments])
+            if was_restored or _has_gone_on_elsewhere(campaign, states, before):
                 earlier.remove(job)
-                if campaign.is_active and job.name == wanted.name and _is_idle_and_noted(client, campaign):
+                is_idle = campaign.is_active and _state(client, campaign.name) == "waiting"
+                if is_idle and job.name == wanted.name and (was_restored or _is_noted(campaign)):
                     wanted = wanted._replace(replace=True)
         active = next((job for job in earlier if job.campaign().is_active), None)
         if active and active.name != wanted.name:
@@ -191,11 +193,10 @@ def _has_gone_on_elsewhere(campaign: Campaign, states: Path, contents: Contents)
     return not (campaign.saved in ("", str(states)) or was_renamed or has_runs)
 
 
-def _is_idle_and_noted(client: Client, campaign: Campaign) -> bool:
-    """Whether the job is between two runs, and its own directory has them all or is gone."""
+def _is_noted(campaign: Campaign) -> bool:
+    """Whether the job's own directory has all its runs, or is gone."""
     noted = {each.run for each in files.await_history(Path(campaign.saved)).segments}
-    is_noted = not noted or noted.issuperset(each.run for each in campaign.attempts)
-    return _state(client, campaign.name) == "waiting" and is_noted
+    return not noted or noted.issuperset(each.run for each in campaign.attempts)
 
 
 def _goes_on_with(job: RecipeJob, wanted: Submission, contents: Contents, digest: str) -> bool:

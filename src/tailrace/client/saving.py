@@ -59,8 +59,9 @@ async def save(
         deadline, misses = None, Counter[tuple[int, int]]()
         while True:
             try:
-                await _try_to_save(directory, campaign, path, keep_bytes, lock, misses)
-                await directory.ask(Pin(campaign, str(path), keeps), Pinned, patience_s=directory.timeout_s)
+                run = await _try_to_save(directory, campaign, path, keep_bytes, lock, misses)
+                done = Pin(campaign, str(path), keeps, run)
+                await directory.ask(done, Pinned, patience_s=directory.timeout_s)
                 return
             except _DisturbedError as error:
                 deadline = deadline or time.monotonic() + directory.timeout_s
@@ -80,8 +81,11 @@ async def _try_to_save(
     keep_bytes: int | None,
     lock: WriterLock,
     misses: Counter[tuple[int, int]],
-) -> None:
-    """Makes one attempt at a save. `misses` counts how often each state was not with its holders."""
+) -> str:
+    """Makes one attempt at a save, and returns the latest run that the directory then lists.
+
+    `misses` counts how often each state was not with its holders.
+    """
     before = files.read_history(path)
     await directory.describe()
     source = next((each.saved for each in directory.placement.campaigns if each.id == campaign), "")
@@ -107,6 +111,7 @@ async def _try_to_save(
     if not lock.is_held():
         raise ClusterError(f"it was held up for so long that it is no longer the writer of {path}")
     await asyncio.to_thread(files.write_history, lock, History(everything.segments, kept))
+    return segments[-1].run if segments else ""
 
 
 async def _with_folders(
@@ -118,8 +123,12 @@ async def _with_folders(
     merged = {(s.id, s.run, s.step, s.is_checkpoint): s for s in (*own.snapshots, *others)}
     states = sorted(merged.values(), key=lambda each: (order.get(each.run, -1), each.state_version))
     folders = {each.id: each.folder for each in own.snapshots}
-    sizes = {each.id: each.size_bytes for each in own.snapshots if each.size_bytes}
-    new = {each.id: each for each in states if each.id not in folders}
+    held = {each.id: each for each in others if each.held}
+    for key in held.keys() & folders.keys():
+        if not await asyncio.to_thread(files.is_whole, Path(folders[key])):
+            del folders[key]  # It is written again.
+    sizes = {each.id: each.size_bytes for each in own.snapshots if each.size_bytes and each.id in folders}
+    new = {each.id: held.get(each.id, each) for each in states if each.id not in folders}
     folders |= {
         key: str(path / f"step-{each.state_version}-{secrets.token_hex(6)}") for key, each in new.items()
     }

@@ -189,6 +189,21 @@ def test_a_backup_leaves_out_a_lost_folder_and_does_not_take_the_directorys_plac
     assert values(tmp_path / "kept") == sums(4)
 
 
+@pytest.mark.parametrize("purged", ["step-*", "*/parts.json", "*/*.npz"])
+def test_a_save_writes_a_state_again_whose_files_have_gone(cluster, client, keeping, tmp_path, purged):
+    with keeping() as command:
+        simulate(cluster.address, range(4))
+        assert command.wait() == 0
+    for path in list((states := tmp_path / "kept/states").glob(purged)):
+        path.rename(tmp_path / f"purged-{path.parent.name}-{path.name}")
+    client.job("edge").save(states)
+    client.job("edge").cancel()
+    with keeping() as command:
+        simulate(cluster.address, range(4, 5))
+        assert command.wait() == 0
+    assert values(tmp_path / "kept") == sums(5)
+
+
 def test_a_recorder_that_is_killed_while_its_recipe_starts_can_be_run_again(
     cluster, client, keeping, tmp_path
 ):
@@ -371,6 +386,23 @@ def test_a_directory_and_its_copy_stay_two_campaigns_on_one_cluster(cluster, kee
     link("kept", range(4, 6))
     assert values(tmp_path / "kept") == sums(6)
     assert values(tmp_path / moved_to)[3] == sums(4)[3] + 2000
+
+
+@pytest.mark.parametrize("option", ["--priority=0", "--replace"])
+def test_a_copy_that_takes_the_directorys_place_undoes_a_rollback(cluster, keeping, tmp_path, option):
+    def link(steps, *options, base=0):
+        with keeping(*options) as command:
+            simulate(cluster.address, steps, base=base)
+            assert command.wait() == 0
+
+    link(range(4))
+    shutil.copytree(kept := tmp_path / "kept", tmp_path / "backup")
+    link(range(2, 4), base=1000)
+    shutil.rmtree(kept)
+    (tmp_path / "backup").rename(kept)
+    link(range(4, 6), option)
+    link(range(6, 7))
+    assert values(kept) == sums(7)
 
 
 def test_a_checkpoint_is_not_called_saved_if_a_state_had_gone_by_then(cluster, client, keeping, tmp_path):

@@ -1,5 +1,6 @@
 """Who does what during one epoch. Every worker holds a copy, so the scheduler can get it back."""
 
+from collections.abc import Collection
 from typing import Literal, NamedTuple
 
 from msgspec import Struct
@@ -294,6 +295,8 @@ class Campaign(Struct, frozen=True):
     """Its replacement has yet to start. If that is refused, this recipe is active again."""
     recorded: list[int] = []
     """The recipes whose results wait for its recorder: itself, and those that it has replaced."""
+    saved_run: str = ""
+    """The latest run that has been saved in `saved`."""
 
     @property
     def document(self) -> str:
@@ -303,6 +306,10 @@ class Campaign(Struct, frozen=True):
     def is_active(self) -> bool:
         """Whether it still serves new runs."""
         return self.state == "active"
+
+    def is_older_copy(self, runs: Collection[str]) -> bool:
+        """Whether its directory, which now lists these runs, has been exchanged for one that lacks some."""
+        return bool(self.saved_run and runs) and self.saved_run not in runs
 
     def awaits(self, run: str) -> bool:
         """Whether it has yet to be compiled for the run."""

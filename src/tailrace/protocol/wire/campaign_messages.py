@@ -38,6 +38,8 @@ class Pin(Message):
     """If set, nothing is pinned: a save has ended, and later runs can find states in this directory."""
     keeps: bool = False
     """That directory is a recorder's, so a save to any other is only a backup."""
+    run: str = ""
+    """The latest run that it lists."""
 
 
 class Pinned(Message):

@@ -55,10 +55,10 @@ def _carries_on(old: Campaign, request: Propose, is_mid_run: bool) -> bool:
     """Whether a replacement belongs to the campaign of the recipe that it replaces, and so gets its history.
 
     It does not if it names the directory of another campaign, or leaves a recorder's for an empty one between
-    two runs, which is how a user starts over.
+    two runs, which is how a user starts over. Nor does it if an older copy has taken the directory's place.
     """
     if request.resume in ("", old.saved):
-        return True
+        return not old.is_older_copy(request.resumed_runs)
     if not request.resumed_runs:
         return is_mid_run or not old.is_kept
     return (latest := request.resumed_runs[-1]) in [segment.run for segment in old.history.segments[-1:]] or (
@@ -114,8 +114,9 @@ class Campaigns:
             saved = new.saved or old.saved
             is_kept = old.is_kept and saved == old.saved
             new = replace(new, history=old.history, saved=saved, cluster=old.cluster, is_kept=is_kept)
-            if old.recorded and saved == old.saved:
-                new = replace(new, recorded=[*old.recorded, new.id][-RETAINED_CAMPAIGNS:])
+            if saved == old.saved:
+                recorded = [*old.recorded, new.id][-RETAINED_CAMPAIGNS:] if old.recorded else []
+                new = replace(new, recorded=recorded, saved_run=old.saved_run)
         if old:
             self._table.retire_campaign(old.name, "replaced")
         self._table.put_campaign(new)
@@ -203,7 +204,8 @@ class Campaigns:
             return Pinned(History(), "it was cancelled or replaced, which lets go of its states")
         if request.saved:
             if request.keeps or not campaign.is_kept:
-                self._table.put_campaign(replace(campaign, saved=request.saved, is_kept=request.keeps))
+                saved = replace(campaign, saved=request.saved, is_kept=request.keeps, saved_run=request.run)
+                self._table.put_campaign(saved)
             return Pinned(History())
         self._pin_states(campaign, ticks)
         return Pinned(self._with_live_states(campaign, self._registry.admission.run_state.schedule.reached))
