@@ -62,9 +62,14 @@ withdraw_next_link() {
         awk -v chain="$TAILRACE_CHAIN" -v job="$SLURM_JOB_ID" \
             '$3 == chain && $2 ~ "^afterany:" job "([^0-9]|$)" { print $1 }' | xargs -r scancel
 }
+# The queue forgets an ended job after some minutes. The site's accounting, if it has any, does not.
+was_cancelled() {
+    squeue --noheader --me --states=CANCELLED --format=%A | grep -xF "$1" >/dev/null ||
+        [[ $(sacct --noheader --allocations --parsable2 --jobs="$1" --format=State 2>/dev/null) == CANCELLED* ]]
+}
 if [[ ${TAILRACE_CHAIN:-} ]]; then
     # A link that is cancelled while it is suspended, or back in the queue, cannot withdraw the next.
-    if squeue --noheader --me --states=CANCELLED --format=%A | grep -xF "${TAILRACE_AFTER:-none}" >/dev/null; then
+    if [[ ${TAILRACE_AFTER:-} ]] && was_cancelled "$TAILRACE_AFTER"; then
         say "job $TAILRACE_AFTER was cancelled, so the chain ends"
         exit 0
     fi
@@ -108,14 +113,16 @@ settle_next_link() {
 export warned=$PWD/tailrace-$SLURM_JOB_ID.warned
 export recorded=$PWD/tailrace-$SLURM_JOB_ID.recorded # Only this shows a good end: srun gives 0 for a lost node too.
 contact=$PWD/tailrace-$SLURM_JOB_ID.json
-rm -f "$contact" "$warned" "$recorded" # A job that was requeued may have left them.
+stopping=$PWD/tailrace-$SLURM_JOB_ID.stopping
+rm -f "$contact" "$warned" "$recorded" "$stopping" # A job that was requeued may have left them.
 
 # The steps are stopped through Slurm, because srun answers a SIGTERM by killing its tasks outright. The script
 # stays until they have ended, which at the time limit leaves the ranks time for a last checkpoint.
 stop_steps() {
+    : >"$stopping" || true
     until scancel --signal=TERM "$SLURM_JOB_ID" 2>/dev/null || [[ $(about_job %T) != RUNNING ]]; do sleep 2; done
     until wait; do :; done
-    rm -f "$contact" "$PWD/.${contact##*/}".* "$warned" "$recorded"
+    rm -f "$contact" "$PWD/.${contact##*/}".* "$warned" "$recorded" "$stopping"
 }
 trap 'trap "" TERM; settle_next_link; stop_steps' EXIT
 trap 'trap "" TERM; if [[ -z $has_finished && $(about_job %r) == TimeLimit ]]; then goes_on=1; fi; exit 143' TERM
@@ -123,8 +130,8 @@ trap 'scancel --signal=USR1 "$SLURM_JOB_ID"' USR1 # A warning that came to this 
 if ((LINKS > 1)); then queue_next_link || true; fi
 
 # Runs a command on an analysis node. If that node is lost, it runs the command again on the next, unless
-# it is the analyst's own script, which may not be safe to run twice. A recorder that is killed outright, as
-# for want of memory, starts again too, since the cluster keeps its results only for a while.
+# it is the analyst's own script, which may not be safe to run twice. One that dies while its node lives, as
+# for want of memory, may start again there.
 on_analysis_node() {
     local name=$1 node exit_code=1
     shift
@@ -134,14 +141,19 @@ on_analysis_node() {
         for _ in {1..10}; do
             step --mpi=none --job-name="$name" --nodelist="$node" --nodes=1 --ntasks=1 \
                 bash -c 'trap "" USR1 USR2; exec "$@"' "$name" "$@" && exit_code=0 || exit_code=$?
-            [[ $name == recorder && $exit_code == 137 ]] || break
+            must_start_again "$name" "$exit_code" || break
             if has_lost "$node" || [[ $(about_job %T) != RUNNING ]]; then break; fi
-            say "the recorder was killed, and starts again"
+            say "the $name was killed, and starts again"
         done
         if [[ $name == analyst || ($name == recorder && -e $recorded) ]] || ! has_lost "$node"; then break; fi
         say "node $node is lost, and the $name with it"
     done
     return "$exit_code"
+}
+
+# A recorder's own errors are final. So are a scheduler's, until it has written the contact file.
+must_start_again() {
+    [[ ! -e $stopping && ($1 == recorder && $2 == 137 || $1 == scheduler && $2 != 0 && -s $contact) ]]
 }
 
 # Whether Slurm says that the job runs on without this node. No answer is no evidence of that.

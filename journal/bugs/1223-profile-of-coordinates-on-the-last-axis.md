@@ -18,6 +18,11 @@ A function that begins with `np.asarray`, as SciPy's do, or that gets the coordi
 plain array, equal in every respect to one that the analyst means for the last axis. NumPy's rule, which the manual promises, puts that on the last axis.
 So no program can tell the two apart. The manual says how to name the axis again.
 
+## Second opinion
+
+The work on campaigns checked the argument, on paper, and it holds. Tailrace could see the call if the coordinates were no `ndarray`, since `np.asarray` would then ask for them. But a program that passes `r` to SciPy for one purpose,
+and multiplies by `np.hanning(n)` along the last axis for another, makes the same calls as the mistaken one. A refusal would break it.
+
 ## Test
 
 `test_a_profile_of_the_coordinates_lies_along_their_axis` in `tests/unit/graph/test_mistakes.py`. Its spline is expected to fail.

@@ -20,6 +20,10 @@ is orthogonal to them. To be within a few percent in both cases, the state must 
 span. That takes about n fields, whatever n is. With fewer, two beginnings have the same state, and the same later step needs different
 answers. So the method must either keep the whole run or publish an estimate with its error, as it does.
 
+## Second opinion
+
+The work on campaigns checked the argument, on paper, and it holds. It needs only that the state is smaller than the run, which the bound on the workers' memory demands. The value says what it is through `error`, and `dropped` shows that directions were left out.
+
 ## Test
 
 `test_error_shows_what_a_noisy_start_has_cost` in `tests/unit/analyses/test_analyses_pca.py`. `test_weak_modes_have_their_variances_after_a_noisy_start` is expected to fail.

@@ -32,6 +32,10 @@ A restart before the time 0 changes nothing, since the first step of a run can h
 hold two states. An analysis with nothing but averages still counts that failed step once the new clock is certain, as the manual
 says.
 
+## Second opinion
+
+The work on campaigns checked the argument, and it holds. The two simulations are both within the manual, and make the same calls. The step that went back is `failed`, and each later value is the true average over the times that were given, from the step that its `since` names.
+
 ## Test
 
 `test_a_new_clock_leaves_the_other_scans_their_steps_and_gives_them_no_failed_one` in `tests/unit/graph/test_graph_history.py`.

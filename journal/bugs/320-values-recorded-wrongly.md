@@ -18,6 +18,10 @@ A flag is still False at a step without a value, and `test_a_step_without_a_valu
 **Why that stays.** Programs use a recorded flag as a NumPy mask, as in `step[fired]` and `~fired.values`, and those must keep working. Only NumPy's `bool` is a mask, and it has two values for three cases.
 Each type with a third value gives wrong answers, or raises, at steps that are `ok`. The row's `status` tells the cases apart, and `to_pandas` has a true missing flag.
 
+## Second opinion
+
+The work on campaigns checked the argument, and it holds. No `ok` row is wrong: each flag that stands for no value is in a row whose `status` says so. A masked flag in an `ok` row is stored as a float, with NaN.
+
 ## Test
 
 `test_an_odd_value_is_read_back_as_it_was_and_costs_no_other` and the tests after it in `tests/unit/campaign/test_recording.py`.

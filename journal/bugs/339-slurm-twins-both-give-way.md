@@ -21,7 +21,7 @@ A requeued job withdraws any that it has left behind, before it looks for a twin
 
 `test_of_two_jobs_that_start_together_one_carries_the_campaign_on` in `tests/cluster/cli/test_slurm.py`.
 
-`test_a_chain_goes_on_after_its_recorder_and_then_its_script_have_been_killed` is next to it. The other tests there now expect the pending link, and the withdrawn ones, in the queue.
+`test_a_chain_goes_on_after_its_recorder_its_scheduler_and_then_its_script_have_been_killed` is next to it. The other tests there now expect the pending link, and the withdrawn ones, in the queue.
 
 ## Cost
 

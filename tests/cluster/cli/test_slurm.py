@@ -29,6 +29,11 @@ FORGETS = """#!/bin/sh
 case "$*" in *--states=CANCELLED*) exit 0 ;; esac
 exec {command} "$@"
 """
+REMEMBERS = """#!/bin/sh
+for each; do case $each in --jobs=*) jobs=$each ;; esac; done
+{command} --noheader --states=all "$jobs" --format=%T | sed 's/CANCELLED/& by 0/'
+"""
+"""Stands in for `sacct`, which needs a database."""
 FAILS_AT_FIRST = """#!/bin/sh
 seen=$(dirname "$0")/$(echo "$0 $*" | md5sum | cut -c -32)
 mkdir "$seen" 2>/dev/null && exit 1
@@ -151,13 +156,14 @@ def test_of_two_jobs_that_start_together_one_carries_the_campaign_on(slurm, fold
     assert sorted(slurm.jobs().values()) == ["FAILED", "PENDING", "RUNNING"]
 
 
-def test_a_chain_goes_on_after_its_recorder_and_then_its_script_have_been_killed(slurm, folder):
+def test_a_chain_goes_on_after_its_recorder_its_scheduler_and_then_its_script_have_been_killed(slurm, folder):
     first = start_chain(slurm, folder)
     wait_for_recorded_steps(folder)
     steps = slurm.run("squeue", "--noheader", "--steps", f"--jobs={first}", "--format=%j %i")
-    slurm.run("scancel", "--signal=KILL", dict(line.split() for line in steps.splitlines())["recorder"])
-    eventually(lambda: "recorder was killed" in (folder / f"slurm-{first}.out").read_text())
-    wait_for_recorded_steps(folder)
+    for name in "recorder", "scheduler":
+        slurm.run("scancel", "--signal=KILL", dict(line.split() for line in steps.splitlines())[name])
+        eventually(lambda name=name: f"{name} was killed" in (folder / f"slurm-{first}.out").read_text())
+        wait_for_recorded_steps(folder)
     slurm.run("scancel", "--batch", "--signal=KILL", first)
     eventually(lambda: slurm.jobs()[first] not in ("RUNNING", "COMPLETING"), "the job's end")
     wait_for_recorded_steps(folder)
@@ -173,8 +179,19 @@ def test_cancelling_a_suspended_link_ends_its_chain(slurm, folder):
     assert len(slurm.jobs()) == 2
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1403")
-def test_a_chain_ends_although_slurm_has_forgotten_its_cancelled_link(slurm, folder, tmp_path):
+@pytest.mark.parametrize(
+    "has_accounting",
+    [
+        True,
+        pytest.param(False, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1403")),
+    ],
+)
+def test_a_chain_ends_although_slurm_has_forgotten_its_cancelled_link(
+    slurm, folder, tmp_path, has_accounting
+):
+    if has_accounting:
+        (stand_in := tmp_path / "sacct").write_text(REMEMBERS.format(command=shutil.which("squeue")))
+        stand_in.chmod(0o755)
     (stand_in := tmp_path / "squeue").write_text(FORGETS.format(command=shutil.which("squeue")))
     stand_in.chmod(0o755)
     first = start_chain(slurm, folder, PATH=f"{tmp_path}:{BIN}:{os.environ['PATH']}")
