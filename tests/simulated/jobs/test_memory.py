@@ -18,6 +18,7 @@ from tests.simulated import users
 from tests.simulated.invariants import Invariants
 from tests.simulated.jobs.test_jobs import STUCK_S, statuses, sums_are_right, used
 from tests.simulated.jobs.test_neighbours import data_room
+from tests.simulated.scenario import MACHINE_BYTES
 from tests.simulated.story import SIZE, Story
 from tests.simulated.users import Simulation
 
@@ -340,6 +341,32 @@ def test_the_others_give_up_cover_to_go_on_beside_a_suspended_analysis_after_a_l
         assert not admission.run_state.is_covered
         story.world.hung.clear()
         assert story.world.run(10, lambda: admission.run_state.is_covered)
+
+
+def join_beside_a_backlog(workers, share):
+    """Returns the violations after a worker with this share of the others' memory has joined."""
+    with users.rows_by_rank(PIECE_BYTES // 8), data_room(120 * STEP_BYTES):
+        story = Story(workers, buffer_bytes=80 * PIECE_BYTES, waits=True)
+        invariants = Invariants(story.cluster, story.simulation, storm=False)
+        story.world.hung.add(100)
+        story.world.run(15)
+        story.cluster.add_worker(int(share * MACHINE_BYTES))
+        story.world.run(5)
+        story.world.kill(story.primary(0))
+        story.world.run(5)
+        story.world.hung.clear()
+        assert story.finish() == []
+    return invariants.violations
+
+
+@pytest.mark.parametrize("share", [0.24, 0.3])
+def test_a_smaller_worker_that_joins_takes_no_more_of_a_backlog_than_it_has_room_for(share):
+    assert join_beside_a_backlog(3, share) == []
+
+
+@pytest.mark.xfail(strict=True, reason="bug 1701")
+def test_a_smaller_worker_stays_within_its_limit_as_the_only_standby_for_a_backlog():
+    assert join_beside_a_backlog(1, 0.5) == []
 
 
 @pytest.fixture

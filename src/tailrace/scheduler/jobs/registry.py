@@ -387,11 +387,20 @@ class JobRegistry:
 
     def _arrange(self, before: Placement, members: Sequence[Member]) -> Placement:
         """Spreads the ranks and the standbys, with room also for the states that wait for a recipe's job."""
-        demand = self._demand() if self.run else None
-        if demand:
-            reserved = demand.reserved + self._waiting_state_bytes() / demand.run.size
-            demand = demand.with_reserved(reserved, demand.draining_bytes, demand.backlogs)
-        return assignment.arrange(before, members, demand, self._barred)
+        if self.run is None:
+            return assignment.arrange(before, members, None, self._barred)
+        demand = self._demand()
+        reserved = demand.reserved + self._waiting_state_bytes() / demand.run.size
+        demand = demand.with_reserved(reserved, demand.draining_bytes, demand.backlogs)
+        return assignment.arrange_for_backlog(before, members, demand, self._barred, self._backlog(demand))
+
+    def _backlog(self, demand: Demand) -> Bytes:
+        """By rank: one copy of the uncommitted steps. What earlier runs have left is spread evenly."""
+        run_state = self.admission.run_state
+        steps = {n: len(run_state.cursors[n].uncommitted()) for n in demand.pinned.keys() & run_state.cursors}
+        pinned = sum((count * demand.pinned[n] for n, count in steps.items()), np.zeros(demand.run.size))
+        own: Bytes = np.minimum(pinned, len(run_state.schedule.uncommitted) * demand.whole)
+        return own + sum(demand.draining_bytes.values()) / demand.run.size
 
     def _waiting_state_bytes(self) -> int:
         """One copy of the states of the recipes without a job in this run. Such a job counts its own."""

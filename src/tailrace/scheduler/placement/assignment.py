@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from tailrace.protocol.control.placement import Member, Placement
 from tailrace.scheduler.placement import memory_plan
-from tailrace.scheduler.placement.demand import Demand
+from tailrace.scheduler.placement.demand import Bytes, Demand
 
 MACHINE_SHARE = 0.8
 LEAST_SHARE = 0.5
@@ -61,6 +61,34 @@ def arrange(
     steps of an earlier run keep the copies from moving there, but do not drive them away again.
     """
     weights = memory_plan.memory_weights(members, demand) if demand else [1.0] * len(members)
+    return _arrange_by(weights, before, members, demand, barred)
+
+
+def arrange_for_backlog(
+    before: Placement, members: Sequence[Member], demand: Demand, barred: Mapping[str, Set[int]], held: Bytes
+) -> Placement:
+    """Like `arrange`, but gives less to the workers that have no room for their share of the backlog.
+
+    `held` is that backlog by rank. It was let in by other workers, which may have had more memory. No second
+    copy is given up for this, or moved to its first copy's machine.
+    """
+    usual, loaded = arrange(before, members, demand, barred), demand.with_reserved(demand.reserved + held)
+    if not held.any() or memory_plan.holds_earlier_steps(usual, loaded):
+        return usual
+    relieved = _arrange_by(memory_plan.memory_weights(members, loaded), before, members, demand, barred)
+    is_as_safe = keeps_copies_together(relieved) <= keeps_copies_together(usual) and all(
+        worker != standby for worker, standby in enumerate(relieved.standbys)
+    )
+    return relieved if is_as_safe and memory_plan.holds_earlier_steps(relieved, loaded) else usual
+
+
+def _arrange_by(
+    weights: list[float],
+    before: Placement,
+    members: Sequence[Member],
+    demand: Demand | None,
+    barred: Mapping[str, Set[int]],
+) -> Placement:
     roomiest = sorted(range(len(members)), key=lambda worker: -weights[worker])
     able = {w for w in roomiest if weights[w] >= 1} | {
         w for w in roomiest[:2] if weights[w] >= memory_plan.STANDBY_WEIGHT

@@ -300,6 +300,14 @@ def present_loads(placement: Placement, demand: Demand) -> PresentLoads:
     )
 
 
+def holds_earlier_steps(placement: Placement, demand: Demand) -> bool:
+    """Whether each worker has room for its states, and for both copies of the lags and the reserved bytes."""
+    loads = _Loads(placement, demand, with_cover=False)
+    state, tasks = loads.fixed()
+    fits = state + loads.of_ranks(demand.lagged(), copies=2) <= loads.data_beside(tasks)
+    return bool(fits[loads.working].all())
+
+
 def plan(placement: Placement, demand: Demand) -> Budget:
     """Works out how many steps fit in the workers' memory and the ranks' buffers.
 
