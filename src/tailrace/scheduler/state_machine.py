@@ -306,12 +306,17 @@ class Scheduler(Machine):
             self.phase.regroup_at = self.ticks + TIMEOUTS.regroup
 
     def _handle_unfit(self, worker: Worker, pipeline: int, error: str) -> None:
+        """Refuses a new job. A recipe that has run does without this worker, while another may load it."""
+        registry, membership = self.registry, self.membership
+        others = (membership.find(each.id) for each in self.placement.members if each.id != worker.member.id)
+        is_last = all(pipeline in membership.errors([each]) for each in others if each)
         for job in self.placement.running():
-            if job.id in self.registry.jobs and any(each.id == pipeline for each in job.pipelines):
-                if self._request_handler.is_pending(job.id) and not self.registry.has_started(job):
+            if job.id in registry.jobs and any(each.id == pipeline for each in job.pipelines):
+                is_new = self._request_handler.is_pending(job.id) and not registry.has_started(job)
+                if is_new and (is_last or not registry.has_predecessor(job.id, job.campaign)):
                     self._request_handler.refuse(job, error)
                 else:
-                    self.membership.disqualify(worker, pipeline, error)
+                    membership.disqualify(worker, pipeline, error)
 
     def _give_up(self, name: str | None) -> str:
         if name is None:

@@ -96,6 +96,59 @@ def test_an_analysis_that_hangs_before_its_checkpoint_delays_neither_the_next_ru
     assert cursors[job.by_name()["total"].id].watermark.state_version >= second.position - 2
 
 
+class Lacking:
+    """Stands in for `World.unfit`: these workers can load no pipeline."""
+
+    def __init__(self, workers):
+        self.names = {node.name for node in workers}
+
+    def __contains__(self, worker_and_pipeline):
+        return worker_and_pipeline[0] in self.names
+
+
+def after_a_first_run(seed):
+    campaign = Campaign(seed)
+    world, campaign.world.task_s = campaign.world, 0.001
+    campaign.propose()
+    first = Run(world, "first", 0, 1.0)
+    assert world.run(20, first.is_admitted)
+    first.put()
+    world.run(3.5)
+    first.end(killed=False)
+    world.run(5)
+    return campaign
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_a_recipe_serves_the_next_run_beside_joiners_that_cannot_load_it(seed):
+    campaign = after_a_first_run(seed)
+    world, cluster = campaign.world, campaign.cluster
+    for _ in range(4):
+        cluster.add_worker()
+    world.unfit = Lacking(cluster.workers[-4:])
+    world.run(5)
+    second = Run(world, "second", 4, 1.0)
+    assert world.run(30, second.is_admitted)
+    second.put()
+    world.run(20)
+    second.end(killed=False)
+    world.run(10)
+    (recipe,) = campaign.placement.campaigns
+    assert [(each.error, each.compiler) for each in recipe.attempts] == [
+        ("", recipe.attempts[0].compiler)
+    ] * 2
+    assert max(chunked_values(campaign)) >= second.position - 2
+
+
+def test_a_recipe_that_no_worker_can_load_any_more_is_refused_for_the_run():
+    campaign = after_a_first_run(0)
+    campaign.world.unfit = Lacking(campaign.cluster.workers)
+    Run(campaign.world, "second", 4, 1.0)
+    campaign.world.run(15)
+    assert "'halden' is missing" in campaign.placement.campaigns[0].attempts[-1].error
+    assert not campaign.placement.benched
+
+
 def chunked_values(campaign):
     """By step, the last `ok` result in any run."""
     readers = [

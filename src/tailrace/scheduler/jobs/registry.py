@@ -85,6 +85,11 @@ class JobRegistry:
     def has_started(self, job: JobEntry) -> bool:
         return job.pipelines[0].id in self.admission.run_state.cursors
 
+    def has_predecessor(self, job_id: int, campaign: int) -> bool:
+        """Whether the job's recipe, if it has one, has had another job that was not refused."""
+        attempts = self.table.campaigns[campaign].attempts if campaign else ()
+        return any(attempt.job != job_id and not attempt.error for attempt in attempts)
+
     def awaits_upload(self, job_id: int) -> bool:
         spec = self._specs.get(job_id)
         uploads = spec is not None and any(analysis.manifest for analysis in spec.analyses)
@@ -172,8 +177,7 @@ class JobRegistry:
             return self._plan_from(priority, claims, placement, emptied)
 
         # A recipe that has had a job was admitted then, so it too goes on after the loss of a worker.
-        has_run = campaign and any(not attempt.error for attempt in self.table.campaigns[campaign].attempts)
-        if plan.shortfall and not (has_run and plan.fits):
+        if plan.shortfall and not (plan.fits and self.has_predecessor(request.job, campaign)):
             # Lower priorities make do with what is left, as long as what they hold for good leaves it a step.
             gets_steps = (is_light and plan.fits_ranks) or (plan.fits and plan.is_covered)
             has_lower = any(job.priority < request.priority for job in self._own())

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from tailrace.protocol.control import memory
 from tailrace.protocol.control.jobs import FOREVER
-from tailrace.protocol.control.placement import RESUMED, JobEntry
+from tailrace.protocol.control.placement import RESUMED, Campaign, JobEntry
 from tailrace.protocol.state.snapshots import Snapshot
 from tailrace.protocol.state_machine import Link, Machine, Message, Payload
 from tailrace.protocol.timeouts import TIMEOUTS
@@ -262,8 +262,12 @@ class HelperManager:
             return
         for campaign in (each for each in placement.campaigns if each.awaits(placement.run)):
             limits = [member.memory_limit_bytes or 0 for member in placement.members]
-            roomy = [worker for worker, limit in enumerate(limits) if 2 * limit >= max(limits)]
-            if roomy[campaign.id % len(roomy)] == self._view.me:
+            roomy = [
+                each.id
+                for each, limit in zip(placement.members, limits, strict=True)
+                if 2 * limit >= max(limits)
+            ]
+            if self._view.serving and _compiler(campaign, roomy) == placement.members[self._view.me].id:
                 room_bytes = int(CHECKPOINT_SHARE * sum(memory.divide(limit).data_bytes for limit in limits))
                 details = (campaign.name, placement.run, campaign.deadline_s, campaign.saved, room_bytes)
                 jobs = [job for job in placement.jobs if job.name == campaign.name and job.holds_states]
@@ -313,6 +317,18 @@ class HelperManager:
         self._replicas.add(
             m.StateCopy(m.Key(m.Kind.STATE, RESUMED, partition, pipeline)), state, shared=False
         )
+
+
+def _compiler(campaign: Campaign, workers: list[str]) -> str:
+    """Recipes are spread over the workers, but each then stays with one that has shown that it can load it.
+
+    Without that one, the longest-serving worker that has not failed is the likeliest to have its modules.
+    """
+    if not campaign.attempts:
+        return workers[campaign.id % len(workers)]
+    able = {each.compiler for each in campaign.attempts if not each.error or each.refused_at_bytes}
+    tried = {each.compiler for each in campaign.attempts}
+    return min(workers, key=lambda worker: (worker not in able, worker in tried))
 
 
 def _key(ask: cm.AskState) -> m.Key:
