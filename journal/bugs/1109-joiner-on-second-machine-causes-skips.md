@@ -1,6 +1,6 @@
 # 1109: A worker joins from a second machine, and a running job skips
 
-State: no fix possible. Harm: stops. Found by the tester of the workers' fixes. It is a cost of the fixes of [104](104-unequal-memory-one-machine.md) and [408](408-machine-loss-overfills.md), and 0.5.0 does not have it.
+State: open. Harm: stops. Found by the tester of the workers' fixes. It is a cost of the fixes of [104](104-unequal-memory-one-machine.md) and [408](408-machine-loss-overfills.md), and 0.5.0 does not have it.
 
 ## How it showed
 
@@ -12,9 +12,13 @@ All second copies go to the other machine as long as a single step fits there. T
 
 ## Fix
 
-None is possible. With workers on two machines, accepted steps must survive the loss of either. After the loss of the first, the joiner is the whole cluster.
-It must then hold the lag, which is 208 MB, and every step under way, in its 236 MB for input. That is 1.8 steps, however the copies are placed or encoded beforehand.
-So a wider window either loses accepted steps in one fault, or takes the joiner past its limit. Both are worse than skipping. 0.5.0 had the wider window because it did not survive that fault. The changelog has the upgrade step.
+None. The changelog has the upgrade step.
+
+This entry first said that no fix is possible. With workers on two machines, accepted steps must survive the loss of either, and after the loss of the first the joiner is the whole cluster.
+It must then hold the lag, which is 208 MB, and every step under way, in its 236 MB for input. That is 1.8 steps.
+
+A second look found a gap in that. The joiner must hold the lag and **one** step. The others under way are `pending`, so their ranks still have them, and could send them one at a time.
+They are all sent at once only because nothing can hold an admitted step back. The same gap is what remains of [1301](1301-uneven-backlog-overfills-a-worker.md).
 
 ## Test
 
@@ -23,3 +27,6 @@ So a wider window either loses accepted steps in one fault, or takes the joiner 
 ## What did not work
 
 Keeping both copies on the first machine while the second would narrow the window was not built. It would bring 104 back.
+
+Holding admitted steps back on the ranks was designed, and not built. It changes the path of every failover, and needs a second measure of room beside the one that admits second copies.
+It also has a price. An analysis that hangs would then hold four steps where it holds one, with no room for their second copies. Its equals would have no buffer left, and more steps would be open to [114](114-suspended-analysis-loses-steps.md).

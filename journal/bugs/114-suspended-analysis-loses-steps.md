@@ -37,7 +37,10 @@ If the primary dies meanwhile, the rank sends the steps to the next one. In 70 r
 On many workers the cover is small, so a next run that needs all of the memory leaves none. `close` still reports the steps as undelivered, so the case, which demands that none is, fails on that count.
 
 Plain copies cannot close that gap. `submit` accepts a job with room for one step and no more, and until a task has run for some periods nothing tells a slow one from a hung one. By then the window's steps are admitted.
-They can be neither dropped nor copied, and `close` must not wait for a hang. Parity across workers would fit in the cover, but was too large a change for this round.
+They can be neither dropped nor copied, and `close` must not wait for a hang. The table has two attempts with plain copies, and what they broke.
+
+Two forms are left. If the next run needs all the memory that the single copies leave, no scheme has room for redundancy: either that run skips for as long as the hang lasts, or a crash can lose the steps.
+Otherwise a fix exists: parity across the workers would fit in the cover. It was not built. It needs a new kind of item, regrouping in every epoch, and a rebuild that recovery waits for.
 
 ## Test
 
@@ -61,9 +64,9 @@ They stay out of the executors' share: see [1321](1321-backups-take-the-executor
 | Option | Outcome |
 |---|---|
 | Only remove the dropping | The next run's job starved in all four forms, because `close` had spent its room on second copies. |
-| A window so small that every step can be copied | Not built. At Halden's 6.5 GB, two copies of a step and its lag take four of 6.27 steps' room, and a successor takes two. That leaves a window of one step, so every failover would skip. |
+| A window so small that every step can be copied | Built, with every step copied at `close`, and dropped. The expected failure passed. But at Halden's ratio the window fell from four steps to two, so a task that was three periods late cost a step, which the manual's sizing rules out. The next run also starved in three of the four forms. Both need no fault. |
 | Accept the steps at `close`, with copies in the cover for a lost worker | Not built. The case would pass, but an accepted step must be copied again after a loss, which would overfill the others. A backup need not be. |
-| Keep the backups, and let the next run skip | Not built. Every hang would then stop the next run, to guard against a hang together with a crash. |
+| Give the copies at `close` all the room that there is, and let the next run skip | Built and dropped. The next run starved in all four forms, and the expected failure still failed, since the copies did not all fit. |
 | Mark backups as shared items | Not built. A new scheduler takes a shared piece as proof that a rank may have had it accepted, and would keep its room for good. |
 | Go by the placement's list of absent workers | That changes only with the epoch, so a job never ended after the worker had died. The run state now says it. |
 | Let `close` wait | Not built. It would hold the simulation for as long as the analysis hangs. |

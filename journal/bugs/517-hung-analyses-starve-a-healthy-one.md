@@ -21,6 +21,12 @@ It must then stay on two workers. So the healthy analysis needs room for 2(n - 1
 | Reserve that room at admission | Not built. The case's five jobs would need nine steps' room. Halden's main job has three analyses and a lag, and its 6.5 GB hold 6.27 steps. Jobs that run well today would be refused, for the sake of hangs that may never come. |
 | Drop a hung analysis' steps | Built for 0.5.0, and taken out again: [it lost data](../lean-budget.md#during-a-run). |
 
+A second look, as a sceptic, upheld this for the bug as a whole. Until a task ends, a hang and a long task look alike, and the long task's step is owed a result. Nothing may go to disk, and the ranks have only four buffers.
+So some number of hangs fills any memory that the manual allows. Even with one step for each hang, the test's four would need six steps' room, and it has 5.2.
+
+That number is not the largest possible, though. A hung analysis keeps a whole window, which may be three quarters of the free room, and not one step.
+Narrower windows would outlast more hangs, but would make healthy jobs skip after a short delay or a failover. That is far commoner than a second hang, so it was not built.
+
 So the steps stay, and the others skip with a reason. One hang is provided for at admission. An alert of a higher priority needs no room, and [now gets its steps](504-hung-low-job-stops-top-alert.md) however many hang.
 
 ## Test

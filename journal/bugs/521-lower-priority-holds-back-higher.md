@@ -23,6 +23,9 @@ State: partly fixed. Harm: promise. Known in 0.5.0, and shown by the record test
 **What remains.** A lower job keeps its state and its lags, so a higher job that needs their memory is refused, with the name of the job to cancel.
 On slow links a higher job that needs elements waits behind a lower one's tile that is already on its way. A long task takes up to twice its time.
 
+The refusal has no fix. The lower job's state and lags come from accepted steps, which no rank has any more, and its later results need them. Taking their memory would lose them, and the higher job cannot run without it.
+Nor has the long task. If it is an endless loop, it may cost the lower jobs no step, and if it is not, they may not hold it back. No program can tell which it is. The wait for a tile could be shortened by sending tiles in parts, which was not tried.
+
 ## Test
 
 `test_two_lower_priorities_on_slow_links_cost_the_summaries_no_step`, `tests/simulated/priorities.py`, and `test_the_core_goes_by_priority_and_then_by_cost`.

@@ -28,3 +28,5 @@ The higher jobs have fewer workers meanwhile, and may skip steps.
 Failing the lower job's steps instead was bug 901.
 
 Letting the unfit workers serve, while the lower job waits like a hung one, was not built. It would lose nothing, but one unfit joiner would then stop that job for good. Benching it leaves the higher jobs the workers that they had before.
+
+Unfit workers could still hold second copies, since a standby runs no executor. That would keep a lone fit worker from being `degraded`, but give the higher jobs no cores. It was not built.
