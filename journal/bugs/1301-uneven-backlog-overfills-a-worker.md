@@ -1,6 +1,6 @@
 # 1301: An earlier run's uneven backlog overfills a worker
 
-State: partly fixed. Harm: promise. Found in the simulator, by random stories that were written for [114](114-suspended-analysis-loses-steps.md). It was not shown on real processes.
+State: partly fixed. Harm: promise. Found in the simulator, by random stories that were written for [114](114-suspended-analysis-loses-steps.md). The overflow was not shown on real processes.
 
 ## How it showed
 
@@ -19,6 +19,7 @@ Both stories now pass.
 
 **What remains.** If the draining steps leave the next run's job too little room, it goes on without cover, and the status is `degraded`. A fault that then moves ranks can still overfill a store, by 3% to 25% in 3 of 200 further stories.
 The placement does not look where the draining steps lie, and steps that are promised cannot be taken back.
+On real processes, `python -m tests.promises.hanging DIRECTORY --carry --seed 5` shows the missing cover: its next run is `degraded` with all three workers, before and after a fault. It keeps the other promises.
 
 ## Test
 

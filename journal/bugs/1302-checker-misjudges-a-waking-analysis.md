@@ -1,6 +1,6 @@
 # 1302: The checker takes an analysis that has just woken for a suspended one
 
-State: open. Harm: promise. Found by the simulator's seeds 2040377 and 2040388, at the commit that fixed [1201](1201-unserved-run-hides-a-hang.md). It is a false alarm of the check.
+State: fixed. Harm: promise. Found by the simulator's seeds 2040377 and 2040388, at the commit that fixed [1201](1201-unserved-run-hides-a-hang.md). It is a false alarm of the check.
 
 ## How it showed
 
@@ -13,12 +13,22 @@ The checker sees only results. It finds `suspended` on both sides of step 189, a
 
 ## Fix
 
-None. No step was skipped for a suspended analysis.
+The simulator watches the scheduler, and notes the steps that are decided while an analysis is awake after a suspension (`Invariants.awake`). The judge lets that analysis be blamed for those steps, and for no others.
+
+A record of real processes cannot say when a step was decided, so it is judged as before. None has raised this alarm.
 
 ## Test
 
-None, since any change of the scheduler's timing moves such a seed.
+Both seeds are in `tests/simulated/jobs/test_crowds.py`, and `tests/unit/test_checker.py` shows that the excuse covers only its own step and analysis.
+
+With a planted scheduler that blames a suspended analysis, the old rule found 301 such skips in eight seeds. The new one finds 299, in the same eight. The other two are in seed 2040377, which had two false alarms.
+
+## Cost
+
+None.
 
 ## What did not work
 
 Excusing the last steps before an analysis wakes was not built. Offers reach up to 32 steps ahead, so the check would miss most short suspensions.
+
+Nor was asking for the blamed analysis' own reason. A step that nobody gets has one reason for all equals, whether that is right or stale.

@@ -12,7 +12,7 @@ The allowance was older than that measurement, and was never taken out.
 
 ## Fix
 
-The allowance and its option are gone. The chain's harness measures the wait for a core too. The stopwatch holds off the garbage collector, whose full pass over a test's objects is no cost of the bridge.
+The allowance and its option are gone. The chain's harness measures the wait for a core too.
 
 ## Test
 
@@ -24,4 +24,4 @@ A virtual machine whose host takes its core away for 0.2 s could now fail a test
 
 ## What did not work
 
-Nothing was tried in vain.
+The stopwatch first held off the garbage collector, which hid [1661](1661-full-collection-in-put.md). The tests now only freeze the objects that earlier tests left.

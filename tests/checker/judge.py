@@ -136,7 +136,7 @@ def judge(record: Record, models: Mapping[str, Model], excuses: Excuses | None =
             *_since(reading),
             *_inputs(reading, steps, model),
             *_values(reading, model, steps, levels, excuses),
-            *_blame(reading, record.readings),
+            *_blame(reading, record.readings, excuses.awake),
         ]
         for got in reading.results:
             about += _form(got, steps)
@@ -182,6 +182,8 @@ def _since(reading: Reading) -> Iterator[Violation]:
             gap, is_seen = next(gaps, reading.stop), False
         may_restart |= got.status == "lost"
         if got.status not in USED:
+            if got.since not in (None, since) and is_seen:
+                yield Violation("continuous", got.step, f"{got.status}, but since is {got.since}")
             continue
         if not is_seen:
             since = got.since
@@ -315,7 +317,7 @@ def _skip(got: Got, reading: Reading, steps: Steps, levels: Levels, may_hang: bo
         yield Violation("bounded", got.step, f"skipped at priority {reading.priority}, but {given}")
 
 
-def _blame(reading: Reading, readings: Sequence[Reading]) -> Iterator[Violation]:
+def _blame(reading: Reading, readings: Sequence[Reading], awake: dict[str, set[int]]) -> Iterator[Violation]:
     """A skip's reason must not name an analysis of a lower priority, or one that was suspended by then."""
     for got in (each for each in reading.results if each.status == "skipped"):
         if not (named := re.match(r"overload: analysis '(.*)' of job '(.*)' is behind", got.reason or "")):
@@ -324,7 +326,8 @@ def _blame(reading: Reading, readings: Sequence[Reading]) -> Iterator[Violation]
         blamed = blamed or [each for each in readings if each.analysis == named[1]]
         if blamed and all(each.priority < reading.priority for each in blamed):
             yield Violation("apart", got.step, f"skipped for a lower priority: {got.reason}")
-        if blamed and all(_is_suspended_around(each, got.step) for each in blamed):
+        is_awake = any(got.step in awake.get(each.analysis, ()) for each in blamed)
+        if blamed and not is_awake and all(_is_suspended_around(each, got.step) for each in blamed):
             yield Violation("apart", got.step, f"skipped for a suspended analysis: {got.reason}")
 
 

@@ -1,7 +1,6 @@
 """Plays ranks of the simulation, each with a bridge of its own, and logs what they are told."""
 
 import ctypes
-import gc
 import operator
 import resource
 import time
@@ -40,8 +39,6 @@ class Stopwatch:
     """
 
     def __enter__(self):
-        # A full collection of the test's own objects can take longer than a put may, so it waits.
-        gc.disable()
         self._before = time.perf_counter(), self._other_threads_cpu_s(), self._queued_s(), self._faults()
         self.started_at, self._began = time.time(), time.perf_counter()
         return self
@@ -49,7 +46,6 @@ class Stopwatch:
     def __exit__(self, *_) -> None:
         self.took_s = time.perf_counter() - self._began
         after = self._faults(), self._queued_s(), self._other_threads_cpu_s(), time.perf_counter()
-        gc.enable()
         self.fresh_pages, queued_s, rivals_s, outer_s = map(operator.sub, after, reversed(self._before))
         # The bridge's own threads may have had the core, and a wait may lie just outside the call.
         self.queued_s = max(0.0, queued_s - max(0.0, rivals_s) - (outer_s - self.took_s))

@@ -21,6 +21,7 @@ from tests.system import ROOT
 LIMIT_S = 900
 SOAK = "soak {out} --seed {seed} --allow-queueing"
 LIGHT = f"{SOAK} --ranks 6 --chunk-bytes 50000 --period 0.5"
+TIGHT = f"{SOAK} --seconds 240 --only total rate alert"
 MINUTES = f"{LIGHT} --seconds 1 --lasting 100 130 --faults"
 TAKEOVERS = "scheduler-machine-killed scheduler-machine-silent scheduler-supplanted"
 SLOW_CLOSE = (
@@ -31,8 +32,9 @@ CHECKS = {
     "soak": f"{SOAK} --seconds 240",
     "soak-gil": f"{SOAK} --seconds 240 --chunk-bytes 200000 --hold-gil --lend",
     "summaries": f"{SOAK} --seconds 240 --chunk-bytes 200000 --only alert --priorities -1 -2",
-    # This is within 1% of the least memory with which the job is accepted.
-    "tight-memory": f"{SOAK} --seconds 240 --only total rate alert --memory-limit 266000000",
+    # These are within 1% of the least memory with which the job is accepted.
+    "tight-memory": f"{TIGHT} --memory-limit 266000000",
+    "tight-memory-spread": f"{TIGHT} --memory-limit 248000000 --machines abcde",
     "lists": f"{SOAK} --seconds 1 --chunk-bytes 200000 --heavy 4 --only listed edge",
     "many-workers": f"{LIGHT} --seconds 1 --ranks 12 --period 1 --machines aabbccddeeffgghhij",
     "two-machines": f"{LIGHT} --seconds 300 --machines ab --lasting 2 30 --faults {TAKEOVERS} kill",
@@ -44,6 +46,7 @@ CHECKS = {
     "endings-lists": "endings {out} --seed {seed} --seconds 300 --only listed edge",
     "endings-slow-links": f"endings {{out}} --seed {{seed}} --seconds 300 {SLOW_CLOSE}",
     "hanging": "hanging {out} --seed {seed}",
+    "hanging-carried": "hanging {out} --seed {seed} --carry",
     "campaign": "campaign {out} --seed {seed} --seconds 400",
     "campaign-long-faults": "campaign {out} --seed {seed} --seconds 300 --runs 2 --lasting 15 40",
     "late-workers": "campaign {out} --seed {seed} --seconds 200 --late-workers",

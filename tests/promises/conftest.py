@@ -1,3 +1,4 @@
+import gc
 import subprocess
 from contextlib import ExitStack
 
@@ -8,6 +9,14 @@ from tests.promises.harness.company import Company
 from tests.promises.harness.network import Network
 from tests.promises.harness.run import Run
 from tests.system import lacking, need
+
+
+@pytest.fixture(autouse=True)
+def _without_earlier_tests_objects():
+    """The garbage collector runs in timed calls too. It walks this test's objects, and not the suite's."""
+    gc.freeze()
+    yield
+    gc.unfreeze()
 
 
 @pytest.fixture

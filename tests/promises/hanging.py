@@ -31,6 +31,8 @@ FIELD = Field(size=6, chunk_bytes=8_000_000, heavy=1)
 PERIOD_S = 0.5
 LIMITS_BYTES = (230_000_000, 280_000_000, 320_000_000)
 """By the manual's formula, these have room for three, four and five steps."""
+CARRYING_BYTES = 184_000_000
+"""What a carried lag adds to the least limit at which both jobs are accepted."""
 
 
 def goes_on(run: Company, label: str) -> None:
@@ -61,8 +63,9 @@ def is_suspended(run: Company) -> bool:
     return any(each.suspended for job in run.client.status().jobs for each in job.analyses)
 
 
-def tell(directory: Path, network: Network, chance: random.Random) -> None:
-    limit_bytes, does_hung_lag = chance.choice(LIMITS_BYTES), chance.random() < 0.5
+def tell(directory: Path, network: Network, chance: random.Random, carries: bool) -> None:
+    limit_bytes = chance.choice(LIMITS_BYTES) + carries * CARRYING_BYTES
+    does_hung_lag = chance.random() < 0.5 or carries
     print(f"{time.time():.3f} {directory.name}: {limit_bytes=}, {does_hung_lag=}")
     gate = directory / "gate"
     with (
@@ -70,8 +73,11 @@ def tell(directory: Path, network: Network, chance: random.Random) -> None:
         Company(site.address, directory / "first", FIELD) as first,
     ):
         eventually(lambda: is_whole(first.client.status(), len(MACHINES)), "a whole cluster")
-        if does_hung_lag:
-            first.submit_rate("hung", gate)
+        if carries:
+            first.submit_rate("hung", gated(first.phi, gate))
+            first.submit_total("other")
+        elif does_hung_lag:
+            first.submit_rate("hung", gate=gate)
             first.submit_total("other")
         else:
             first.submit_total("hung", gated(first.phi, gate))
@@ -112,6 +118,7 @@ def main() -> None:
     parser.add_argument("directory", type=Path, help="a new one, for the records")
     parser.add_argument("--seconds", type=float, default=300, help="no new story starts after this")
     parser.add_argument("--seed", type=int, default=0)
+    parser.add_argument("--carry", action="store_true", help="hang before a lag, which is then kept as state")
     options = parser.parse_args()
     sys.stdout.reconfigure(line_buffering=True)
     until, seed, broken = time.time() + options.seconds, options.seed, 0
@@ -122,7 +129,7 @@ def main() -> None:
             directory = options.directory.absolute() / f"seed{seed}"
             directory.mkdir(parents=True)
             try:
-                tell(directory, network, random.Random(seed))
+                tell(directory, network, random.Random(seed), options.carry)
             except AssertionError:
                 traceback.print_exc()
                 broken += 1

@@ -95,7 +95,8 @@ class _Crowd:
             used = [got.step for got in reading.results if got.status in USED]
             models[reading.analysis] = users.models(SIZE, used)[self.kinds[reading.analysis]]
         record = Record(self.simulation.logs(), [reader.reading for reader in self.readers])
-        return judge(record, models, Excuses(suspended=frozenset(self.hung)))
+        awake = {str(pipeline): steps for pipeline, steps in self.invariants.awake.items()}
+        return judge(record, models, Excuses(suspended=frozenset(self.hung), awake=awake))
 
     def _submit(self, job, names, priority=0, replaces=None):
         """Returns whether the job was taken on."""

@@ -20,6 +20,9 @@ class Invariants:
         self.violations = []
         self.left_behind = [set() for _ in range(simulation.size)]
         """By rank: the steps that it had pending, or had voted for, when it left a run."""
+        self.awake = {}
+        """By pipeline that has been suspended: the steps that were decided while it was awake again."""
+        self._schedule = None
         self._in_run = {}
         self._is_memory_least, self._workers_at_offer = is_memory_least, {}
         self._cluster, self._simulation, self._storm = cluster, simulation, storm
@@ -137,13 +140,26 @@ class Invariants:
     def _lost_since_offers(self, steps, serving):
         """How many machines have lost workers since the latest of these steps was offered.
 
+        Workers that have joined since then make up for as many.
+
         A step that is offered cannot be taken back, and `submit` demands room for the loss of only one
         machine. So each further loss may overfill a store, until it holds a step that was offered afterwards.
         """
         ids = {member.id for member in serving}
-        then = (self._workers_at_offer.get(step, ()) for step in steps)
+        then = [self._workers_at_offer.get(step, ()) for step in steps]
         lost = ({member.machine for member in members if member.id not in ids} for members in then)
-        return min(map(len, lost), default=0)
+        return min([*map(len, lost), *(len(members) - len(serving) for members in then)], default=0)
+
+    def _note_decisions(self, run_state):
+        """A step is decided when it is offered, or else when the ranks pass it. So they are not in order."""
+        old, new = self._schedule or run_state.schedule, run_state.schedule
+        self._schedule = new
+        for pipeline, cursor in run_state.cursors.items():
+            if cursor.suspended:
+                self.awake.setdefault(pipeline, set())
+            elif pipeline in self.awake and not cursor.is_draining:
+                passed = range(min(old.reached, old.decided), min(new.reached, new.decided))
+                self.awake[pipeline] |= {*new.offers, *passed} - {*old.offers, *old.admitted}
 
     def _check_scheduler(self, scheduler):
         run_state = scheduler.registry.admission.run_state
@@ -170,6 +186,7 @@ class Invariants:
         )
         if not scheduler.epochs:  # It is still learning from the workers.
             return
+        self._note_decisions(run_state)
         for pipeline, cursor in run_state.cursors.items():
             before = self._watermarks.get((scheduler, pipeline), 0)
             self._require(

@@ -152,12 +152,13 @@ class _Maintenance:
         if any(reader.reading.missed for reader in readers + late):
             return [Violation("whole", None, "a published result was forgotten")]
         violations = []
+        awake = {self.names[0]: self.invariants.awake.get(job, set())}
         # Only the first analysis hangs, and then its lags count other steps than its neighbour's.
         for reader, again in zip(readers, late, strict=True):
             used = [got.step for got in reader.reading.results if got.status in USED]
             models = {(name := reader.reading.analysis): users.models(self.size, used)[name]}
             record = Record(simulation.logs(), [each.reading for each in (*readers, again)])
-            violations += judge(record, models, Excuses(suspended=frozenset(self.names[:1])))
+            violations += judge(record, models, Excuses(suspended=frozenset(self.names[:1]), awake=awake))
         return violations
 
     def _await(self, what, condition):

@@ -439,3 +439,11 @@ def test_a_skip_for_the_sake_of_a_lower_priority_or_a_suspended_analysis_breaks_
     for step in SKIPPED:
         result("total", step, reason="suspended: it hangs")(record)
     assert broken(record) == {"apart"}
+    assert broken(record, awake={"total": {3, 5}, "alert": {4}}) == {"apart"}
+    assert not broken(record, awake={"total": {4}})
+
+
+def test_a_step_without_a_value_may_not_claim_another_first_step():
+    record = record_of()
+    result("total", 4, since=2)(record)
+    assert broken(record) == {"continuous"}

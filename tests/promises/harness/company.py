@@ -80,12 +80,10 @@ class Company(ExitStack):
         self._models[label] = self._total
         self.submit(label, total(self.phi if values is None else values), **options)
 
-    def submit_rate(self, label: str, gate: Path | None = None, **options) -> None:
-        """The same for the derivative, which has a lag.
-
-        It hangs at the `gate` after that lag, since a lag of gated values would be kept as state.
-        """
-        self._models[label], rate = models_of(self.field)["rate"], analyses_of(self.phi)["rate"]
+    def submit_rate(self, label: str, values=None, gate: Path | None = None, **options) -> None:
+        """The same for the derivative, which has a lag. It hangs at the `gate` after that lag."""
+        self._models[label] = models_of(self.field)["rate"]
+        rate = analyses_of(self.phi if values is None else values)["rate"]
         self.submit(label, gated(rate, gate) if gate else rate, **options)
 
     def cancel(self, label: str) -> int | None:

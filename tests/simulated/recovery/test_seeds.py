@@ -92,8 +92,13 @@ def test_a_planted_bug_is_caught(bug):
         assert any(scenario.run(seed) for seed in range(400))
 
 
+def test_the_seeds_catch_a_scheduler_that_does_not_wait_for_silent_workers():
+    """Few seeds draw the fault that shows it, so the search begins at one that does."""
+    with mock.patch.object(AbsentWorkers, "miss", lambda *_: None):
+        assert any(scenario.run(seed) for seed in [*range(188, 400), *range(188)])
+
+
 def _cut_both_coordinators_off():
-    """Only about one seed in a hundred draws this, so it is played by hand."""
     story = Story(workers=5, waits=True)
     world, placement = story.world, story.scheduler.placement
     pair = [world.nodes[placement.members[each].address] for each in placement.pipelines()[100].coordinators]

@@ -308,7 +308,9 @@ def test_weights_forgetting_and_scores_equal_the_batch(shape, axes, dtype, kind,
     weights, last = np.broadcast_to(1 if given is None else volumes, feature_shape), len(rows) // len(phi)
     variances, mean, components = weighted_batch(rows, weights, forget, last, 3)
     components /= np.sign(components[range(3), abs(components).argmax(axis=1)])[:, None]
-    np.testing.assert_allclose(value.explained_variance, variances[:3], rtol=5e-6)
+    # On this many float32 features, rounding comes to either side of 1e-6, according to the processor.
+    rtol = 5e-6 if shape == (2, 50, 44) else 1e-6
+    np.testing.assert_allclose(value.explained_variance, variances[:3], rtol=rtol)
     np.testing.assert_allclose(value.explained_variance_ratio, variances[:3] / variances.sum(), rtol=1e-5)
     np.testing.assert_allclose(value.mean, mean, atol=1e-6)
     np.testing.assert_allclose(value.components, components, atol=1e-5)

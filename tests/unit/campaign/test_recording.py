@@ -12,6 +12,7 @@ import numpy as np
 import pandas as pd
 import pytest
 import xarray as xr
+import zarr
 from numpy.testing import assert_array_equal
 from zarr.buffer.cpu import Buffer
 
@@ -295,7 +296,8 @@ def test_a_disk_that_is_full_for_a_while_costs_no_row(tmp_path, monkeypatch, fil
 
 
 @pytest.mark.parametrize(
-    "paused_in", [(shards, "Zstd"), (archive.Archive, "_write"), (archive.Archive, "_commit")]
+    "paused_in",
+    [(shards, "Zstd"), (zarr.Array, "resize"), (archive.Archive, "_write"), (archive.Archive, "_commit")],
 )
 def test_a_recorder_that_wakes_after_it_was_replaced_changes_no_row(tmp_path, monkeypatch, paused_in):
     def rows(first, stop, offset=0):

@@ -1,0 +1,28 @@
+# 1661: A full garbage collection falls into `put`
+
+State: open. Harm: promise. Found by the [review of the changed fault tests](../changed-fault-tests.md), since the checker had turned the collector off in timed calls.
+
+## How it showed
+
+A Python solver held 1.2 million lists of 40 items, and kept the receipt of each of 1.2 million puts. Five of those puts took 0.8 to 1.3 s, on a busy machine.
+Another such solver, which made 70 lists in each step, had none of its nine full passes in a `put`.
+
+## Cause
+
+Python makes a full pass over all objects when the old ones have grown by a quarter. It does so in whichever thread next makes an object, and holds the GIL meanwhile.
+Both `put` and the bridge's thread make objects. The library for C and Fortran has an interpreter of its own, without a solver's objects.
+
+## Fix
+
+None. The solver would stall as long for that pass elsewhere, and `gc.freeze()` takes the objects that exist by then out of it.
+
+## Test
+
+`tests/unit/bridge/test_collector.py` is expected to fail.
+
+## What did not work
+
+`put` raised the threshold for full passes while it ran. The bridge's thread then started them between puts, or when it got the GIL at the first or last instruction of one.
+In two runs, four of seven passes still fell into a `put`, and the solver stalled for all seven. That was not worth changing a global setting in each `put`.
+
+Turning the collector off in `put` was not built. A solver that holds the GIL may make no Python object between puts, and then the bridge's garbage would never be collected.

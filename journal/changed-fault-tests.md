@@ -1,0 +1,52 @@
+# Are the fault tests that 0.6.0 changed still as strict?
+
+A fault test that fails calls for a fix of the system. One that is itself wrong may be replaced by one as strict, and then needs a check by somebody who did not write the change.
+A model that wrote none of these changes read every test that has lost a line since 0.5.0 (7ae73ce). Where a change looked looser, it ran the old form on the new code.
+
+## Looser, and restored
+
+| Change | What was done, and what then failed |
+|---|---|
+| `checker/ranks.py` turned the garbage collector off in timed calls. | It runs again. The short tests only freeze what earlier tests left. This had hidden a real overrun: [1661](bugs/1661-full-collection-in-put.md). |
+| `checker/judge.py`: `_since` passed over results without a value. | They are checked again. Nothing failed, since the client gives `since` only with `ok`. |
+| `invariants.py`: `_lost_since_offers` counts machines where it counted workers, which is stricter. But a worker that joined no longer made up for a lost one. | The smaller of the two counts now holds. No seed of the crowds that was tried fails for it. |
+| `hanging.py` and `company.py` moved the hang behind the lag. | Since [206](bugs/206-lag-of-noise-is-drawn-again.md), the old jobs need 413.5 MB and are refused at all three limits. The moved hang keeps those limits on a leased lag. The old jobs are back as `hanging --carry`, with 184 MB more. Seeds 1 to 4 pass, and seed 5 fails for [1301](bugs/1301-uneven-backlog-overfills-a-worker.md). |
+| `tight-memory` went from 248 to 266 MB. | Its job is now refused below 264.9 MB, rightly: two workers share a machine ([408](bugs/408-machine-loss-overfills.md)). So 266 MB is as tight. The old limit is back as `tight-memory-spread`, with a machine for each worker, where the least is 247.4 MB. It passed one round of every fault. |
+| `test_seeds.py` showed the planted bug "silent workers are not waited for" by a story, so nothing showed that the seeds still find it. | The same 400 seeds must find it again. The search begins at 188, the first that does. |
+| `test_recording.py`: the recorder that wakes was paused after an array had grown, and no longer before. | It is paused at both places. Nothing failed. |
+| `test_analyses_pca.py`: one tolerance went from 1e-6 to 5e-6, in twelve cases. | Ten have 1e-6 again. For the two wide float32 fields the old test was wrong: on one thread, 0.5.0 itself is off by 1.2e-6 with OpenBLAS' Sandybridge kernels, and 0.6.0 by 1.3e-6 with Haswell's. |
+
+## The old test was wrong, and the new one is as strict about the promise
+
+| Change | Why |
+|---|---|
+| `invariants.py` does not demand a second copy for a pipeline from which the step was withheld. | That pipeline never gets the step, and the judge checks who may be left out. The old rule raises a false alarm if a lower job hangs on lean memory. |
+| `test_memory.py`: two tests demanded that a hung analysis' pending steps be dropped. They now demand every step, and for a while one of four forms was an expected failure ([515](bugs/515-hung-job-blocks-the-next-run.md)). | That form had passed only by losing steps. The product has since been fixed, and all four pass with every step kept. |
+| `test_memory.py`, `test_neighbours.py`, `test_shared_memory.py`: three tests demanded that a higher priority be refused. | That broke promise 6. They now demand its steps. |
+| `campaign.py` allows a gap at a step that was put just before a kill ([1291](bugs/1291-campaign-check-blames-an-unheard-step.md)). | It does so only if no rank had the step accepted, and it still works out every value exactly. |
+| `hanging.py` takes `degraded` for recovered, if the reason is a pending step's single copy. | 0.5.0 called that same state healthy. Every other reason comes first in the status, and still fails the check. |
+| `test_silence.py` waits for the other rank's put before it interrupts that rank. | Its assertions take that put for granted. |
+| `logs.py` stops at a half-written line. | It used to decode the rest of that line as an entry. |
+| `test_links.py` kills the forked child, and no longer waits for it to exit. | The assertion comes before that. |
+
+## As strict, or stricter
+
+| Change | Verdict |
+|---|---|
+| `checker/__main__.py`, `records.py`, `promises/__main__.py`, `main_job.py`, `chain.py`, `run.py`, `restarting.py`, `test_soak.py`: the allowance of 0.25 s for `put` is gone. The long checks and the chain now leave out the measured wait for a core. | Stricter, except that a wait for a core of over 0.25 s no longer fails those. The promise excludes such a wait, and `main_job.py` still excuses nothing. |
+| `judge.py`: promise 6, losses by the ranks that an analysis needs, and values after a loss or missed results. | Stricter. It used to stop looking there. |
+| `ranks.py`, `restarting.py` and three tests of contracts read `distinct_bytes`. | The same figure under a new name. |
+| `hanging.py` demands that the hung analysis use all of its steps. | Stricter. |
+| `invariants.py` excuses parked steps. | The same steps: 0.5.0 abandoned what is now parked, and excused them as such, only in storms. 500 seeds also pass without this excuse. |
+| `invariants.py` checks timestamps, empty copies and last copies. Its new excuse, and its passing over the next run's ranks, came with the new seeds. | Stricter. |
+| `simulated/__main__.py`, `crowds.py`, `scenario.py`, `world.py`: new ranges of seeds, with new faults. | Stricter. The old ranges make the same draws, since the schedulers' marks have a generator of their own. |
+| `users.py` gives a rank's thread a turn if it `needs_news`, and `world.py` lets the scheduler probe waiting ranks. | Both follow the product. |
+| `test_maintenance.py` looks for a planted bug in seeds 38 to 77. | The test is newer than 0.5.0. Fewer seeds make it harder to pass. |
+| `test_campaigns.py` takes a lost step as the sign of one planted bug. | The same seeds still catch it, by an earlier assertion. Another planted bug is now narrower, and the test of a hang demands more. |
+| `test_memory.py`: one story has room for 4.6 steps, not 5.2. | At 5.2 it no longer reaches the state that it is about, and says so. All assertions are unchanged. |
+| `test_memory.py`: `without_spare_cover` also takes the backups' room away. | Harder. Its tests of pending steps pass either way. |
+| `test_takeover.py` has a second death of the scheduler, and no longer excuses undelivered steps. `test_crowds.py`, `test_jobs.py` and `test_seeds.py` have more cases. | Stricter. |
+| `test_slurm.py` runs the script at its defaults, on nodes of four cores with their own names. | Stricter. The lists of states have the next link, which now waits in the queue. |
+| The tests of a restart's history, and of a scheduler's predecessor. | Moved to `test_lineage.py` and `test_succession.py`. |
+
+Other tests that lost lines have no faults. They follow new formats, answers and sizes, and the bugs' entries give those costs.
