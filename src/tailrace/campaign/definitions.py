@@ -13,15 +13,31 @@ from typing import Any
 from tailrace.campaign.digests import Digests, Texts, digest
 from tailrace.graph import VirtualArray
 from tailrace.graph.api.reactions import Reaction
+from tailrace.graph.ir.expressions import Expression
 from tailrace.graph.rules.reach import Reach
 from tailrace.graph.rules.settings import read_installed_settings
 from tailrace.protocol.arrays.declaration import Layout
 
 WITH_STATE = {"scan": (), "time_average": (), "incremental_pca": ("components", "thin", "method")}
 """The calls that carry state, each with the parameters that only say what is published of it, or how."""
-READ_WHOLE = {"alert", "astype", "max", "min", "mean", "sum", "std", "var", "any", "all"}
-"""The calls that need every element of their inputs. Operators and ufuncs do too."""
-_PICKING = {"__getitem__", "__getattr__", "__iter__", "__array_function__"}
+ELEMENTWISE = {"astype", "labelled", "lag", "clip", "where", "nan_to_num", "round", "real", "imag", "angle"}
+"""The calls that need just the same elements of their inputs as are needed of them. Most ufuncs do too."""
+GATHERING = {"alert", "apply"}
+"""The calls that need every element of their inputs for any part of their result."""
+READ_WHOLE = {
+    "__array_ufunc__",
+    "map_blocks",
+    "window",
+    "max",
+    "min",
+    "mean",
+    "sum",
+    "std",
+    "var",
+    "any",
+    "all",
+}
+"""The other calls that need every element of their inputs for their whole result."""
 
 
 @dataclass(frozen=True)
@@ -42,7 +58,11 @@ class Definition:
     packages: frozenset[tuple[str, str, str]] = frozenset()
     """As `Words.packages`, for the same calls."""
     reach: frozenset[str] = frozenset()
-    """The digests of those arrays, behind it and after a state, whose elements are just what it needs."""
+    """The `places` of those arrays, behind it and after a state, whose elements are just what it needs."""
+    places: str = ""
+    """A digest of which elements of the states lie behind each of its own."""
+    is_gathered: bool = False
+    """Whether any part of it needs all of `reach`."""
 
 
 class _Arguments(Digests):
@@ -116,13 +136,19 @@ class Definitions:
         for number, x in enumerate(result if isinstance(result, tuple | list) else [result]):
             if isinstance(x, VirtualArray | Reaction):
                 exact = digest(made.exact, number)
+                # A version vouches for a state's elements, and not for a slice that its function takes.
+                is_known = made.places and (
+                    version is None or _shape_of(x) in [*filter(None, map(_shape_of, given.values()))]
+                )
+                places = digest(made.places, number, _shape_of(x)) if is_known else exact
                 definition = replace(
                     made,
                     exact=exact,
                     declared=digest(made.declared, number),
                     states=states,
                     is_versioned=False,
-                    reach=made.reach or frozenset([exact] if states else []),
+                    reach=made.reach or frozenset([places] if states else []),
+                    places=places,
                 )
                 self._made.setdefault(id(x), (x, definition))
         return result
@@ -133,13 +159,23 @@ class Definitions:
         self.modules |= exact.words.modules
         shared = {id(each): (each, Digests(self._texts, self._as_before).of(each)) for each in exact.shared}
         shared |= {key: item for each in exact.inputs for key, item in each.shared.items()}
+        stateful = [each for each in exact.inputs if each.states]
+        behind = sorted({each.places for each in stateful})
         if version is not None:
-            return Definition(exact_digest, digest("version", version), is_versioned=True, shared=shared)
+            own = digest("version", version)
+            return Definition(exact_digest, own, is_versioned=True, shared=shared, places=digest(own, behind))
         if any(each.exact != each.declared for each in exact.inputs):
             declared = _Arguments(self._texts, self._as_before, self._at_call, is_exact=False)
             declared_digest = self._digest(declared, name, given)
         states = {number: state for each in exact.inputs for number, state in each.states.items()}
-        reads_whole = name in READ_WHOLE or (name.startswith("__") and name not in _PICKING)
+        kind, places = _kind_of(name, given), ""
+        if kind in ELEMENTWISE:
+            places = digest(behind, "elementwise")
+        elif name == "__getitem__" and len(exact.inputs) == 1:
+            places = digest(behind, Digests(self._texts).of(given[1]))
+        passes_on = kind in ELEMENTWISE or name == "__getitem__"
+        is_gathered = kind in GATHERING or (passes_on and all(each.is_gathered for each in stateful))
+        reads_whole = is_gathered or kind in READ_WHOLE | ELEMENTWISE
         return Definition(
             exact_digest,
             declared_digest,
@@ -149,6 +185,8 @@ class Definitions:
             inputs=exact.words.inputs().union(*(each.inputs for each in exact.inputs)),
             packages=exact.words.packages().union(*(each.packages for each in exact.inputs)),
             reach=frozenset().union(*(each.reach for each in exact.inputs if reads_whole)),
+            places=places,
+            is_gathered=is_gathered,
         )
 
     def _digest(self, digests: _Arguments, name: str, given: Mapping[Any, Any]) -> str:
@@ -159,6 +197,19 @@ class Definitions:
                 [arguments, *((str(variable), each) for variable, each in changed.items())]
             )
         return digest(name, arguments, self._cluster if digests.doubt else None)
+
+
+def _kind_of(name: str, given: Mapping[Any, Any]) -> str:
+    """The call's name, or that of the NumPy function behind it. Any elementwise function goes as a cast."""
+    if name == "__array_function__":
+        return str(given[1].__name__)
+    is_plain_ufunc = name == "__array_ufunc__" and given[2] == "__call__" and not given[1].signature
+    return "astype" if is_plain_ufunc or (name == "map" and given.get("elementwise")) else name
+
+
+def _shape_of(x: Any) -> tuple[int, ...] | None:
+    """That of one step, if it is a virtual array of numbers."""
+    return x.step.shape if isinstance(x, VirtualArray) and isinstance(x.step, Expression) else None
 
 
 def functions_among(arguments: Iterable[Any]) -> list[Callable[..., Any]]:

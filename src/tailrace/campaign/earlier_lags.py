@@ -38,12 +38,19 @@ def matches(old: StateMap, new: StateMap, is_unchanged: bool) -> list[Match] | N
         targets, name = [slot for slot in new.history if slot.feeds], _name
     else:
         targets, name = [slot for slot in new.history if slot.role != NO_ROLE], _role
-    # Such an analysis reads nothing that a partial state lacks, so its lags are padded as its scans are.
-    may_pad = is_unchanged and not old.is_complete
+    # Such an analysis needs no element that the old state lacks, though it may compute whole chunks.
+    may_pad = is_unchanged and not (old.is_complete and new.mixes_lags)
+    by_name = {
+        (name(slot), _precision(slot), slot.length): slot
+        for slot in old.history
+        if slot.feeds or not has_roles
+    }
     found = []
     for target, near in overlaps.overlapping(old.history, targets, name):
         sources = [slot for slot in near if slot.feeds] if target.feeds and has_roles else near
-        if match := _match(target, sources, may_pad):
+        if may_pad and not near and (alike := by_name.get((name(target), _precision(target), target.length))):
+            sources = [alike]  # It shares no element, and tells only which steps there were.
+        if match := _match(target, sources, near if may_pad else None):
             found.append(match)
         elif target.feeds:
             return None
@@ -64,14 +71,18 @@ def _precision(slot: StateSlot) -> str:
     return slot.array.split(" ", 4)[-1]
 
 
-def _match(target: StateSlot, near: list[StateSlot], may_pad: bool) -> Match | None:
-    """As many steps as the target holds if the sources have them, and otherwise those that the scans need."""
+def _match(target: StateSlot, near: list[StateSlot], needed: list[StateSlot] | None) -> Match | None:
+    """As many steps as the target holds if the sources have them, and otherwise those that the scans need.
+
+    Where they hold all of the `needed` slots, the rest of a scan's input may stay blank.
+    """
     for length in filter(None, (target.length, target.feeds)):
         sources = [slot for slot in near if slot.length >= length]
         alike = [slot for slot in sources if _precision(slot) == _precision(target)]
         for chosen in filter(None, (alike, sources)):
             chosen = [slot for slot in chosen if slot.has_elements_of(target)][:1] or chosen
-            if (may_pad and target.feeds) or overlaps.covers(chosen, target):
+            may_pad = needed is not None and target.feeds and all(overlaps.covers(chosen, x) for x in needed)
+            if may_pad or overlaps.covers(chosen, target):
                 return Match(target, chosen, length)
     return None
 

@@ -29,6 +29,7 @@ class Parts(NamedTuple):
     map: StateMap
     files: dict[int, str]
     """By partition, the name of the file that holds its slots."""
+    is_format_1: bool = False
 
 
 class _Run(Struct):
@@ -260,4 +261,4 @@ def decode_parts(text: bytes) -> Parts:
     states = StateMap(
         stored.arrays, [*map(slot, stored.slots)], stored.is_complete, [*map(slot, stored.history)]
     )
-    return Parts(states, parts.files)
+    return Parts(states, parts.files, any(each.start and not each.strides for each in stored.slots))

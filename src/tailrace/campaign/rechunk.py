@@ -36,11 +36,12 @@ class Rechunk:
             self._states[COORDINATOR][REMARK] = WITHOUT_LAGS
         targets = [each for each in new.slots if each.partition in self._states]
         self._overlaps: dict[int, list[tuple[StateSlot, Match]]] = defaultdict(list)
-        chunks = [Match(*each) for each in overlaps.overlapping(old.slots, targets)]
-        if any(
-            each.target.array in old.arrays and not each.sources for each in chunks if all(each.target.shape)
-        ):
-            raise LookupError("only a part of it was kept, and other parts are needed now")
+        # A chunk that is only its neighbour's halo may share nothing with a partial state, and stays blank.
+        alike = {each.array: [each] for each in old.slots if each.array in old.arrays and all(each.shape)}
+        chunks = [
+            Match(target, sources or alike.get(target.array, []))
+            for target, sources in overlaps.overlapping(old.slots, targets)
+        ]
         for match in [*chunks, *(lags or ())]:
             for source in match.sources if match.target.partition in self._states else ():
                 self._overlaps[source.partition].append((source, match))
@@ -70,9 +71,8 @@ class Rechunk:
                 continue
             if target.number not in state:  # The signature says which analyses may read what stays blank.
                 state[target.number] = stored_values.blank_like(value, target)
-            places = overlaps.shared(source, target)
-            assert places
-            stored_values.copy_elements(value, state[target.number], target, length, *places)
+            if places := overlaps.shared(source, target):
+                stored_values.copy_elements(value, state[target.number], target, length, *places)
 
     def states(self) -> Iterator[tuple[int, dict[int, Any]]]:
         """Gives up each new partition's state, in the form that an executor carries."""
@@ -81,6 +81,13 @@ class Rechunk:
         while self._states:
             partition, stored = self._states.popitem()
             yield partition, stored_values.to_carried(stored, self._new)
+
+
+def check_overlap(old: StateMap, new: StateMap) -> None:
+    """For a state whose signature does not say which of its elements its analysis needed."""
+    for target, sources in overlaps.overlapping(old.slots, new.slots):
+        if target.array in old.arrays and all(target.shape) and not sources:
+            raise LookupError("only a part of it was kept, and other parts are needed now")
 
 
 def _type_of(slot: StateSlot, states: StateMap) -> str:

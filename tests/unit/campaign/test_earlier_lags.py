@@ -60,9 +60,9 @@ def resumed(monkeypatch, old_map, stored, analysis, is_unchanged):
     return run(monkeypatch, analysis, (3, 2), range(RESTART, STEPS), seed)[0]
 
 
-def restarted(monkeypatch, before, after):
+def restarted(monkeypatch, before, after, splits=(2,)):
     """The results from a restart on, where the ranks change too."""
-    _, states, stored = run(monkeypatch, before, (2,), range(RESTART))
+    _, states, stored = run(monkeypatch, before, splits, range(RESTART))
     saved = file_formats.decode_parts(file_formats.encode_parts(file_formats.Parts(states, {}))).map
     return resumed(monkeypatch, saved, stored, after, before is after)
 
@@ -215,3 +215,42 @@ def test_a_large_past_that_feeds_no_scan_is_leased_beside_one_that_does(monkeypa
 
     assert not any(np.prod(slot.shape) > 1 for slot in run(monkeypatch, analysis, (2,), range(1))[1].history)
     assert_as_if_never_stopped(monkeypatch, restarted(monkeypatch, analysis, analysis), analysis, warm_up)
+
+
+def with_halo(x):
+    return x.map(lambda step: step.map_overlap(np.abs, depth=1, boundary="none"))
+
+
+SLICED = {
+    "map": lambda x: total(change(x["a"]).map(lambda step: step * 2)[:, 1]),
+    "ufunc on blocks": lambda x: time_average(derivative(x["a"]).map_blocks(np.abs)[:, 1]),
+    "halo of a lag": lambda x: total(with_halo(change(x["a"]))[:, 1]),
+    "halo of a state": lambda x: with_halo(time_average(x["a"]))[:, 1],
+    "halo of both": lambda x: with_halo(total(change(x["a"], 2)))[:, 1],
+}
+
+
+@pytest.mark.parametrize("name", SLICED)
+def test_a_scan_misses_no_step_on_larger_blocks_though_only_a_part_was_kept(monkeypatch, name):
+    analysis = SLICED[name]
+    assert_as_if_never_stopped(monkeypatch, restarted(monkeypatch, analysis, analysis, (10,)), analysis)
+
+
+def test_no_blank_reaches_a_result_beside_a_scan(monkeypatch):
+    def analysis(x):
+        doubled = change(x["a"]).map(lambda step: step * 2)
+        return total(doubled[:, 1]) * 0 + doubled[:, 9]
+
+    results = restarted(monkeypatch, analysis, analysis, (10,))
+    expected = run(monkeypatch, analysis, (2,), range(STEPS))[0][RESTART:]
+    assert results[-1].status == "ok"
+    for found, true in zip(results, expected, strict=True):
+        assert found.status != "ok" or np.allclose(found.value, true.value)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1641")
+def test_a_scan_misses_no_step_on_larger_blocks_behind_an_analysts_function_of_blocks(monkeypatch):
+    def analysis(x):
+        return total(change(x["a"]).map_blocks(lambda block: block**3)[:, 1])
+
+    assert_as_if_never_stopped(monkeypatch, restarted(monkeypatch, analysis, analysis, (10,)), analysis)

@@ -16,7 +16,7 @@ from msgspec.structs import replace
 
 import tailrace
 from tailrace.campaign import digests, earlier_lags, outside, recipes, sources
-from tailrace.campaign.rechunk import Rechunk
+from tailrace.campaign.rechunk import Rechunk, check_overlap
 from tailrace.graph.rules import libraries
 from tailrace.protocol.arrays.declaration import assemble
 from tailrace.protocol.control.jobs import NO_ROLE
@@ -455,6 +455,40 @@ def test_a_threshold_after_a_slice_keeps_a_partial_state_that_was_cut_anew():
     assert not restore_sources.restore_source_of(3, watched(2, width=3), later, None, 5).origin
 
 
+def summed(x, **options):
+    return tailrace.scan(lambda a, b: (a + b,) * 2, 0.0, x, **options)
+
+
+@pytest.mark.parametrize(
+    ("analysis", "goes_on"),
+    [
+        (lambda x, n: summed(x)[:, :2].apply(lambda a: n * a.sum(), shape=(), dtype=float), True),
+        (lambda x, n: summed(x)[:, :2].apply(lambda a: np.resize(a, 30), shape=30, dtype=float)[:, n], True),
+        (lambda x, n: summed(x)[:, :2].map_blocks(lambda a: n * a), True),
+        (lambda x, n: np.clip(summed(x)[:, :2], 0, n), True),
+        (lambda x, n: np.where(summed(x)[:, :2] > n, 1, 0), True),
+        (lambda x, n: tailrace.alert(summed(x)[:, :2], above=n)["peak"], True),
+        (lambda x, n: (n * summed(x))[:, :2], True),
+        (lambda x, n: summed(n * x, version=1)[:, :2], True),
+        (lambda x, n: summed(x, version=1)[:, :n], False),
+        (lambda x, n: summed(summed(x)[:, n], version=1), False),
+        (lambda x, n: summed(x).map_blocks(np.abs)[:, n], False),
+        (lambda x, n: summed(x).map(lambda a: a[n]), False),
+        (lambda x, n: np.take(summed(x), n, axis=1), False),
+        (lambda x, n: np.clip(summed(x), 0, 1)[:, n].apply(np.sum, shape=(), dtype=float), False),
+        (lambda x, n: summed(x).sum(axis=2)[:, n], False),
+        (lambda x, n: tailrace.scan(lambda a, b: (a + b, (a + b)[n]), 0.0, x, version=1), False),
+    ],
+)
+def test_a_partial_state_that_was_cut_anew_outlasts_an_edit_that_needs_the_same_elements(analysis, goes_on):
+    def edited(n, split):
+        return compiled(lambda x: analysis(x, n), split).analyses[0]
+
+    later = history_of(restart(edited(2, (2, 1)), edited(2, (1, 2))).signature)
+    assert later.snapshots[0].signature.coverage == PADDED
+    assert bool(restore_sources.restore_source_of(3, edited(20, (1, 2)), later, None, 5).origin) == goes_on
+
+
 def test_a_partial_state_of_format_1_goes_on_under_other_blocks_unless_a_whole_chunk_is_lacking():
     def sliced(width, split):
         return compiled(
@@ -469,7 +503,7 @@ def test_a_partial_state_of_format_1_goes_on_under_other_blocks_unless_a_whole_c
     (chunk,) = dict(rechunk.states())[0].values()
     assert (chunk[:18] == 1).all() and not chunk[18:].any()
     with pytest.raises(LookupError, match="only a part"):
-        Rechunk(old.states, sliced(36, (2, 1)).states, [0, 1])
+        check_overlap(old.states, sliced(36, (2, 1)).states)
 
 
 def test_a_state_of_format_1_covers_no_step_that_its_analysis_leaves_out():
@@ -628,3 +662,12 @@ def test_a_file_counts_whose_name_depends_on_the_step(tmp_path):
     old = submitted(tmp_path / "old", head)
     (tmp_path / "table_True").write_text("2")
     assert not restart(old, submitted(tmp_path / "new", head)).origin
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1647")
+def test_a_partial_state_that_was_cut_anew_outlasts_an_edit_to_a_map_after_its_slice():
+    def edited(n, split):
+        return compiled(lambda x: summed(x)[:, :2].map(lambda a: n * a), split).analyses[0]
+
+    later = history_of(restart(edited(2, (2, 1)), edited(2, (1, 2))).signature)
+    assert restore_sources.restore_source_of(3, edited(3, (1, 2)), later, None, 5).origin

@@ -12,11 +12,12 @@ from msgspec.structs import replace
 from tailrace.executor.kernels import histories
 from tailrace.executor.program import PIECE, RECALL, TIMESTAMP
 from tailrace.graph.dask.scans import describe, scans_behind
+from tailrace.graph.dask.tracing import Traced
 from tailrace.graph.ir.expressions import Expression, Field
 from tailrace.graph.ir.fields import TIME, Drawn, Source
 from tailrace.graph.ir.history import Window, lagged_views, longest_leased_lag
 from tailrace.graph.ir.indices import IndexList
-from tailrace.graph.ir.subexpressions import inputs_of
+from tailrace.graph.ir.subexpressions import fields_behind, inputs_of
 from tailrace.graph.ir.tasks import Graph, Slot, Task
 from tailrace.protocol.arrays import boxes
 from tailrace.protocol.control.jobs import IN_RANGE, NO_ROLE, StateMap, StateSlot
@@ -55,7 +56,11 @@ def with_history(
     states: StateMap, graph: Graph, tasks: Sequence[Task], expressions: Sequence[Expression]
 ) -> StateMap:
     """Adds the slots of the lags and windows to the map, if they can go with a checkpoint."""
-    states = replace(states, lags_feed_scans=bool(graph.scanned_lags))
+    mixes_lags = any(
+        isinstance(field, Traced) and not field.trace.repeats and _looks_back(field.arguments)
+        for field in fields_behind(_inputs_of_scans(expressions))
+    )
+    states = replace(states, lags_feed_scans=bool(graph.scanned_lags), mixes_lags=mixes_lags)
     slots = [(slot, slot.past_of) for slot in graph.slots if slot.past_of]
     behind = _fields_behind(graph, _inputs_of_scans(expressions)) | _fields_behind(graph, expressions)
     with_past = {_original(graph, past.field) for _, past in slots}

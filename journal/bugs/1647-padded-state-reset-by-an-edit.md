@@ -1,0 +1,31 @@
+# 1647: An edit resets a sliced state that has once been on other ranks
+
+State: partly fixed. Harm: lost. Found by the third tester of the operator's tools. It is what the fix of [332](332-sliced-state-reset-by-a-threshold.md) left.
+
+## How it showed
+
+`scan(add, ..., u)[:, 1]` went through a restart on other ranks. A later edit to an `apply` after the slice, or to the input under a `version`, reset it: 6095 for 8585.
+
+## Cause
+
+Such a state has blanks, and serves only an analysis with the same reach. That was the digest of all the calls up to the last one that was not on a short list.
+
+## Fix
+
+The reach now names just which elements of which state are needed (`Definition.places`). It passes through elementwise calls, and through a scan with a `version` that keeps its input's shape.
+`apply` and `alert` need all of their input, so nothing after them changes it. `map_blocks`, `window` and NumPy's reductions join the list. Both of the tester's cases pass.
+
+What remains is an edit in Dask code after the state, or in another call that may pick elements. `map(lambda a: a[2])` and `map(lambda a: a[20])` compute the same chunk, and only the second reads a blank.
+
+## Test
+
+`test_a_partial_state_that_was_cut_anew_outlasts_an_edit_that_needs_the_same_elements` in `tests/unit/campaign/test_identity.py`, with eight edits that go on and eight that must not.
+`test_a_partial_state_that_was_cut_anew_outlasts_an_edit_to_a_map_after_its_slice` is expected to fail.
+
+## Cost
+
+None that was measured.
+
+## What did not work
+
+Comparing the regions that the compiled job asks of the state was rejected on paper. Dask code asks for whole chunks, blanks and all.
