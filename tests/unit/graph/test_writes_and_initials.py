@@ -1,0 +1,52 @@
+"""A function for `map` or `scan` gives what it would give on NumPy arrays, or is refused."""
+
+from contextlib import suppress
+
+import numpy as np
+import pytest
+
+from tailrace import scan
+from tests.unit.harness import Simulation
+
+DATA = np.array([[[0.0, 1, 2, 3], [4, 5, 6, 10]]])
+
+
+def write_to_the_interior(a):
+    slope = np.zeros_like(a)
+    inner = slope[:, 1:-1]
+    inner[:] = a[:, 2:] - a[:, :-2]
+    return slope.sum()
+
+
+def write_by_two_indices(a):
+    a = a.copy()
+    a[1][3] = 0
+    return a.sum()
+
+
+def write_by_another_name(a):
+    a = alias = a.copy()
+    alias /= a.max()
+    return a.sum()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1635")
+@pytest.mark.parametrize("f", [write_to_the_interior, write_by_two_indices, write_by_another_name])
+def test_a_write_inside_map_counts_or_is_refused(f):
+    sim = Simulation({"x": DATA}, (1, 2))
+    with suppress(TypeError):
+        np.testing.assert_allclose(sim.values(sim["x"].map(f)), [f(DATA[0])])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1636")
+def test_a_scan_from_a_plain_zero_keeps_uint64():
+    sim = Simulation({"x": np.array([[2**60 + 1], [2**60 + 2]], np.uint64)})
+    highest = scan(lambda top, now: (np.maximum(top, now),) * 2, 0, sim["x"].max(axis=1))
+    assert [int(each) for each in sim.values(highest)] == [2**60 + 1, 2**60 + 2]
+
+
+@pytest.mark.xfail(strict=True, raises=ValueError, reason="bug 1637")
+def test_a_scan_can_keep_its_last_four_steps_from_plain_zeros():
+    sim = Simulation({"x": np.arange(1.0, 7)[:, None]})
+    oldest = scan(lambda last, now: ((now, *last[:-1]), last[-1] + 0 * now), (0.0,) * 4, sim["x"])
+    np.testing.assert_array_equal(np.ravel(sim.values(oldest)), [0, 0, 0, 0, 1, 2])
