@@ -177,6 +177,8 @@ class WriterLock:
     @contextmanager
     def editing(self, path: Path) -> Iterator[BinaryIO]:
         """Opens a file to change it in place. A note tells a successor that this file may still be open."""
+        if path.stat().st_nlink > 1:  # A backup by hard links shares the file, and must not change with it.
+            self._replace_by_copy(path)
         note = self._drafts / _EDITING
         self.replace_file(note, os.fsencode(path.relative_to(self.directory)))
         with path.open("r+b") as file:
@@ -185,6 +187,15 @@ class WriterLock:
             file.flush()
             os.fsync(file.fileno())
         note.unlink()
+
+    def _replace_by_copy(self, path: Path) -> None:
+        copy = self.new_draft()
+        try:
+            sync(shutil.copyfile(path, copy))
+            copy.replace(path)
+            self._unsynced.add(path.parent)
+        finally:
+            copy.unlink(missing_ok=True)  # Part of a file would keep a full disk full.
 
     def release(self) -> None:
         shutil.rmtree(self._drafts, ignore_errors=True)
@@ -213,9 +224,7 @@ class WriterLock:
             with suppress(FileNotFoundError):
                 drafts.rename(taken)
                 # A copy takes the place of an open file, so that further writes go to one without a name.
-                edited = self.directory / os.fsdecode((taken / _EDITING).read_bytes())
-                sync(copy := shutil.copyfile(edited, self.new_draft()))
-                copy.replace(edited)
+                self._replace_by_copy(self.directory / os.fsdecode((taken / _EDITING).read_bytes()))
             shutil.rmtree(taken, ignore_errors=True)
 
     def __enter__(self) -> Self:

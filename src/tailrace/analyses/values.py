@@ -1,5 +1,6 @@
 """What the built-in analyses publish. A field's `dims` name its axes in xarray."""
 
+from collections.abc import Mapping
 from dataclasses import dataclass, field
 from typing import Any
 
@@ -28,6 +29,25 @@ class Alert:
     """How far the peak lies beyond the nearer level: negative while quiet, and inf for NaN or infinity."""
     coords: dict[str, float | int | str] = field(default_factory=dict, compare=False)
     """The peak's coordinate on each axis of the watched array that has coordinates."""
+
+
+def alerts_in(value: Any) -> dict[tuple[Any, ...], Alert]:
+    """The alerts in a value, by the keys that lead to them."""
+    if isinstance(value, Alert):
+        return {(): value}
+    parts = (
+        value.items()
+        if isinstance(value, Mapping)
+        else enumerate(value)
+        if isinstance(value, tuple | list)
+        else ()
+    )
+    return {(key, *path): alert for key, part in parts for path, alert in alerts_in(part).items()}
+
+
+def most_urgent(value: Any) -> Alert | None:
+    """The alert that speaks for a value which may hold several: the one that is furthest beyond its level."""
+    return max(alerts_in(value).values(), key=lambda alert: (alert.fired, alert.excess), default=None)
 
 
 @dataclass(frozen=True, eq=False)

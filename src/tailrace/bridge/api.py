@@ -1,6 +1,5 @@
 """The bridge as a simulation calls it."""
 
-import atexit
 import os
 import secrets
 import socket
@@ -127,8 +126,7 @@ class Bridge:
         self._loop = loops.background()
         self._loop.call_soon_threadsafe(self._shell.start)
         self._pid = os.getpid()
-        exits.watch()
-        atexit.register(self._leave_at_exit)
+        self._forget_exit = exits.call_at_exit(self._leave_at_exit)
 
     def wait_for_analysis(self, timeout: float | None = 60) -> bool:
         """True once the next step is admitted. Raises ValueError if the ranks' declarations clash.
@@ -303,7 +301,7 @@ class Bridge:
             machine.leave_now()
         shell.catch_up(CATCH_UP_S)
         self._loop.call_soon_threadsafe(shell.stop)
-        atexit.unregister(self._leave_at_exit)
+        self._forget_exit()
         return self._summary
 
     def __enter__(self) -> Self:

@@ -63,6 +63,8 @@ class Definition:
     """A digest of which elements of the states lie behind each of its own."""
     is_gathered: bool = False
     """Whether any part of it needs all of `reach`."""
+    fed_by: str = ""
+    """For a call with a `version=`: the exact digest of the virtual arrays that it was given."""
 
 
 class _Arguments(Digests):
@@ -163,7 +165,10 @@ class Definitions:
         behind = sorted({each.places for each in stateful})
         if version is not None:
             own = digest("version", version)
-            return Definition(exact_digest, own, is_versioned=True, shared=shared, places=digest(own, behind))
+            fed_by = digest(*(each.exact for each in exact.inputs))
+            return Definition(
+                exact_digest, own, is_versioned=True, shared=shared, places=digest(own, behind), fed_by=fed_by
+            )
         if any(each.exact != each.declared for each in exact.inputs):
             declared = _Arguments(self._texts, self._as_before, self._at_call, is_exact=False)
             declared_digest = self._digest(declared, name, given)

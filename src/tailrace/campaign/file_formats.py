@@ -58,6 +58,7 @@ class _Identity(Struct):
     reach: str = ""
     blocks: str = ""
     is_by_block: bool = False
+    order: tuple[tuple[str, str], ...] = ()
 
 
 class _State(Struct):
@@ -107,6 +108,7 @@ class _Map(Struct):
     slots: list[_Chunk]
     is_complete: bool
     history: list[_Chunk] = []
+    keys: dict[str, str] = {}
 
 
 class _Parts(Struct):
@@ -244,7 +246,11 @@ def encode_parts(parts: Parts) -> bytes:
 
     states = parts.map
     stored = _Map(
-        states.arrays, [*map(chunk, states.slots)], states.is_complete, [*map(chunk, states.history)]
+        states.arrays,
+        [*map(chunk, states.slots)],
+        states.is_complete,
+        [*map(chunk, states.history)],
+        states.keys,
     )
     return msgspec.json.encode(_Parts(stored, parts.files))
 
@@ -259,6 +265,10 @@ def decode_parts(text: bytes) -> Parts:
     parts = msgspec.json.decode(text, type=_Parts)
     stored = parts.map
     states = StateMap(
-        stored.arrays, [*map(slot, stored.slots)], stored.is_complete, [*map(slot, stored.history)]
+        stored.arrays,
+        [*map(slot, stored.slots)],
+        stored.is_complete,
+        [*map(slot, stored.history)],
+        keys=stored.keys,
     )
     return Parts(states, parts.files, any(each.start and not each.strides for each in stored.slots))

@@ -5,6 +5,8 @@ from collections import defaultdict
 from collections.abc import Iterable, Iterator, Mapping
 from typing import Any
 
+from msgspec.structs import replace
+
 from tailrace.campaign import earlier_lags, overlaps, stored_values
 from tailrace.campaign.earlier_lags import Match, SingleSteps
 from tailrace.executor.program import REMARK
@@ -30,6 +32,7 @@ class Rechunk:
         """`is_unchanged` says that the old state is that of the very same analysis."""
         self._states: dict[int, dict[int, Any]] = {partition: {} for partition in partitions}
         """The new state so far, by new partition and slot number, as stored values."""
+        old = _in_order_of(new, old)
         self._old, self._new, self._single_steps = old, new, SingleSteps(old)
         lags = earlier_lags.matches(self._single_steps.map, new, is_unchanged) if with_history else []
         if lags is None and COORDINATOR in self._states:
@@ -88,6 +91,22 @@ def check_overlap(old: StateMap, new: StateMap) -> None:
     for target, sources in overlaps.overlapping(old.slots, new.slots):
         if target.array in old.arrays and all(target.shape) and not sources:
             raise LookupError("only a part of it was kept, and other parts are needed now")
+
+
+def _in_order_of(new: StateMap, old: StateMap) -> StateMap:
+    """The old map, in which a scan's arrays have the new one's numbers if its state has the same keys."""
+    by_key = {key: name for name, key in new.keys.items()}
+    names = {name: by_key[key] for name, key in old.keys.items() if key in by_key}
+    # Under a version= a key may be renamed, and then that scan's arrays go by their order.
+    renamed = {name.partition(".")[0] for name in old.keys.keys() - names.keys()}
+    names = {name: now for name, now in names.items() if name.partition(".")[0] not in renamed}
+    if len(by_key) < len(new.keys) or all(name == now for name, now in names.items()):
+        return old
+    return replace(
+        old,
+        arrays={names.get(name, name): kind for name, kind in old.arrays.items()},
+        slots=[replace(slot, array=names.get(slot.array, slot.array)) for slot in old.slots],
+    )
 
 
 def _type_of(slot: StateSlot, states: StateMap) -> str:

@@ -21,7 +21,7 @@ def print_json(value: object) -> None:
         output.writelines([*to_json(value), b"\n"])
 
 
-def to_json(value: object) -> Iterator[bytes]:
+def to_json(value: Any) -> Iterator[bytes]:
     """In pieces, so that a picture's megabytes are not copied at each level of nesting.
 
     JSON has no NaN or infinity, so they become the strings that Python's `float` and NumPy read back.
@@ -48,6 +48,8 @@ def to_json(value: object) -> Iterator[bytes]:
             yield from to_json(
                 {field.name: getattr(value, field.name) for field in dataclasses.fields(value)}
             )
+        case _ if hasattr(value, "__array__"):  # Such as xarray's and pandas', whose `repr` is abridged.
+            yield from to_json(dict(value.items()) if hasattr(value, "columns") else np.asarray(value))
         case _:
             yield from to_json(repr(value))
 

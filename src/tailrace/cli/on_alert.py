@@ -6,7 +6,7 @@ from collections.abc import Iterable, Mapping
 from concurrent.futures import Future, ThreadPoolExecutor
 from typing import Any
 
-from tailrace.analyses.values import Alert
+from tailrace.analyses.values import alerts_in
 from tailrace.cli.json_lines import to_json
 from tailrace.cli.text import note
 from tailrace.client import Result
@@ -35,7 +35,7 @@ class AlertCommand:
         """A step without a value neither begins an alert nor ends one."""
         if result.status != "ok" or result.step < self._live_from.get((result.run, analysis), 0):
             return
-        alerts = _alerts(result.value)
+        alerts = alerts_in(result.value)
         firing = {path for path, alert in alerts.items() if alert.fired}
         by_job = self._firing.setdefault(analysis, {})
         # A replacement goes on from the old job's alerts only if those are known for the step before.
@@ -58,17 +58,3 @@ class AlertCommand:
         if code:
             note(f"The --on-alert command ended with exit code {code}.")
         return code == 0
-
-
-def _alerts(value: Any) -> dict[tuple[Any, ...], Alert]:
-    """The alerts in a value, by the keys that lead to them."""
-    if isinstance(value, Alert):
-        return {(): value}
-    parts = (
-        value.items()
-        if isinstance(value, Mapping)
-        else enumerate(value)
-        if isinstance(value, tuple | list)
-        else ()
-    )
-    return {(key, *path): alert for key, part in parts for path, alert in _alerts(part).items()}

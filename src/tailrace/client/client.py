@@ -206,15 +206,7 @@ class Client:
             time.sleep(TICK_S)
 
     def _placement(self) -> Placement:
-        """Returns the placement, waiting if a new scheduler has yet to learn the jobs from its workers."""
-        deadline, waiting = time.monotonic() + self._directory.timeout_s, Waiting()
-        while (overview := loops.call(self._directory.describe())).placement and not overview.placement.epoch:
-            deadlines.raise_if_late(overview.waiting_for)
-            if time.monotonic() >= deadline:
-                raise ClusterError(f"the cluster is still waiting for {overview.waiting_for}")
-            waiting.note(overview.waiting_for)
-            time.sleep(TICK_S)
-        return self._directory.placement
+        return loops.call(self._directory.present_placement())
 
 
 def open_job(directory: Directory, entry: JobEntry | Campaign) -> Job:

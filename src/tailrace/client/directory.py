@@ -54,6 +54,17 @@ class Directory:
         question = self._question
         return self._remember(question, (await self.ask(question, m.Overview))[0])
 
+    async def present_placement(self) -> Placement:
+        """Waits if a new scheduler has yet to learn the jobs from its workers."""
+        deadline, waiting = time.monotonic() + self.timeout_s, Waiting()
+        while (overview := await self.describe()).is_learning:
+            deadlines.raise_if_late(overview.waiting_for)
+            if time.monotonic() >= deadline:
+                raise ClusterError(f"the cluster is still waiting for {overview.waiting_for}")
+            waiting.note(overview.waiting_for)
+            await asyncio.sleep(TICK_S)
+        return self.placement
+
     async def describe_once(self, with_run_state: bool = False) -> m.Overview:
         question = self._question
         asked = replace(question, with_run_state=with_run_state)

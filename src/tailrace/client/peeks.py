@@ -36,8 +36,9 @@ def with_state_of_job(
     from tailrace.graph.compile.borrowing import borrow
 
     as_job, found = cache(compiled), {}
-    for job in placement.fed():
-        if job.is_peek or name not in (None, job.name):
+    # A job that is being replaced comes before its successor, and takes no further step.
+    for job in {each.name: each for each in placement.fed() if not each.is_peek}.values():
+        if name not in (None, job.name):
             continue
         analyses = loops.call(directory.fetch(job.document, JobSpec)).analyses
         for pipeline, other in zip(job.pipelines, analyses, strict=True):

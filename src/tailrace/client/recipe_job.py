@@ -49,8 +49,12 @@ def propose(
     answer, _ = loops.call(directory.ask(request, m.Answer, pickled, directory.timeout_s))
     if answer.refusal:
         raise JobRefused(f"job {request.name!r} is refused: {answer.refusal}")
-    loops.call(directory.describe())
-    job = RecipeJob(directory, next(c for c in directory.placement.campaigns if c.id == request.campaign))
+    campaigns = loops.call(directory.present_placement()).campaigns
+    if (campaign := next((each for each in campaigns if each.id == request.campaign), None)) is None:
+        raise ClusterError(
+            f"the cluster that took job {request.name!r} has since been replaced: submit it again"
+        )
+    job = RecipeJob(directory, campaign)
     job.wait_for_start()
     return job
 

@@ -123,10 +123,11 @@ class RecordedResults:
             return PCA(**fields)
         for field in self._of_unknown_shape(row) if stored_row < self._older_rows else ():
             cells[field], items[field] = UNKNOWN_SHAPE, ()
-        return {
+        members = {
             self._members[field]: dict(zip(items[field], cell, strict=True)) if items[field] else cell
             for field, cell in cells.items()
         }
+        return _with_alerts(members, {self._members[field]: cell for field, cell in cells.items()})
 
     def _member(self, field: str) -> str:
         """The name that a field has in the result. The recorder put `value.` before one that was taken."""
@@ -166,6 +167,17 @@ def _evidence(cell: Any) -> tuple[bool, bool]:
 def _holds(kind: type[Alert] | type[PCA], names: Iterable[str]) -> bool:
     """Whether variables of these names came from a value of that type."""
     return _REQUIRED_FIELDS[kind].issubset(names)
+
+
+def _with_alerts(members: dict[str, Any], cells: dict[str, Any]) -> dict[str, Any]:
+    """Puts the fields of each alert that a dict or a tuple held together again."""
+    for key in [name.removesuffix(".fired") for name in members if name.endswith(".fired")]:
+        start = f"{key}."
+        own = {name.removeprefix(start): cell for name, cell in cells.items() if name.startswith(start)}
+        if _holds(Alert, own):
+            members = {key if name.startswith(start) else name: each for name, each in members.items()}
+            members[key] = _alert(own)
+    return members
 
 
 def _alert(cells: dict[str, Any]) -> Alert:

@@ -551,14 +551,15 @@ class Scheduler(Machine):
         for link, join in list(self._rendezvous.joins.items()):
             self._direct(link, join)
 
+    def _knows_less(self, known: tuple[int, int]) -> bool:
+        """An earlier scheduler's reader would take an empty placement to mean that its job is gone."""
+        is_informed = epochs.have_one_maker(known[0], self._epoch) or self.placement.documents()
+        return not is_informed and self._may_yet_learn
+
     def _supersedes(self, known: tuple[int, int]) -> bool:
         """Whether a client should drop the placement of this version for the present one."""
         placement = self.placement
-        # An earlier scheduler's reader would take an empty placement to mean that its job is gone.
-        if (
-            not (epochs.have_one_maker(known[0], self._epoch) or placement.documents())
-            and self._may_yet_learn
-        ):
+        if self._knows_less(known):
             return False
         is_own = epochs.have_one_maker(placement.epoch, self._epoch)
         return placement.version != known if is_own else placement.version > known
@@ -574,4 +575,5 @@ class Scheduler(Machine):
         rejected = self._rendezvous.state.reason if self._rendezvous.state.fatal else ""
         placement = self.placement if known is None or self._supersedes(known) else None
         open_run = self.placement.run if is_open else ""
-        return m.Overview(placement, open_run, self.waiting_for, rejected, self.absences.silences())
+        overview = m.Overview(placement, open_run, self.waiting_for, rejected, self.absences.silences())
+        return replace(overview, is_learning=self._knows_less(known) if known else not self.placement.epoch)

@@ -124,6 +124,11 @@ def test_exit_closes_the_bridge_and_a_forked_child_leaves_it_alone(cluster, clie
     assert seen["child"].startswith("-1 ") and "forked" in seen["child"]
 
 
+def test_a_bridge_that_failed_to_open_wants_nothing(tmp_path):
+    with running(build(HERE / "unopened.c", tmp_path, *STRICT), env=BARE) as host:
+        assert host.wait(PATIENCE_S) == 0
+
+
 def test_a_staged_array_is_copied_at_once_and_outlives_a_failed_put(tmp_path):
     program = build(HERE / "staging.c", tmp_path, *STRICT)
     with (

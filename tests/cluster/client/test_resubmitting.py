@@ -1,10 +1,14 @@
 """A client submits again when the scheduler has dropped a job through no fault of the analyst's."""
 
+import os
+import signal
 from concurrent.futures import ThreadPoolExecutor
 
+import numpy as np
 import pytest
 
-from tailrace.client import peeks, submission
+import tailrace
+from tailrace.client import deadlines, peeks, submission
 from tailrace.errors import ClusterError
 from tailrace.protocol.wire import messages as m
 from tests.cluster.commands import one_rank
@@ -52,3 +56,45 @@ def test_a_dropped_peek_says_so_and_keeps_the_timeout_that_it_was_given(cluster,
     with one_rank(cluster.address), pytest.raises(TimeoutError, match=r"no value within 0\.5 s"):
         client.peek(client.array("phi").max(axis=(1, 2)), 0.5)
     assert "the peek is submitted again" in caplog.text
+
+
+def highest(arrays):
+    return {"top": arrays["phi"].max(axis=(1, 2))}
+
+
+def test_a_recipe_goes_on_if_its_replacements_analyst_leaves_during_the_upload(cluster, client, monkeypatch):
+    async def interrupted(directory, pipeline, _):
+        if pipeline in directory.placement.pipelines():
+            raise InterruptedError
+
+    with one_rank(cluster.address) as put:
+        recipe = client.submit(highest, name="edge")
+        put(1)
+        large = client.array("phi")[:, 0, :1] * np.random.default_rng(0).random(1_000_000)
+        monkeypatch.setattr(submission, "_upload", interrupted)
+        with tailrace.Client(cluster.address) as other, pytest.raises(InterruptedError):
+            other.submit({"top": large.max(axis=1)}, name="edge", replace=True)
+        eventually(lambda: len(client._placement().running()) == 1)
+        eventually(lambda: recipe.campaign().is_active)
+        recipe.cancel()
+
+
+def test_a_client_waits_for_a_new_scheduler_to_learn_the_jobs_and_never_goes_by_its_old_news():
+    with (
+        tailrace.LocalCluster(2) as cluster,
+        tailrace.Client(cluster.address) as client,
+        tailrace.Client(cluster.address) as idle,
+    ):
+        idle.jobs()
+        client.submit(highest, name="edge")
+        stores = [worker.pids[0] for worker in cluster.workers]
+        try:
+            for pid in stores:
+                os.kill(pid, signal.SIGSTOP)
+            cluster.restart_scheduler()
+            with deadlines.within(1), pytest.raises(TimeoutError):
+                idle.job("edge")
+        finally:
+            for pid in stores:
+                os.kill(pid, signal.SIGCONT)
+        assert idle.job("edge").name == "edge"

@@ -213,3 +213,28 @@ def test_a_rank_that_exits_with_an_error_code_outside_with_aborts_its_run(cluste
         job = client.submit(field(client.arrays()))
         assert len(list(job.results("u", timeout=PATIENCE_S))) == 1
     assert job.aborted == aborted
+
+
+FORKED_RANK = f"""
+import multiprocessing, sys
+child = multiprocessing.get_context("fork").Process(target=exec, args=[{PUTS_ONE_STEP!r} + sys.argv[2], {{}}])
+child.start()
+child.join()
+"""
+
+
+@pytest.mark.parametrize(
+    ("ending", "aborted"),
+    [
+        ("", ""),
+        ("sys.exit(2)", "rank 0 failed: it exited with status 2"),
+        ("raise OSError('diverged')", "rank 0 failed: OSError: diverged"),
+    ],
+)
+def test_a_rank_that_multiprocessing_has_forked_closes_its_bridge_as_it_ends(
+    cluster, client, ending, aborted
+):
+    with subprocess.Popen([sys.executable, "-c", FORKED_RANK, cluster.address, ending]):
+        job = client.submit(field(client.arrays()))
+        assert len(list(job.results("u", timeout=PATIENCE_S))) == 1
+    assert job.aborted == aborted

@@ -318,3 +318,49 @@ def test_the_sample_of_format_3_has_its_blank_rows_older_rows_and_large_integers
     assert drawn_shapes(SAMPLES / "recording-3", 5) == [(2, 3), (3, 4), UNKNOWN_SHAPE, (3, 4), (2, 3)]
     data = tailrace.open_results(SAMPLES / "recording-3")
     assert data["count"].value.values.tolist() == [2**53 + 1]
+
+
+def test_recorded_alerts_in_a_dict_are_listed_as_the_live_ones_are(tmp_path):
+    values = [
+        {"low": Alert(False, 0, 1.0, (0,)), "high": Alert(step == 1, int(step == 1), 2.0, (3,)), "top": 2.0}
+        for step in range(3)
+    ]
+    record_job(tmp_path, Job("first", {"limits": ok(values)}))
+    recording = Recording(tmp_path)
+    assert [(each.first_step, each.worst.peak) for each in recording.snapshot().alerts] == [(1, "2")]
+    assert recording.sheet("recorded limits", Viewpoint(1)).summary == summary(values[1])
+
+
+def test_a_small_screen_shows_a_hot_cell_in_the_cold_part_of_a_profile(tmp_path):
+    density = np.outer(np.linspace(10, 0, 8), np.ones(8000))
+    density[7, 500:7500:1000] = 5
+    record_job(tmp_path, Job("first", {"n": ok([density])}))
+    with (
+        Recording(tmp_path) as recording,
+        serving(recording, lambda: "token", "127.0.0.1", 0) as url,
+        open_page(**PHONE) as page,
+    ):
+        page.goto(link(url, "token"))
+        picture = card(page, "n").locator("figure.picture")
+        assert sum(row[0] == 7 and row[2] == 5 for row in saved_table(picture)[1]) == 7
+        pixels = matplotlib.image.imread(BytesIO(picture.locator(".u-over").screenshot()), format="png")
+        green = pixels[pixels.shape[0] * 15 // 16, 2:-2, 1]
+        assert np.count_nonzero(np.diff(green) > 0.15) == 7
+
+
+def test_a_curve_that_turns_negative_leaves_the_logarithmic_scale_or_says_that_it_shows_magnitudes(tmp_path):
+    gaussian = np.exp(-(np.linspace(-4, 4, 40) ** 2))
+    record_job(tmp_path, Job("first", {"profile": ok([gaussian])}))
+    with (
+        Recording(tmp_path) as recording,
+        serving(recording, lambda: "token", "127.0.0.1", 0) as url,
+        open_page() as page,
+    ):
+        page.goto(link(url, "token"))
+        curve = card(page, "profile").locator("figure.curve")
+        switch = curve.get_by_role("button", name="log")
+        expect(switch).to_have_attribute("aria-pressed", "true")
+        record_job(tmp_path, Job("first", {"profile": ok([gaussian, gaussian - 0.5])}))
+        expect(switch).to_have_attribute("aria-pressed", "false")
+        switch.click()
+        expect(curve.locator(".footnote")).to_have_text("magnitudes")

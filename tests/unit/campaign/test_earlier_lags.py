@@ -254,3 +254,16 @@ def test_a_scan_misses_no_step_on_larger_blocks_behind_an_analysts_function_of_b
         return total(change(x["a"]).map_blocks(lambda block: block**3)[:, 1])
 
     assert_as_if_never_stopped(monkeypatch, restarted(monkeypatch, analysis, analysis, (10,)), analysis)
+
+
+def moments_by(keys, lag, x):
+    def add(sums, now):
+        sums = {key: sums[key] + now ** len(key) for key in sums}
+        return sums, sums["."] + 100 * sums[".."]
+
+    return scan(add, lambda now: dict.fromkeys(keys, 0 * now), change(x["a"], lag).mean(SPACE))
+
+
+def test_the_items_of_a_state_go_on_by_their_keys_in_any_order(monkeypatch):
+    before, after = partial(moments_by, [".", ".."], 1), partial(moments_by, ["..", "."], 1)
+    assert_as_if_never_stopped(monkeypatch, restarted(monkeypatch, before, after), after)

@@ -6,6 +6,7 @@ import linecache
 import os
 import runpy
 import sys
+from functools import partial
 from types import FunctionType
 from unittest import mock
 
@@ -671,3 +672,23 @@ def test_a_partial_state_that_was_cut_anew_outlasts_an_edit_to_a_map_after_its_s
 
     later = history_of(restart(edited(2, (2, 1)), edited(2, (1, 2))).signature)
     assert restore_sources.restore_source_of(3, edited(3, (1, 2)), later, None, 5).origin
+
+
+def two_scans(gains, factor, arrays):
+    totals = {
+        gain: tailrace.scan(lambda s, x: (s + factor * x,) * 2, 0.0, gain * arrays["phi"][:, 0], version=1)
+        for gain in gains
+    }
+    return {"x": totals[max(gains)] - totals[min(gains)]}
+
+
+@pytest.mark.parametrize(
+    ("gains", "factor", "goes_on"),
+    [((2, 1), 1, False), ((2, 1), 3, False), ((1, 2), 3, True), ((1, 5), 1, True)],
+)
+def test_scans_of_one_version_never_exchange_their_states(gains, factor, goes_on):
+    old, new = (
+        analysis_of(recipes.pack(partial(two_scans, *each))) for each in [((1, 2), 1), (gains, factor)]
+    )
+    past = restart(old, new)
+    assert (past.origin is not None, "changed places" in past.note) == (goes_on, not goes_on)

@@ -445,3 +445,11 @@ def test_a_cluster_is_unreachable_if_only_its_scheduler_answers():
     room.news = {"state": "recovering", "workers": [WorkerStatus("a", "a", "a", "unreachable")]}
     room.wait(1)
     assert (room.snapshot.cluster.state, *room.states) == ("unreachable", "unknown", "Alerts unknown")
+
+
+def test_an_alert_that_fires_beside_a_quiet_one_in_a_dict_turns_the_banner():
+    room = Room()
+    room.put({"low": alert(1), "high": (alert(12), 7)})
+    assert (room.snapshot.banner.state, room.metric("alert_fired")) == ("ALERT", 1)
+    room.put({"low": alert(1), "high": (alert(2), 7)})
+    assert room.metric("alert_fired") == 0

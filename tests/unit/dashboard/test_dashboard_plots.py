@@ -214,3 +214,11 @@ def test_an_alert_on_a_windows_mean_of_a_transposed_array_has_no_ring_on_another
         for name, results in tailrace.evaluate(analyses, {"x": field}).items()
     }
     assert marks["plain"] and marks["turned"] == marks["plain"]
+
+
+@pytest.mark.parametrize(("row", "value"), [(500, 5), (12, 5), (256, 7), (0, 5), (511, 5)])
+def test_a_cell_that_stands_out_from_a_profile_survives_thinning(row, value):
+    density = np.outer(np.linspace(10.1, 0.1, 512), np.ones(512))
+    density[row, 101] = value
+    assert thinning.outliers(density, (2, 2))[row // 2, 50] == value
+    assert thinning.outliers(density[:, 101], (4,))[row // 4] == value

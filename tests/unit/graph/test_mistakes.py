@@ -51,9 +51,27 @@ def test_a_stencil_of_slices_lies_at_its_middle_term_in_any_order(starts):
 
 
 @pytest.mark.parametrize(
+    ("f", "row"),
+    [
+        (lambda x: x[:, 5] - x[:, 1], 5),
+        (lambda x: x[:, 4:] - x[:, :2], 5),
+        (lambda x: abs(np.diff(x, 2, "r"))[:, 1:2], 3),
+    ],
+)
+def test_an_alert_names_a_centre_only_between_slices_that_overlap_and_agrees_with_its_coordinates(f, row):
+    (found,) = SIM.values(alert(f(X)[..., -1:, :] if f(X).ndim == 3 else f(X)))
+    assert (found.index[0], found.coords.get("r", R[row])) == (row, R[row])
+
+
+def test_a_central_difference_lies_at_the_cell_between_its_terms():
+    assert (X[:, 2:] - X[:, :-2]).origin.locate([0, 0]) == (1, 0)
+
+
+@pytest.mark.parametrize(
     ("stencil", "r"),
     [
         (X[:, 2:] - X[:, :-2], None),
+        (np.concatenate([X[:, :2], X[:, 2:4], X[:, 4:]], axis=2), None),
         (X[:, 3:] - 3 * X[:, 2:-1] + 3 * X[:, 1:-2] - X[:, :-3], None),
         ((X[:, 2:] - X[:, 1:-1]) - (X[:, 1:-1] - X[:, :-2]), R[1:-1]),
         ((X[:, 2:] - X[:, :-2])[:, 1:] * X[:, 2:-1], R[2:-1]),
@@ -198,6 +216,8 @@ EDGE = np.arange(16) % 5 == 3
         lambda a: np.cumprod(a[a > 1], 0),
         lambda a: a.sum() / a[a > 1].size,
         lambda a: a.sum() / a[:, a.max(0) > 1].shape[1],
+        lambda a: a.sum() / np.shape(a[a > 1])[0] / np.size(a[a > 1]) / np.size(a, 1),
+        lambda a: np.average(a[a > 1], returned=True)[1],
         lambda a: (a > 1).argmax(),
         lambda a: (a < 1).argmin(keepdims=True),
         lambda a: np.delete(a, EDGE, axis=1),

@@ -279,7 +279,7 @@ def test_a_rank_that_has_yet_to_report_in_a_new_epoch_is_not_said_to_be_at_step_
     assert "'job2' is behind" in driven.run_state.why_skipped(42, 2)[0]
 
 
-@pytest.mark.parametrize(("priority", "offers"), [(0, [0, 1]), (1, []), (2, [])])
+@pytest.mark.parametrize(("priority", "offers"), [(0, [0]), (1, []), (2, [])])
 def test_the_first_step_waits_for_no_recipe_of_a_lower_priority(priority, offers):
     admission = Admission(RunState())
     admission.install(Placement(1, run=RUN.id, jobs=[job(1, 1)], revision=1), budget([job(1)]))
@@ -289,6 +289,7 @@ def test_the_first_step_waits_for_no_recipe_of_a_lower_priority(priority, offers
     assert (schedule.offers, schedule.preparing) == (offers, bool(offers))
     admission.publish(3.0)
     assert not admission.run_state.schedule.preparing
+    assert admission.run_state.schedule.offers == ([0, 1] if offers else [])
 
 
 @pytest.mark.parametrize("slowdown", [1.5, 2, 5])

@@ -12,6 +12,15 @@ from tailrace.protocol.wire import messages as m
 from tests.unit.machines import DrivenStore, job, job_document
 
 
+def with_peek():
+    store = DrivenStore(stateful=True, depth=1)
+    peek = documents.unpack(job_document("job2", depth=1), JobSpec)
+    peek = replace(peek, analyses=[replace(peek.analyses[0], loan=Loan(1, [0]))])
+    store.hear(SCHEDULER, m.Fetched("2"), payload=documents.pack(peek))
+    store.amend(*store.placement.jobs, job(2, depth=1, revision=2))
+    return store
+
+
 @pytest.mark.parametrize(
     ("jobs_steps", "peeks_steps", "starts"),
     [
@@ -23,12 +32,15 @@ from tests.unit.machines import DrivenStore, job, job_document
     ],
 )
 def test_a_peek_passes_over_a_step_if_it_has_missed_the_one_before(jobs_steps, peeks_steps, starts):
-    store = DrivenStore(stateful=True, depth=1)
-    peek = documents.unpack(job_document("job2", depth=1), JobSpec)
-    peek = replace(peek, analyses=[replace(peek.analyses[0], loan=Loan(1, [0]))])
-    store.hear(SCHEDULER, m.Fetched("2"), payload=documents.pack(peek))
-    store.amend(*store.placement.jobs, job(2, depth=1, revision=2))
+    store = with_peek()
     leased = sorted({*jobs_steps, *peeks_steps})
     cursors = {1: Cursor(0, Watermark(5), jobs_steps), 2: Cursor(0, Watermark(5), peeks_steps)}
     store.hear(SCHEDULER, RunState(Schedule(1, 1, 6, [], leased, leased=leased), 2, cursors))
     assert [each.step for each in store.take(EXECUTOR, tasks.Carry)] == [5] * (1 + starts)
+
+
+def test_a_peek_never_starts_from_the_state_of_a_job_whose_steps_have_ended():
+    store = with_peek()
+    cursors = {1: replace(Cursor(0, Watermark(3), []), end=3), 2: Cursor(0, Watermark(5), [4, 5])}
+    store.hear(SCHEDULER, RunState(Schedule(1, 1, 6, [], [4, 5], leased=[4, 5]), 2, cursors))
+    assert not store.take(EXECUTOR, tasks.Carry)

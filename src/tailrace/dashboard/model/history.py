@@ -12,7 +12,7 @@ from typing import Any, NamedTuple, Self
 import numpy as np
 from numpy.typing import NDArray
 
-from tailrace.analyses.values import Alert
+from tailrace.analyses.values import Alert, most_urgent
 from tailrace.client import Result
 from tailrace.dashboard.views import plots, thinning
 from tailrace.dashboard.views.axes import PlotAxis
@@ -168,14 +168,14 @@ class Frame(NamedTuple):
     time: float | None
     drawing: plots.Drawing
     fired: Alert | None = None
-    """The value, if it is an alert that fired."""
+    """The alert in the value, if that fired."""
     since: int | None = None
     """As in `Result`."""
 
     @classmethod
     def of(cls, result: Result, drawing: plots.Drawing) -> Self:
         """The drawing's bands are left out, since the waterfalls keep those."""
-        fired = result.value if isinstance(result.value, Alert) and result.value.fired else None
+        fired = alert if (alert := most_urgent(result.value)) and alert.fired else None
         return cls(result.step, result.time, drawing._replace(bands={}), fired, result.since)
 
     @property

@@ -6,7 +6,7 @@ from copy import deepcopy
 
 from msgspec import Struct
 
-from tailrace.analyses.values import Alert
+from tailrace.analyses.values import most_urgent
 from tailrace.client import Result
 from tailrace.dashboard.model.alerts import AlertLog
 from tailrace.dashboard.model.history import Frame, Reel, Span
@@ -130,7 +130,7 @@ class Panel:
                 Note(result.step, f"Step {result.step}: {result.reason}"[:REASON_CHARACTERS])
             )
         self.failing = False
-        alert = result.value if isinstance(result.value, Alert) else None
+        alert = most_urgent(result.value)
         if alert:
             self.past.alerts = self.alerts or AlertLog(self.job, self.analysis)
             self.past.alerts.record(result.step, alert, self._after_gap)

@@ -81,16 +81,18 @@ class Raster {
     const median = filled[filled.length >> 1];
     this.prominence = Int32Array.from(this.levels, (level, cell) => {
       if (level >= LEVELS) return level === NO_VALUE ? -1 : LEVELS ** 2;
-      return (plot.counts ? LEVELS * this.#burst(cell) : 0) + Math.abs(level - median);
+      const burst = Math.max(this.#burst(cell, 1), plot.counts ? 0 : this.#burst(cell, this.columns));
+      return LEVELS * burst + Math.abs(level - median);
     });
   }
 
-  // How far a waterfall's cell lies outside the levels that its row has a little earlier and later.
-  #burst(cell) {
+  // How far a cell lies outside the levels a little before and after it: in its row, or in its column if
+  // the stride is a row's length.
+  #burst(cell, stride) {
     const column = cell % this.columns;
     const around = [-2, 2]
-      .filter((offset) => column + offset >= 0 && column + offset < this.columns)
-      .map((offset) => this.levels[cell + offset])
+      .filter((offset) => stride > 1 || (column + offset >= 0 && column + offset < this.columns))
+      .map((offset) => this.levels[cell + offset * stride])
       .filter((level) => level < LEVELS);
     const level = this.levels[cell];
     return around.length ? Math.max(0, level - Math.max(...around), Math.min(...around) - level) : 0;

@@ -62,7 +62,9 @@ export function drawLines(tile, first) {
     const across = shares(scene.positions, scene.x);
     const lines = plot.lines.filter((_, place) => isShown[place]());
     const inView = lines.map((line) => line.values.filter((_, at) => across[at] >= 0 && across[at] <= 1));
-    const y = Scale.around(inView, isLogarithmic());
+    const hasNegatives = inView.some((values) => values.some((value) => value < 0));
+    const y = Scale.around(inView, isLogarithmic(first.logarithmic && !hasNegatives));
+    tile.footnote(y.logarithmic && hasNegatives ? "magnitudes" : "");
     const data = [
       across,
       ...plot.lines.map((line, place) =>

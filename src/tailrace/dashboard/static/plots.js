@@ -73,7 +73,11 @@ class Tile {
   // Adds a switch, and returns a function that reads it. A viewer's choice outlasts new data and a reload.
   addSwitch(label, hint, atFirst, parent = this.#tools) {
     const key = JSON.stringify([this.#figure.name, this.form, label]);
-    const isOn = () => control.ariaPressed === "true";
+    // Until the viewer has chosen, it follows what suits the latest plot, if the drawer says what that is.
+    const isOn = (suits) => {
+      if (suits !== undefined) control.ariaPressed = localStorage.getItem(key) ?? suits;
+      return control.ariaPressed === "true";
+    };
     const control = button(label, hint, () => {
       control.ariaPressed = !isOn();
       localStorage.setItem(key, isOn());

@@ -194,7 +194,7 @@ def _array(title: str, array: NDArray[Any], axes: list[PlotAxis]) -> list[Plot]:
         for axis, at in zip(axes[2:], middle, strict=True)
     ]
     plane = f"{title} at {', '.join(places)}".strip()
-    furthest = thinning.outliers(array, (1, 1, *array.shape[2:])).reshape(array.shape[:2])
+    furthest = thinning.through_depth(array)
     return [
         _picture(plane, array[:, :, *middle], axes),
         _picture(f"{title} extremes".strip(), furthest, axes, array.shape[2:]),

@@ -22,9 +22,17 @@ def bursts(table: NDArray[Any], starts: NDArray[np.intp]) -> NDArray[Any]:
     lowest, highest = (
         np.array([pick.reduce(each) for each in stretches]) for pick in (np.minimum, np.maximum)
     )
-    middles = np.pad(lowest / 2 + highest / 2, ((2, 2), (0, 0)), "reflect")
-    usual = _median_of_five(*(middles[shift : shift + len(starts)] for shift in range(5)))
+    return _further(_smoothed(lowest / 2 + highest / 2, 0), lowest, highest)
+
+
+def _further(usual: Any, lowest: NDArray[Any], highest: NDArray[Any]) -> NDArray[Any]:
     return np.where(usual - lowest > highest - usual, lowest, highest)
+
+
+def _smoothed(array: NDArray[Any], axis: int) -> NDArray[Any]:
+    """The median of each value and its four nearest neighbours along the axis."""
+    padded = np.pad(array.swapaxes(0, axis), [(2, 2), *[(0, 0)] * (array.ndim - 1)], "reflect")
+    return _median_of_five(*(padded[n : n + array.shape[axis]] for n in range(5))).swapaxes(0, axis)
 
 
 def _median_of_five(*arrays: NDArray[Any]) -> NDArray[Any]:
@@ -59,19 +67,30 @@ def block_length(length: int, most: int) -> int:
 
 @np.errstate(all="ignore")
 def outliers(array: NDArray[Any], block: tuple[int, ...]) -> NDArray[Any]:
-    """One value for each block of cells: the furthest from the array's median, with NaN furthest of all."""
+    """One value for each block of cells: the one that stands out most, with NaN first.
+
+    A value is measured against the blocks around its own, so that a profile does not hide a hot cell.
+    """
     if array.size == 0 or max(block) == 1:
         return array.copy()
-    sample = array[tuple(slice(None, None, length) for length in block)]
-    finite = sample[np.isfinite(sample)]
-    median = np.median(finite) if finite.size else 0
+    usual = array[tuple(slice(None, None, length) for length in block)].astype(float)
+    for axis in range(array.ndim):
+        usual = _smoothed(usual, axis)
     lowest = highest = array
     for axis, length in enumerate(block):
         if length > 1:
             starts = np.arange(0, array.shape[axis], length)
             lowest = np.minimum.reduceat(lowest, starts, axis)
             highest = np.maximum.reduceat(highest, starts, axis)
-    return np.where(median - lowest > highest - median, lowest, highest)
+    return _further(usual, lowest, highest)
+
+
+@np.errstate(all="ignore")
+def through_depth(array: NDArray[Any]) -> NDArray[Any]:
+    """For each place on the first two axes: the value that is furthest from the first plane's median."""
+    columns = array.reshape(*array.shape[:2], -1)
+    finite = columns[..., 0][np.isfinite(columns[..., 0])]
+    return _further(np.median(finite) if finite.size else 0, columns.min(2), columns.max(2))
 
 
 def block_middles(coordinates: NDArray[Any], length: int) -> NDArray[np.float64]:

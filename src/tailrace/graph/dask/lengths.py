@@ -1,12 +1,13 @@
 """Counts the elements of a selection such as `a[a > 1]`, whose shape Dask gives as NaN."""
 
 import sys
-from math import isnan
+from math import isnan, prod
 from threading import get_ident
 from typing import Any
 
 import dask.array as da
 import numpy as np
+from numpy.lib.array_utils import normalize_axis_tuple
 
 _EXPECT_NAN = ("dask", "xarray", "numpy", "tailrace")
 """The packages whose code looks for Dask's NaN."""
@@ -20,9 +21,16 @@ def counted(dasks: Any, thread: int, array: da.Array) -> Any:
         return known
     if str(sys._getframe(1).f_globals.get("__name__")).partition(".")[0] in _EXPECT_NAN:
         return known
-    if not isinstance(known, tuple):
-        return da.ones_like(array, int).sum()
-    return tuple(_count_along(array, n) if isnan(length) else length for n, length in enumerate(known))
+    return shape(array) if isinstance(known, tuple) else size(array)
+
+
+def shape(a: Any) -> tuple[Any, ...]:
+    return tuple(_count_along(a, n) if isnan(length) else length for n, length in enumerate(a.shape))
+
+
+def size(a: Any, axis: Any = None) -> Any:
+    lengths = shape(a)
+    return prod(lengths if axis is None else (lengths[n] for n in normalize_axis_tuple(axis, a.ndim)))
 
 
 def _count_along(array: Any, axis: int) -> Any:

@@ -219,7 +219,10 @@ def _inexact(x: Any) -> Any:
 def _average(
     x: Any, axis: Any = None, weights: Any = None, returned: Any = False, keepdims: Any = False
 ) -> Any:
-    return da.average(_inexact(x), axis, weights, returned, keepdims)
+    x = _inexact(x)
+    if returned and weights is None and np.isnan(x.size):  # Dask would give the unknown count as NaN.
+        return x.mean(axis, keepdims=keepdims), da.ones_like(x).sum(axis, keepdims=keepdims)
+    return da.average(x, axis, weights, returned, keepdims)
 
 
 def _norm(x: Any, ord: Any = None, axis: Any = None, keepdims: bool = False) -> Any:
@@ -361,6 +364,8 @@ _REPLACED: dict[Any, Callable[..., Any]] = {
     np.cov: partial(_of_known_shape, da.cov),
     np.corrcoef: partial(_of_known_shape, da.corrcoef),
     np.delete: _delete,
+    np.shape: lengths.shape,
+    np.size: lengths.size,
     np.apply_along_axis: _apply_along_axis,
     np.bincount: _bincount,
     np.unique: _unique,

@@ -1,6 +1,6 @@
 """State that is carried from step to step, one slot for each chunk."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, field, replace
 from itertools import count, product
 from operator import itemgetter
@@ -102,6 +102,8 @@ class Scan:
     """As in `StateMap`."""
     revised: str = ""
     """The reason that `mark_revised` has given."""
+    keys: Sequence[str] = ()
+    """For each of the states: the keys that lead to it."""
 
 
 class Scanned(Traced):
@@ -155,8 +157,15 @@ def trace_scan(f: Callable[[Any, Any], Any], initial: Any, value: Any) -> Any:
     for state in states:
         state.updates = trace
     numbers = range(len(updates), len(trace.collections))
-    scan = Scan(arguments, states, follows_clock=clocks.is_following(f))
+    scan = Scan(arguments, states, follows_clock=clocks.is_following(f), keys=[*_keys(start)])
     return nested.fill(skeleton, *(Scanned(scan, ticks, trace, number).view() for number in numbers))
+
+
+def _keys(state: Any, path: str = "") -> Iterator[str]:
+    if (items := nested.children(state)) is None:
+        yield path
+    for key, item in (items or {}).items():
+        yield from _keys(item, f"{path}[{key!r}]")
 
 
 def scans_behind(expressions: Sequence[Expression]) -> list[Scan]:
@@ -193,7 +202,7 @@ def map_state(graph: Graph, expressions: Sequence[Expression]) -> StateMap:
     """
     slots: list[StateSlot] = []
     optional_scans: list[str] = []
-    arrays, is_complete, scan_number = {}, True, -1
+    arrays, keys, is_complete, scan_number = {}, {}, True, -1
     for scan in (scans := scans_behind(expressions)):
         if scan.optional and len(scan.optional) == len(scan.states):
             optional_scans.append(scan.optional[scan.states[0]])
@@ -207,6 +216,7 @@ def map_state(graph: Graph, expressions: Sequence[Expression]) -> StateMap:
                 optional += _slots(graph, state, f"{name} of {scan.optional[state]}: {kind}")
                 continue
             arrays[name], own = kind, _slots(graph, state, name)
+            keys[name] = f"{scan_number}{scan.keys[number]}"
             slots += filter(None, own)
             is_complete &= None not in own
         if scan.revised:
@@ -221,6 +231,7 @@ def map_state(graph: Graph, expressions: Sequence[Expression]) -> StateMap:
         slots,
         is_complete,
         optional=" and ".join(optional_scans),
+        keys=keys,
         follows_clock=follows_clock,
         clock_slots=[slot.number for each in timed if has_others for slot in _slots(graph, each, "") if slot],
     )

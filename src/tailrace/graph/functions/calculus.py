@@ -1,5 +1,6 @@
 """Differences, gradients and integrals along spatial axes."""
 
+from dataclasses import replace
 from typing import Any
 
 import numpy as np
@@ -10,7 +11,7 @@ from tailrace.graph.api.dispatch import virtual_among
 from tailrace.graph.functions.axes import along
 from tailrace.graph.functions.joins import extended
 from tailrace.graph.ir.chunkwise import Gradient
-from tailrace.graph.ir.expressions import Expression
+from tailrace.graph.ir.expressions import Expression, with_axis
 from tailrace.graph.ir.fields import Constant
 from tailrace.graph.rules.calls import constant, implements
 
@@ -20,14 +21,19 @@ def _diff(
     _: Any, x: VirtualArray, n: int = 1, axis: int = -1, prepend: Any = None, append: Any = None
 ) -> VirtualArray:
     """A difference has the coordinate of its later element, as in xarray."""
-    x.spatial_axes(axis, "diff")
+    (spatial,) = x.spatial_axes(axis, "diff")
     if n < 0:
         raise ValueError(f"the order of a difference cannot be {n}")
     if n and (prepend is not None or append is not None):
         x = extended(x, axis, prepend, append)
+    whole = x
     for _ in range(n):
         later, earlier = along(x, axis, slice(1, None)), along(x, axis, slice(-1)).labelled(None)
         x = (later != earlier if x.dtype == bool else later - earlier).altered(axes=later.axes)
+    if n > 1 and x.axes[spatial].rolled_places is None and (place := whole.places[spatial]):
+        # An alert then names that element too, and not the stencil's centre.
+        own = replace(x.axes[spatial], rolled_places=np.asarray(place.sources[n:]))
+        x = x.altered(axes=with_axis(x.axes, spatial, own))
     return x
 
 

@@ -27,7 +27,7 @@ def end_to_end(arrays: Sequence[VirtualArray], axis: int, origin: Origin | None 
     dtype = np.result_type(*{x.dtype for x in arrays})
     parts = [promoted(x.expression, dtype) for x in arrays]
     labels = [
-        labelling.end_to_end(axes) if n == spatial else labelling.common(axes)
+        labelling.end_to_end(axes) if n == spatial else labelling.shared(axes)
         for n, axes in enumerate(zip(*(x.axes for x in arrays), strict=True))
     ]
     return VirtualArray(Joined(parts, spatial, origin).view(), common_timeline(arrays), labels)

@@ -11,12 +11,16 @@ from numpy.typing import NDArray
 
 
 def _centre(terms: Sequence[range]) -> range:
-    """Where a stencil of these slices of one axis lies. If that is between cells, it is the first slice."""
+    """Where a stencil of these slices of one axis lies. Without a centre, it is the first slice."""
     first = terms[0]
     if any(len(term) != len(first) or (len(term) > 1 and term.step != first.step) for term in terms):
         return first
-    shift, half = divmod(median({term.start for term in terms}) - first.start, 1)
-    return first if half else range(first.start + int(shift), first.stop + int(shift), first.step)
+    start = median({term.start for term in terms})
+    if start % 1 or not any(
+        int(start) in term for term in terms
+    ):  # No slice has the cells between two probes.
+        return first
+    return range(int(start), int(start) + first.stop - first.start, first.step)
 
 
 @dataclass(frozen=True, eq=False)

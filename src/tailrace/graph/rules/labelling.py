@@ -142,7 +142,7 @@ def common(axes: Sequence[Axis]) -> Axis:
 
     They do not depend on the order in which a sum's terms are written.
     """
-    combined = _common(axes)
+    combined = shared(axes)
     if combined.name is None or len(terms := _in_order(axes)) < 2:
         return combined
     made_of = [axis for axis in axes if axis.terms]
@@ -153,7 +153,7 @@ def common(axes: Sequence[Axis]) -> Axis:
     return replace(combined, stencil=tuple(terms))
 
 
-def _common(axes: Sequence[Axis]) -> Axis:
+def shared(axes: Sequence[Axis]) -> Axis:
     """The labels that those of the axes which have coordinates agree on."""
     rolls = [axis.rolled_places for axis in axes]
     places = None if any(each is None for each in rolls) else _agreed(rolls)

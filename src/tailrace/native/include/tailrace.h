@@ -124,7 +124,8 @@ tailrace_bridge *tailrace_open(const char *address, int rank, int size, const ta
 int tailrace_wait_for_analysis(tailrace_bridge *bridge, double timeout_s);
 
 /* Returns 1 if the next step may read any of this rank's blocks of the array, and 0 if the next put needs
- * none. The answer differs between ranks, so it must not guard a collective call. */
+ * none. The answer differs between ranks, so it must not guard a collective call.
+ * After a failed open it is 0. */
 int tailrace_wants(tailrace_bridge *bridge, const char *name);
 
 /* Memory to compute the next step's block into: row-major, with no ghost cells, and with undefined

@@ -109,7 +109,10 @@ int tailrace_wait_for_analysis(tailrace_bridge *bridge, double timeout_s) {
     FORWARD(wait_for_analysis, bridge, timeout_s);
 }
 
-int tailrace_wants(tailrace_bridge *bridge, const char *name) { FORWARD(wants, bridge, name); }
+int tailrace_wants(tailrace_bridge *bridge, const char *name) {
+    if (!bridge) return 0; /* A caller would take an error for a yes, and then write to a NULL buffer. */
+    FORWARD(wants, bridge, name);
+}
 
 static int lend(tailrace_bridge *bridge, const char *name, const int *number, void **data) {
     FORWARD(buffer, bridge, name, number, data);

@@ -182,6 +182,8 @@ class StateMap(Struct, frozen=True):
     """The numbers of those scans' slots, if the analysis has other scans too."""
     classes: bytes = b""
     """A pickle of the recipe's modules and classes, to which the objects of an earlier state may belong."""
+    keys: dict[str, str] = {}
+    """By array: the number of its scan, and the keys that lead to it in that scan's state."""
 
     @property
     def coverage(self) -> str:

@@ -633,6 +633,8 @@ class Overview(Message):
     """The former workers that are neither back nor known to be dead."""
     run_state: RunState | None = None
     """The latest that the workers were sent, if it was asked for."""
+    is_learning: bool = False
+    """The scheduler has yet to learn the jobs from its workers, so the asker's placement may be outdated."""
 
 
 class Count(Message):

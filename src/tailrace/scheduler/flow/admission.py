@@ -416,6 +416,8 @@ class Admission:
             self._first_offer_at = now
         listed, rate = {*schedule.offers, *schedule.admitted}, self._pace.steps_per_s(now) or 0
         ahead = min(self.budget.ahead, max(MIN_AHEAD, int(rate * AHEAD_S)))
+        if self._is_preparing(now):  # A recipe could not join more promised steps than it has room for.
+            ahead = 1
         # An unbroken row of offers is simply extended. Only a new row has to lead the ranks.
         unbroken = schedule.reached in listed and schedule.reached + 1 in listed
         start = schedule.reached + (0 if unbroken else self._pace.lead(now))
@@ -485,9 +487,12 @@ class Admission:
         cursors = {n: replace(cursor, single=single.get(n, [])) for n, cursor in cursors.items()}
         self._run_state = replace(run_state, cursors=cursors)
 
-    def _note_preparing(self, now: float) -> None:
+    def _is_preparing(self, now: float) -> bool:
         is_early = self._first_offer_at is not None and now - self._first_offer_at < PREPARING_S
-        preparing = is_early and self._awaited_priority is not None
+        return is_early and self._awaited_priority is not None
+
+    def _note_preparing(self, now: float) -> None:
+        preparing = self._is_preparing(now)
         if preparing != self.run_state.schedule.preparing:
             self._run_state = replace(
                 self.run_state, schedule=replace(self.run_state.schedule, preparing=preparing)

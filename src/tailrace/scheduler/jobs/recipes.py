@@ -76,6 +76,11 @@ def _restart_points(pasts: Iterable[RestoreSource | None], run: str, first_step:
     return [replace(s, step=min(s.step, first_step), is_checkpoint=True) for s in origins if s.run != run]
 
 
+def _begins_at(pipeline: Pipeline, analysis: AnalysisSpec, due: int) -> int:
+    """The step at which it is due, unless there was no room for it in the steps that had been promised."""
+    return pipeline.steps.start if analysis.steps.between(due, pipeline.steps.start) else due
+
+
 class Campaigns:
     def __init__(self, registry: JobRegistry) -> None:
         self._registry = registry
@@ -130,6 +135,8 @@ class Campaigns:
         ids = [attempt.job for attempt in campaign.attempts]
         if campaign.is_active:
             self._table.retire_campaign(campaign.name, "cancelled")
+            # A recipe that it has replaced may still have a job of an earlier run, which has the same name.
+            ids[:0] = [job.id for job in self._registry.unfinished() if self._is_inherited(job, campaign)]
             ids += [job.id for job in self._registry.running(campaign.name)]
         for job_id in ids:
             self._registry.cancel(job_id)
@@ -439,15 +446,31 @@ class Campaigns:
                         return
                     settled = resumed
                     continue
-                watermark = self._watermark(old)
-                is_behind = watermark.step < registry.admission.run_state.end_of(old)
-                if (old.past and old.past.awaits) or (is_behind and old.id not in registry.admission.hung):
+                if (taken := self._taken_over(registry.jobs[job_id], pipeline, job, old)) is None:
                     return
-                settled = restore_sources.taking_over(past, job, old, watermark, is_behind)
+                settled = taken
         pipelines = registry.jobs[job_id].pipelines
         self._table.put_pipelines(
             job_id, [replace(n, past=settled) if n.id == pipeline.id else n for n in pipelines]
         )
+
+    def _taken_over(
+        self, job: JobEntry, pipeline: Pipeline, earlier: JobEntry, old: Pipeline
+    ) -> RestoreSource | None:
+        """The restore source of a pipeline that replaces `old` in one run, or None while it has to wait."""
+        admission, watermark = self._registry.admission, self._watermark(old)
+        run_state = admission.run_state
+        assert pipeline.past
+        hangs = watermark.step < run_state.end_of(old)
+        if (old.past and old.past.awaits) or (hangs and old.id not in admission.hung):
+            return None
+        if (first := run_state.first_of(pipeline)) is None:
+            return None
+        # The old one may have been cancelled, or its steps may have ended long before.
+        stop = min(max(first, pipeline.steps.start), run_state.end_of(pipeline))
+        has_gap = hangs or self._analysis(job, pipeline).steps.between(watermark.step, stop)
+        fate = "hangs" if hangs else "has ended" if has_gap else ""
+        return restore_sources.taking_over(pipeline.past, earlier, old, watermark, fate)
 
     def _after_first_time(self, job: JobEntry, past: RestoreSource) -> RestoreSource | None:
         """The restore source of a pipeline that awaits its run's first time, or None until that has told."""
@@ -491,7 +514,8 @@ class Campaigns:
             return restore_sources.without_state(pipeline.id, analysis, "its campaign's history is gone")
         states = [*filter(None, [past.origin]), *self._states_of(earlier, old, watermark)]
         history = History(campaign.history.segments[: runs.index(job.run) + 1], states)
-        resumed = restore_sources.restore_source_of(pipeline.id, analysis, history, None, job.due_from)
+        first_step = _begins_at(pipeline, analysis, job.due_from)
+        resumed = restore_sources.restore_source_of(pipeline.id, analysis, history, None, first_step)
         if campaign.is_active:
             kept = [*campaign.history.snapshots, *_restart_points([resumed], job.run, job.due_from)]
             self._table.put_campaign(replace(campaign, history=History(campaign.history.segments, kept)))
@@ -526,13 +550,14 @@ class Campaigns:
         refusal = OUTDATED if is_outdated else offer.compiled.error
         spec = refusal or validation.open_job(offer.packed, registry.open_run)
         error = spec if isinstance(spec, str) else ""
-        pasts = [] if isinstance(spec, str) else self._possible_sources(campaign, job_id, spec, history)
         request = Submit(job_id, campaign.priority, replace=True)
         error = error or registry.submit(request, offer.packed, placement, campaign.id)
         segments = lineage.recent(history.segments)
         if not error:
             segments = [replace(each, unserved=False) if each.run == run.id else each for each in segments]
             job = registry.jobs[job_id]
+            assert not isinstance(spec, str)
+            pasts = self._possible_sources(campaign, job_id, spec, history)
             pipelines = [
                 replace(
                     pipeline,
@@ -597,9 +622,13 @@ class Campaigns:
         }
         pasts = [
             restore_sources.restore_source_of(
-                pipeline, analysis, history, replaced.get(analysis.name), first_step
+                pipeline.id,
+                analysis,
+                history,
+                replaced.get(analysis.name),
+                _begins_at(pipeline, analysis, first_step),
             )
-            for pipeline, analysis in enumerate(spec.analyses, job_id)
+            for pipeline, analysis in zip(self._registry.jobs[job_id].pipelines, spec.analyses, strict=True)
         ]
         return [
             restore_sources.awaiting(past, late[each.name]) if past and each.name in late else past

@@ -39,7 +39,7 @@ class RequestHandler:
         """Forgets a link's request.
 
         If it submitted a job whose program has yet to be uploaded, that job could never start and is
-        discarded.
+        discarded. A recipe that it was to replace goes on.
         """
         self._steered.pop(link, None)
         request, _ = self._requests.pop(link, (None, b""))
@@ -49,7 +49,7 @@ class RequestHandler:
             and request.job not in asked
             and self._registry.awaits_upload(request.job)
         ):
-            self._registry.discard(request.job)
+            self._discard(self._registry.jobs[request.job], "its analyst has gone")
 
     def is_pending(self, job_id: int) -> bool:
         """Whether an analyst can still be told that the job is refused, as a recipe's always can."""
@@ -58,9 +58,12 @@ class RequestHandler:
         return (asked or bool(job.campaign)) and job.state == "running"
 
     def refuse(self, job: JobEntry, reason: str) -> None:
+        self._discard(job, reason)
+        self._refusals = dict([*self._refusals.items(), (job.id, reason)][-REMEMBERED_REFUSALS:])
+
+    def _discard(self, job: JobEntry, reason: str) -> None:
         self._registry.discard(job.id)
         self._campaigns.fail(job, reason)
-        self._refusals = dict([*self._refusals.items(), (job.id, reason)][-REMEMBERED_REFUSALS:])
 
     def serve(self, placement: Placement) -> None:
         """Acts on each open request, and answers those that have taken effect."""

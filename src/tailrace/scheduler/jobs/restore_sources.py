@@ -1,6 +1,6 @@
 """Which earlier state a recipe's analysis goes on from. These functions change nothing."""
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 
 from msgspec.structs import replace
 
@@ -95,12 +95,15 @@ def restore_source_of(
 
 
 def taking_over(
-    past: RestoreSource, job: JobEntry, old: Pipeline, watermark: Watermark, hangs: bool
+    past: RestoreSource, job: JobEntry, old: Pipeline, watermark: Watermark, fate: str
 ) -> RestoreSource:
-    """A replacement's restore source, once the old pipeline has ended or hangs at `watermark`."""
+    """A replacement's restore source, once the old pipeline has ended or hangs at `watermark`.
+
+    `fate` says what became of that one, if steps lie between the two that neither takes.
+    """
     origin = next((each for each in states_of(job, old, watermark) if not each.is_checkpoint), None)
-    if hangs:
-        note = f"leaves out the steps from {watermark.step} on, at which the job that it replaces hangs"
+    if fate:
+        note = f"leaves out the steps from {watermark.step} on, at which the job that it replaces {fate}"
         past = replace(past, note=note, is_whole=not past.signature.shapes, with_history=False)
     elif origin is None and old.past and (remark := watermark.remark or old.past.remark):
         past = replace(past, note=remark, is_whole=False)
@@ -200,6 +203,15 @@ def _completed(state: Snapshot, later: Signature | None) -> Snapshot:
     return replace(state, signature=signature)
 
 
+def _have_changed_places(old: Sequence[tuple[str, str]], new: Sequence[tuple[str, str]]) -> bool:
+    """Whether some scan's call or input has left its place in `Signature.order` for another."""
+    for before, now in zip(zip(*old, strict=True), zip(*new, strict=True), strict=False):
+        changed = [(was, each) for was, each in zip(before, now, strict=False) if was != each]
+        if {was for was, _ in changed} & {each for _, each in changed}:
+            return True
+    return False
+
+
 def _change(old: Signature, new: Signature) -> str:
     """Why a state that was made under one signature does not serve the other. Empty if it does."""
     if old.grid != new.grid:
@@ -210,6 +222,8 @@ def _change(old: Signature, new: Signature) -> str:
         if doubt := new.doubt or old.doubt:
             return f"{doubt}, so it may have changed: version= lets such an analysis go on"
         return "its definition has changed"
+    if _have_changed_places(old.order, new.order):
+        return "its scans of one version= have changed places, so their states cannot be told apart"
     if old.inputs not in ("", new.inputs):
         return "a file or an environment variable that it reads has changed"
     texts = {(name, version): text for name, version, text in old.packages}

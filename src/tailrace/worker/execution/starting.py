@@ -23,6 +23,8 @@ context = multiprocessing.get_context("forkserver")
 def preload(modules: Sequence[str]) -> None:
     # The fork server is started as `python -c`, which would else import from the current folder.
     os.environ["PYTHONSAFEPATH"] = "1"
+    # A set of names then has one order in every executor and every run, so a recipe compiles alike in all.
+    os.environ["PYTHONHASHSEED"] = "0"
     context.set_forkserver_preload(["tailrace.worker.execution.forkserver", *modules])
 
 

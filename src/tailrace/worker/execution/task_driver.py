@@ -426,7 +426,7 @@ class PeekDriver(TaskDriver):
         for step in sorted(self._windows.keys() - self._finished) if self._state_partitions else ():
             if self._carried is not None and step <= self._carried:
                 continue
-            if lender not in self._view.analyses:
+            if lender not in self._view.analyses or (cursor and step >= cursor.end):
                 self._end(step, "failed", "the job whose state it needs has ended")
             elif step < self._starts_from.step:
                 self._give_up(step, "the job whose state it needs had moved on")

@@ -1,0 +1,42 @@
+"""A recipe that is compiled later than an alert of a higher priority misses no step unnoticed."""
+
+import time
+from functools import partial
+
+import numpy as np
+
+import tailrace
+from tests.system import eventually
+
+LENGTH = 2_000_000
+
+
+def alarm(arrays):
+    return {"alarm": tailrace.alert(arrays["probe"], above=5)}
+
+
+def counter(gate, arrays):
+    while not gate.exists():
+        time.sleep(0.01)
+    return {"count": tailrace.scan(lambda n, x: (n + x,) * 2, 0.0, arrays["u"].mean(axis=1))}
+
+
+def test_a_late_recipe_says_which_steps_were_promised_without_it(tmp_path):
+    gate, field = tmp_path / "gate", np.ones(LENGTH)
+    blocks = {name: tailrace.Block((n,), (0,), (n,), "f8") for name, n in {"u": LENGTH, "probe": 8}.items()}
+    with tailrace.LocalCluster(2, memory_limit="2GB") as cluster, tailrace.Client(cluster.address) as client:
+        client.submit(alarm, name="alarm", priority=1)
+        job = client.submit(partial(counter, gate), name="edge")
+        step = 0
+        for run in 1, 2:
+            with tailrace.Bridge(cluster.address, rank=0, size=1, arrays=blocks, first_step=step) as bridge:
+                assert bridge.wait_for_analysis(60)  # It gives the recipe up, and further steps are promised.
+                gate.touch()
+                eventually(lambda run=run: len(job.runs()) == run)
+                first = step
+                for _ in range(12):
+                    assert bridge.wait_for_analysis(60)
+                    step = bridge.put({"u": field, "probe": field[:8]}).step + 1
+            results = [each for each in job.runs()[-1].results("count", timeout=60) if each.status == "ok"]
+            gate.unlink()
+        assert results[0].step == first or "left out" in results[0].reason
