@@ -31,6 +31,9 @@ The next run skips the steps that would have overfilled that worker. If all rank
 
 ## What did not work
 
+Two ways to mend the rest were not built. Never going without cover would make the next run skip every step until the hang ends, with no fault, which is [515](515-hung-job-blocks-the-next-run.md).
+Holding promised steps back on their ranks after the fault has neither harm, and is described in [1109](1109-joiner-on-second-machine-causes-skips.md).
+
 Charging every rank for the largest piece was not built. A slow job that read a few ranks would then have starved the next run.
 
 About twenty stories without a fault did not overfill a store on the old code, since the cover of so few workers hid the error.
