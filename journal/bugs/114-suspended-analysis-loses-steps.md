@@ -32,6 +32,7 @@ It also goes on after the analysis has woken, for as long as it leases a step th
 The backups were at first made only once every rank had left, and a second late, since the standby took them for spares. A crash just then lost steps that had room.
 A rank now keeps such steps, and sends `BackUp`. That tells the scheduler that the run is ending, and the primary answers once each tile is on the standby or has been found no room.
 If the primary dies meanwhile, the rank sends the steps to the next one. In 70 random stories of a hang, a `close` and a fault, 8 lost a step before this, and none after.
+On real processes, a kill just after `close` lost a step before and none after, in one run each. `close` took 0.20 and 0.25 s.
 
 **What remains.** A step is lost if its one worker crashes while there is no room for its backup. No rank that sent a part of it has been told `accepted`, and the status is `degraded`.
 On many workers the cover is small, so a next run that needs all of the memory leaves none. `close` still reports the steps as undelivered, so the case, which demands that none is, fails on that count.
