@@ -1,6 +1,6 @@
 # 874: After a stray time, a derivative takes its slope against that time
 
-State: partly fixed. Harm: wrong. Found by the clients' tester.
+State: fixed. Harm: wrong. Found by the clients' tester.
 
 ## How it showed
 
@@ -18,10 +18,8 @@ A step is `failed` if its interval starts at a time that went back, and ends bey
 behind the old one keeps its slopes, as it keeps a `time_average`. Each executor remembers the times of 16 steps beyond its lease, also
 across epochs, and a task gives the derivative the time before its interval. Where lags are carried, the step is `warmup` as before.
 
-Every worker also remembers the last 128 times that have expired, and gives them to a new executor. So a crash or a failover changes nothing.
-
-**What remains:** those times are not sent to a worker that joins. If the whole analysis moves to such workers between the stray step and the
-next, the slope is published as before. The same holds if an executor is replaced just then, while its run drains after a restart.
+When the time goes back, the coordinator notes the step before in the analysis' watermark (`Turn`), for as long as the stray step is lagged to. Every new executor is given those times.
+The watermark is committed with each result and is in the run state, so this holds after a crash or a failover, on workers that have just joined, and while a run drains. It lists the last 16.
 
 Two times in a row that lie behind and advance are a new clock, as for `time_average`, and the next slope is taken against the second. So it is against a repeated time, since a simulation may put two steps at one time.
 A stray time that does not go back cannot be known on its own step, since 0, 1, 2, 100 are also the times of a simulation that takes a long step.
@@ -29,8 +27,7 @@ A stray time that does not go back cannot be known on its own step, since 0, 1, 
 ## Test
 
 `test_a_derivative_takes_no_slope_against_a_stray_time` and the three tests after it, in `tests/unit/graph/test_rates.py`.
-`test_a_new_executor_is_told_the_times_from_before_its_lease` is in `tests/unit/worker/test_pipeline.py`.
-For what remains, `test_a_worker_that_joins_after_a_stray_time_takes_no_slope_against_it` in the first file is expected to fail.
+`test_a_new_executor_is_told_the_time_before_a_stray_one` is in `tests/unit/worker/test_pipeline.py`.
 
 `test_time_that_does_not_advance_fails_that_step_alone` had the times 1, 0.5, 2, and expected `ok` for the last. They are now 1, 0.5, 0.75.
 
@@ -39,6 +36,8 @@ For what remains, `test_a_worker_that_joins_after_a_stray_time_takes_no_slope_ag
 A simulation that truly goes back, and passes its old time with the next step, loses that slope too.
 
 ## What did not work
+
+At first every worker remembered the last 128 times that had expired. Those never reached a worker that joined, nor an executor of a draining run.
 
 These were rejected on paper. A carried gate would give every derivative state, so that it could no longer share work.
 Checking the interval before through a lag would lease one more step of the field. A mark from rank 0 would outlast any worker, but

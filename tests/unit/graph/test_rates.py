@@ -80,10 +80,3 @@ def test_a_new_clock_has_a_slope_from_its_second_step():
 def test_knowing_a_stray_time_takes_no_longer_lease_and_no_state():
     (spec,) = compile_job("", {"rate": derivative(parabola(UNEVEN)["x"])}, None).analyses
     assert (spec.depth, spec.state_bytes) == (1, {})
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 874")
-def test_a_worker_that_joins_after_a_stray_time_takes_no_slope_against_it():
-    """It is given the leased step 3, and nothing of those before."""
-    sim = Simulation({"x": np.arange(5.0)[:, None]}, times=[0, 1, 2, 0, 4])
-    assert sim.run(derivative(sim["x"]), skipped={0, 1, 2})[-1].status != "ok"

@@ -68,15 +68,37 @@ def test_a_new_executor_is_given_everything_again_and_a_second_crash_fails_the_s
     assert (published(store), store.fed(tasks.Begin)) == ([(0, 1, "failed")], [])
 
 
+def watermark_after(times, depth):
+    """Each step expires as soon as no lag needs it."""
+    store, watermark = DrivenStore(depth=depth), Watermark()
+    store.hear(EXECUTOR, tasks.Loaded(1))
+    for step, time in enumerate(times):
+        store.follow(range(max(0, step - depth), step + 1), reached=step + 1, watermark=watermark)
+        store.hear("bulk0", m.TimestampCopy(m.Key(m.Kind.TIMESTAMP, step, 0), time=time))
+        succeed(store, step)
+        store.confirm()
+        watermark = store.progress().pipelines.watermarks[1]
+    return watermark
+
+
+@pytest.mark.parametrize("renew", [lambda store, watermark: crash(store, 5), DrivenStore.next_epoch])
 @pytest.mark.parametrize(
-    "renew", [lambda store: crash(store, 3), lambda store: store.next_epoch(Watermark(3))]
+    ("times", "depth", "told"),
+    [
+        ([0, 1, 2, 3, 0], 1, {3: 3}),
+        ([0, 1, 2, 0, 0], 1, {2: 2}),
+        ([0, 1, 2, 0, 4], 2, {2: 2}),
+        ([0, 1, 2, 0, 4], 1, {}),
+    ],
 )
-def test_a_new_executor_is_told_the_times_from_before_its_lease(renew):
-    store = with_steps(0, 1, 2, 3, depth=1)
-    store.follow([2, 3], reached=4, watermark=Watermark(3))
+def test_a_new_executor_is_told_the_time_before_a_stray_one(renew, times, depth, told):
+    """Its worker has never seen the steps before the lease, as one that has just joined."""
+    watermark, store = watermark_after(times, depth), DrivenStore(depth=depth)
+    store.hear(EXECUTOR, tasks.Loaded(1))
+    store.follow(range(5 - depth, 6), reached=6, watermark=watermark)
     store.fed(Timestamp)
-    renew(store)
-    assert {each.step for each in store.fed(Timestamp)} == {0, 1, 2, 3}
+    renew(store, watermark)
+    assert {each.step: each.time for each in store.fed(Timestamp)} == told
 
 
 def test_a_step_that_overran_its_deadline_gets_no_second_try():

@@ -67,6 +67,14 @@ class NewClock(NamedTuple):
     """That of the state which holds this step alone, or None if there is no room to keep it."""
 
 
+class Turn(NamedTuple):
+    """A step after which the simulation's time went back."""
+
+    step: int
+    time: float
+    next_time: float
+
+
 class Watermark(Struct, frozen=True, array_like=True):
     """How far a pipeline has come: the steps before `step` are settled."""
 
@@ -85,6 +93,8 @@ class Watermark(Struct, frozen=True, array_like=True):
     """The latest step that made a state, if its time lay before that of the state above."""
     times: Times = Times()
     """Those of its scans' state, as far as they are known."""
+    turns: tuple[Turn, ...] = ()
+    """Those that led to a step which it still lags to. By them a new executor knows a stray time."""
 
     def after_value(self, reason: str) -> tuple["Watermark", str]:
         """The watermark once a value has been published, and that value's reason with the remark."""

@@ -112,12 +112,8 @@ class TaskDriver:
             return
         if self._first is None:
             self._first = cursor.first
-            if pipeline.depth and not pipeline.draining:
-                for timestamp in self._all_timestamps.before(
-                    max(cursor.watermark.step, pipeline.resume.step)
-                ):
-                    if self._uses(timestamp.step):
-                        self._machine.send(self.link, timestamp)
+            for turn in max(cursor.watermark, pipeline.resume, key=lambda each: each.step).turns:
+                self._machine.send(self.link, Timestamp(turn.step, turn.time))
             for timestamp in self._timestamps.values():
                 self.on_timestamp(timestamp)
             for item in self._replicas.items.values():

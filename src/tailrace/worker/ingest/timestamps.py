@@ -8,8 +8,6 @@ from tailrace.protocol.control.run_state import Schedule
 from tailrace.protocol.state.snapshots import Clock, Moment
 from tailrace.protocol.wire.messages import TimestampCopy
 
-EXPIRED_KEPT = 128
-
 
 def timestamp_of(copy: TimestampCopy) -> Timestamp:
     return Timestamp(copy.key.step, copy.time, copy.checkpoints)
@@ -19,8 +17,6 @@ class Timestamps:
     def __init__(self) -> None:
         self.clock = Clock()
         self._by_step: dict[int, Timestamp] = {}
-        self._former: dict[int, Timestamp] = {}
-        """The last ones to have expired, and those of earlier epochs that have not expired yet."""
 
     @property
     def latest_checkpoint(self) -> int | None:
@@ -35,10 +31,6 @@ class Timestamps:
             else self._by_step
         )
 
-    def before(self, step: int) -> list[Timestamp]:
-        """Those that are remembered of earlier steps. By them a new executor knows a stray time."""
-        return [each for each in self._former.values() if each.step < step and each.step not in self._by_step]
-
     def add(self, timestamp: Timestamp) -> None:
         self._by_step[timestamp.step] = timestamp
         times = (Moment(timestamp.step, timestamp.time),) if isfinite(timestamp.time) else ()
@@ -47,14 +39,10 @@ class Timestamps:
 
     def clear(self, *, new_run: bool) -> None:
         """Forgets the timestamps, which the root sends again in each epoch."""
-        self._former = {} if new_run else self._former | self._by_step
         self._by_step.clear()
         if new_run:
             self.clock = Clock()
 
     def drop_expired(self, schedule: Schedule) -> None:
         for step in [step for step in self._by_step if schedule.is_expired(step)]:
-            self._former[step] = self._by_step.pop(step)
-        if len(self._former) > 2 * EXPIRED_KEPT:
-            for step in sorted(filter(schedule.is_expired, self._former))[:-EXPIRED_KEPT]:
-                del self._former[step]
+            del self._by_step[step]

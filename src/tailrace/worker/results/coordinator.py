@@ -6,6 +6,7 @@ the record does. It is committed, and visible, once the record is on two workers
 Records must reach the standby in order, because a new epoch resumes after the last one that it holds.
 """
 
+from bisect import bisect_left
 from collections import deque
 from math import isfinite
 
@@ -13,7 +14,7 @@ from msgspec.structs import replace
 
 from tailrace.protocol.control import clocks
 from tailrace.protocol.control.jobs import COORDINATOR, ResultStatus
-from tailrace.protocol.control.placement import FORFEIT, RESUMED, Checkpoint, Watermark
+from tailrace.protocol.control.placement import FORFEIT, RESUMED, Checkpoint, Turn, Watermark
 from tailrace.protocol.control.run_state import Cursor, RunState
 from tailrace.protocol.control.steering import Numbers, Setting
 from tailrace.protocol.state.captures import CaptureIndex, explain_drops
@@ -28,6 +29,8 @@ from tailrace.worker.results.store import ResultStore
 from tailrace.worker.view import Analysis, View
 
 AFTER_LOSS = "starts afresh, since no copy was left of its state"
+MOST_TURNS = 16
+"""A watermark lists no more than these, since every record carries it."""
 
 
 class Coordinator:
@@ -135,7 +138,7 @@ class Coordinator:
         if not asked:
             self._write(replace(watermark, step=end), "skipped")
         elif asked[0] in cursor.leased:
-            return self._settle(asked[0])
+            return self._settle(asked[0], cursor)
         elif asked[0] < (known := min(schedule.reached, schedule.decided)):
             stop = min(known, end, *cursor.uncommitted(watermark))
             if asked[0] < schedule.unknown_before:
@@ -147,7 +150,7 @@ class Coordinator:
             return False
         return True
 
-    def _settle(self, step: int) -> bool:
+    def _settle(self, step: int, cursor: Cursor) -> bool:
         """Writes an admitted step's record once it has failed, is lost or is replicated, and says if so."""
         state_version, time = (
             self._written.state_version,
@@ -193,14 +196,30 @@ class Coordinator:
             watermark = self._with_state_version(watermark, state_version, time)
         if ended.status == "ok":
             watermark, reason = watermark.after_value(reason)
-        watermark = self._noting_checkpoints(
-            replace(watermark, step=step + 1, capture_index=capture_index), step
+        watermark = replace(
+            watermark, step=step + 1, capture_index=capture_index, turns=self._turns(step, cursor)
         )
+        watermark = self._noting_checkpoints(watermark, step)
         status = None if unsure else ended.status
         self._write(watermark, status, reason, time, payload, ended.numbers if self._steers else None)
         for worker in self._state_workers:
             self._services.tell(worker, m.NextState(self._pipeline.id, self._written), b"")
         return True
+
+    def _turns(self, step: int, cursor: Cursor) -> tuple[Turn, ...]:
+        """The watermark's turns after the step, which ends the lease of the earliest step that it lags to."""
+        turns, depth, timestamps = self._written.turns, self._pipeline.depth, self._timestamps
+        if not depth:
+            return ()
+        place = bisect_left(cursor.leased, step)
+        before, now = timestamps.get(cursor.leased[place - 1]) if place else None, timestamps.get(step)
+        if before and now and now.time < before.time:
+            turns = (*turns, Turn(before.step, before.time, now.time))[-MOST_TURNS:]
+        if not turns:
+            return ()
+        lagged = cursor.leased[max(0, place + 1 - depth) : place + 1]
+        times = {timestamps[each].time for each in lagged if each in timestamps}
+        return tuple(each for each in turns if each.next_time in times)
 
     def _awaits_recorder(self, capture_index: CaptureIndex | None, step: int) -> bool:
         """Whether the step's result has to wait, given the capture index after it. Notes since when."""
