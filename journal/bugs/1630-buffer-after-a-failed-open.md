@@ -12,7 +12,7 @@ Every call failed alike on a NULL bridge, though this one's answer is used as a 
 
 ## Fix
 
-`tailrace_wants` is 0 on a NULL bridge, as it already was in Fortran. The manual's fragment asks it first.
+`tailrace_wants` is 0 on a NULL bridge, as it already was in Fortran. The manual's fragment asks it first. A program that writes to the buffer unasked, as the tester's Fortran case does, still crashes: a bridge that failed to open knows no block to make one for.
 
 ## Test
 

@@ -1,6 +1,6 @@
 # 1635: A write through a view inside `map` is dropped
 
-State: open. Harm: wrong. Found by the third tester of the clients. 0.5.0 has it too.
+State: partly fixed. Harm: wrong. Found by the third tester of the clients. 0.5.0 has it too.
 
 ## How it showed
 
@@ -22,8 +22,21 @@ That is Dask's own meaning. But `a[1, 3] = 0` works as in NumPy, and nothing tel
 
 ## Fix
 
-None yet. The tracer already replaces `__getitem__` and `__setitem__`, so it could refuse a write to what a basic index has returned.
+The tracer notes each write to a view, and each operator in place. It refuses the function if the outcome of one is never used, while the array that NumPy would have changed is (`graph/dask/lost_writes.py`).
+
+**What remains:** a function that uses both the written slice and its array gets Dask's meaning, as does `out=`. A function that was written for Dask looks just the same, and the manual promises it Dask's arrays. The manual now says that slices are no views.
+Outside `map`, `field -= ...` binds the name anew, as it does for any value that cannot be changed.
 
 ## Test
 
-`test_a_write_inside_map_counts_or_is_refused` in `tests/unit/graph/test_writes_and_initials.py` is expected to fail.
+`test_a_write_inside_map_counts_or_is_refused` in `tests/unit/graph/test_writes_and_initials.py` has five spellings. The test of a function that uses both arrays is expected to fail.
+
+## Cost
+
+A function with such a write that is simply dead code is refused too.
+
+## What did not work
+
+Refusing every use of an array after a write to its slice was rejected on paper. `core = a[1:-1]; core -= core.mean()` beside `a.max()` is right in Dask, and ran in 0.5.0.
+
+The first version looked for the outcome among the graph's layers, and so refused `a[1:-1] += b`.

@@ -1,6 +1,6 @@
 # 1637: A scan that keeps four steps is refused
 
-State: open. Harm: promise. Found by the third tester of the clients. 0.5.0 has it too.
+State: fixed. Harm: promise. Found by the third tester of the clients. 0.5.0 has it too.
 
 ## How it showed
 
@@ -12,8 +12,16 @@ A scan with the state `(now, *last[:-1])` and `initial=(0.0,) * 4` was refused w
 
 ## Fix
 
-None yet. The limit could grow with the number of arrays in the state.
+The limit grows with the number of arrays in the state.
 
 ## Test
 
-`test_a_scan_can_keep_its_last_four_steps_from_plain_zeros` in `tests/unit/graph/test_writes_and_initials.py` is expected to fail.
+`test_a_scan_can_keep_its_last_four_steps_from_plain_zeros` in `tests/unit/graph/test_writes_and_initials.py`.
+
+## Cost
+
+A delay line of n steps is traced n times.
+
+## What did not work
+
+The first design held.

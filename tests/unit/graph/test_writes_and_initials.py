@@ -24,14 +24,45 @@ def write_by_two_indices(a):
     return a.sum()
 
 
+def write_to_each_row(a):
+    for row in (a := a.copy()):
+        row -= row.mean()
+    return a.max()
+
+
+def write_to_the_transpose(a):
+    (a := a.copy()).T[0] = 0
+    return a.sum()
+
+
+def writes_that_dask_honours(a):
+    a, unused = a.copy(), np.ones_like(a)
+    a[:, 1:-1] += a[:, 2:]
+    unused[0] = 2
+    unused *= 3
+    total = before = a.sum()
+    total += 1
+    edge = a[0] * 1
+    edge -= before
+    return edge.sum()
+
+
 def write_by_another_name(a):
     a = alias = a.copy()
     alias /= a.max()
     return a.sum()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1635")
-@pytest.mark.parametrize("f", [write_to_the_interior, write_by_two_indices, write_by_another_name])
+@pytest.mark.parametrize(
+    "f",
+    [
+        write_to_the_interior,
+        write_by_two_indices,
+        write_to_each_row,
+        write_to_the_transpose,
+        write_by_another_name,
+    ],
+)
 def test_a_write_inside_map_counts_or_is_refused(f):
     sim = Simulation({"x": DATA}, (1, 2))
     with suppress(TypeError):
@@ -45,8 +76,24 @@ def test_a_scan_from_a_plain_zero_keeps_uint64():
     assert [int(each) for each in sim.values(highest)] == [2**60 + 1, 2**60 + 2]
 
 
-@pytest.mark.xfail(strict=True, raises=ValueError, reason="bug 1637")
 def test_a_scan_can_keep_its_last_four_steps_from_plain_zeros():
     sim = Simulation({"x": np.arange(1.0, 7)[:, None]})
     oldest = scan(lambda last, now: ((now, *last[:-1]), last[-1] + 0 * now), (0.0,) * 4, sim["x"])
     np.testing.assert_array_equal(np.ravel(sim.values(oldest)), [0, 0, 0, 0, 1, 2])
+
+
+def test_writes_that_mean_the_same_in_dask_are_not_refused():
+    sim = Simulation({"x": DATA}, (1, 2))
+    np.testing.assert_allclose(
+        sim.values(sim["x"].map(writes_that_dask_honours)), [writes_that_dask_honours(DATA[0])]
+    )
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1635")
+def test_a_write_counts_or_is_refused_if_both_the_view_and_its_array_are_used():
+    def both(a):
+        row = (a := a.copy())[0]
+        row[:2] = 7
+        return row.sum() + a.sum()
+
+    test_a_write_inside_map_counts_or_is_refused(both)

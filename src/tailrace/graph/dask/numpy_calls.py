@@ -18,7 +18,7 @@ from dask.delayed import delayed
 from numpy.lib.array_utils import normalize_axis_tuple
 
 from tailrace.executor import nested
-from tailrace.graph.dask import lengths, noise, numpy_indexing, reductions
+from tailrace.graph.dask import lengths, lost_writes, noise, numpy_indexing, reductions
 from tailrace.graph.rules.calls import (
     USE_APPLY,
     WITHOUT_EFFECT,
@@ -44,30 +44,35 @@ def with_numpy_meanings(f: Callable[..., Any]) -> Callable[..., Any]:
     @wraps(f)
     def traced(*args: Any) -> Any:
         array_class: Any = da.Array
-        thread = get_ident()
+        thread, writes = get_ident(), lost_writes.Writes()
         own: dict[str, Any] = {
             "__array_function__": _dispatch,
             "__array_ufunc__": _dispatch_ufunc,
             "__matmul__": _matmul,
             "__getitem__": numpy_indexing.get_item,
-            "__setitem__": numpy_indexing.set_item,
+            **writes.methods,
         }
         before = {name: getattr(array_class, name) for name in own if hasattr(array_class, name)}
+        added = [name for name in own.keys() - before.keys() if name.startswith("__i")]
         sizes = {name: getattr(array_class, name) for name in ("shape", "size")}
 
         def on_this_thread(name: str) -> Callable[..., Any]:
-            return lambda *call, **options: (own if get_ident() == thread else before)[name](*call, **options)
+            dasks = before.get(name, lambda *_: NotImplemented)
+            return lambda *call, **options: (own[name] if get_ident() == thread else dasks)(*call, **options)
 
-        for name in before:
+        for name in (*before, *added):
             setattr(array_class, name, on_this_thread(name))
         for name, dasks in sizes.items():
             setattr(array_class, name, property(partial(lengths.counted, dasks, thread)))
         try:
             with noise.refusing_draws(f), reductions.corrected():
-                return f(*args)
+                writes.check(result := f(*args))
+                return result
         finally:
             for name, method in (before | sizes).items():
                 setattr(array_class, name, method)
+            for name in added:
+                delattr(array_class, name)
 
     return traced
 

@@ -77,6 +77,10 @@ def _axis_to_put_first(array: da.Array, key: tuple[Any, ...]) -> int:
     return sum(skipped if item is ... else not _is_integer(item) for item in before)
 
 
+def is_called_by_analyst() -> bool:
+    return _caller() not in (*_WRITTEN_FOR_DASK, "tailrace")
+
+
 def _caller() -> str:
     """The package whose code wrote the index."""
     frame: Any = sys._getframe()

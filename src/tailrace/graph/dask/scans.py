@@ -24,7 +24,8 @@ from tailrace.protocol.control import clocks
 from tailrace.protocol.control.jobs import OBJECT, StateMap, StateSlot
 from tailrace.protocol.state.snapshots import REVISED
 
-MOST_TRACES = 4
+SPARE_TRACES = 3
+"""A scan may be traced this often, and once more for each array, since a delay line widens one at a time."""
 
 
 class State(Shaped):
@@ -138,7 +139,7 @@ def trace_scan(f: Callable[[Any, Any], Any], initial: Any, value: Any) -> Any:
         if callable(initial) and not isinstance(initial, Delayed):
             initial = initial(stand_in(value))
         start = nested.apply(_lazy, initial)
-        for _ in range(MOST_TRACES):
+        for _ in range(SPARE_TRACES + len(nested.split(start, LAZY)[1])):
             skeleton, firsts = nested.split(start, LAZY)
             initials = Trace(firsts)
             states = [State(initials, number, ticks.warmup) for number in range(len(firsts))]
