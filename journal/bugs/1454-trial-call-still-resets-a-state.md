@@ -19,7 +19,7 @@ So it knows which array `fill(WORK, x)` writes. `graph/rules/memos.py` then take
 | Write | It is the function's own |
 |---|---|
 | To an array, at indices that the text spells. | If no other element has changed. Above 1 MiB elements are not compared, and a write through an argument counts only as in the next row. |
-| To an array in place, as `w /= w.sum()`, or through an argument at other indices. | If the import leaves the array as zeros. Weights are scaled and masked in the same way. |
+| To an array in place, as `W /= W.sum()`, or of new values through an argument at other indices. | If the import leaves the array as zeros. Weights are scaled and masked in the same way. |
 | Of a constant. | If the variable has that constant now. |
 | To an attribute or a key, through an argument. | See [1453](1453-set-up-through-another-name.md). |
 | Any other. | Always. |
@@ -50,3 +50,6 @@ Three simpler rules were rejected on paper:
 - Sending all that differs from a fresh import. `READY = True` would arrive without the set-up that a C library did, and every trial would enter a definition.
 - Taking every write through an argument for a memo. `complete(OPTIONS)` and `clip(WEIGHTS)` would then hide settings that arrive today, which trades a new start for a wrong answer.
 - Refusing the job when in doubt. 0.5.0 ran these programs, and gave right answers.
+
+The first version of this fix hid 12 settings of a new set of 67 attacks, which the code before it had sent. It took `t = W[0]; t += 1` and `W[mask]` for views, `+=` on a tuple for a change, and every `setdefault` or constant through an argument for a memo.
+So a write through another name now counts only on positive signs, and each widening of these rules needs the same comparison with the code before it.

@@ -75,6 +75,11 @@ TRIALS = {
     "def f(x):\n    if P.n != x: prepare(P, x)\n    return T[0]",
     "size_by_argument": "P = S(n=0)\ndef prepare(p, n): p.n = n\n"
     "def f(x):\n    if P.n != x: prepare(P, x)\n    return x",
+    "timer": "class T:\n    n = 0\n    def __enter__(self): pass\n"
+    "    def __exit__(self, *error): self.n += 1\n"
+    "ONE = T()\ndef f(x):\n    with ONE: return x",
+    "latest_time": "class A:\n    def run(self, x):\n        self.seconds = x / 2\n        return x\n"
+    "ONE = A()\ndef f(x): return ONE.run(x)",
     "flag_by_argument": "P = S(ready=False)\ndef start(p): p.ready = True\ndef f(x): return start(P) or x",
     "default": "G = None\ndef use(g):\n    global G\n    G = g\ndef f(x):\n"
     "    if G is None: use(5)\n    return G * x",
@@ -141,6 +146,36 @@ SETTINGS = {
         "C = dict(g=5, n=0, lock=None)\ndef f(x):\n    c = None\n    c = C\n"
         f"    if c['n'] != 1: c.update(n=1, {LOCKED})\n    return c['lock'] and C['g'] * x",
         "C['g'] = 2",
+    ),
+    "number_of_an_array": ("W = np.zeros(2)\ndef f(x):\n    t = W[0]\n    t += x\n    return t", "W[0] = 4"),
+    "copy_of_an_array": (
+        "W = np.zeros((2, 2))\ndef f(x):\n    t = W[W >= 0]\n    t[0] = x\n    return t.sum()",
+        "W[1] = 4",
+    ),
+    "numpy_number": (
+        "G = np.float64(5)\ndef f(x):\n    g = G\n    g *= x\n    return g",
+        "G = np.float64(2)",
+    ),
+    "given_its_defaults": (
+        "C = {'g': 5}\ndef done(c): c.setdefault('g', abs(1)), c.pop('h', 0)\n"
+        "def f(x): return done(C) or C['g'] * x",
+        "C['g'] = 2",
+    ),
+    "called_output": ("W = np.ones(1)\ndef g(out): return out[0]\ndef f(x): return g(out=W) * x", "W[0] = 2"),
+    "switch": (
+        "C = S(off=False)\ndef check(c, x):\n    if x > 99: c.off = True\n"
+        "def f(x): return check(C, x) or C.off",
+        "C.off = True",
+    ),
+    "clipped_source": (
+        "W = np.zeros(2)\ndef clip(w):\n    w[w < 0] = 0\n    for i in range(2): w[i] = min(w[i], 9)\n"
+        "def f(x): return clip(W) or W.sum() * x",
+        "W[0] = 3",
+    ),
+    "loaded_by_a_namesake": (
+        "class A:\n    g = 5\n    def load(self, g):\n        self.g = g\n        return g\n"
+        "ONE = A()\ndef f(x): return ONE.g * x if x else np.load('x')",
+        "ONE.load(2)",
     ),
     "in_a_singleton": (TRIALS["singleton"], "C.get().g = 2"),
     "beside_a_solver": (

@@ -7,7 +7,7 @@ functions can have made it. In doubt it is a setting, since one too many still g
 
 import ast
 from collections import defaultdict
-from collections.abc import Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from functools import cached_property
 from types import FunctionType
 from typing import Any
@@ -30,6 +30,9 @@ from tailrace.graph.rules.writes import (
     is_a_librarys,
 )
 
+_IMPLICIT = "__call__", "__getitem__", "__missing__", "__enter__", "__exit__"
+"""The methods that code calls without their names."""
+
 
 class Memos:
     def __init__(self, reach: Reach) -> None:
@@ -46,11 +49,16 @@ class Memos:
             each.function
             for each in writes
             if each.is_argument
+            and each.is_unconditional
             and each.is_by_name
             and each.step
             and not self._may_store(each.holder, each.step, part_of(each.holder, each.step))
         }
-        self._note(_without_options([each for each in writes if each.function not in analysts], self._called))
+        self._note(
+            _without_options(
+                [each for each in writes if each.function not in analysts], self._called, self.is_read
+            )
+        )
         for item in reach.objects:
             members = (pair for kind in type(item).__mro__ for pair in vars(kind).items())
             for name in (name for name, member in members if type(member) is cached_property):
@@ -102,7 +110,7 @@ class Memos:
 
     def is_read(self, step: str) -> bool:
         """Whether any function looks at an attribute or a key of this name, other than to update it."""
-        return step[0] == "#" or step[1:] in self._read_names
+        return step[:1] in (ANY_STEP, "#") or step[1:] in self._read_names
 
     def is_stored(self, step: str) -> bool:
         """Whether any function stores something under this name, in whichever object."""
@@ -116,8 +124,7 @@ class Memos:
             if not (definitions := definitions_of(function)):
                 found |= {*names_in(function.__code__), *map(str, function.__code__.co_consts)}
             for each in definitions:
-                targets = {node for change in each.changes for node in ast.walk(change.target)}
-                others = [node for node in each.nodes if node not in targets]
+                others = [node for node in each.nodes if node not in each.in_targets]
                 found |= {node.attr for node in others if isinstance(node, ast.Attribute)}
                 found |= {node.value for node in others if isinstance(node, ast.Constant)}
         return found
@@ -160,13 +167,7 @@ class Memos:
             return any(each.is_by_name for each in writes)
         if (first.shape, first.dtype) != (array.shape, str(array.dtype)):
             return False
-        # Weights may be scaled or masked in place too, but only a work array or a sum begins as zeros.
-        writes = [
-            each
-            for each in writes
-            if first.is_zero
-            or (not each.builds_on_old and (each.is_by_name or (each.is_exact and first.content)))
-        ]
+        writes = [each for each in writes if _fills(each, first)]
         views = [each.holder for each in writes]
         if not first.content or any(
             each.nbytes > COMPARED_BYTES or each.dtype != array.dtype for each in views
@@ -175,6 +176,17 @@ class Memos:
         now, before = (np.frombuffer(each, f"V{array.itemsize}") for each in (array.tobytes(), first.content))
         written = np.concatenate([np.empty(0, int), *map(_addresses, views)])
         return bool(np.isin(_addresses(array)[now != before], written).all())
+
+
+def _fills(write: Write, first: FirstArray) -> bool:
+    """Weights may be scaled or masked in place too, but only a work array or a sum begins as zeros."""
+    if write.is_by_name:
+        return first.is_zero or not write.builds_on_old
+    if write.builds_on_old:
+        return False
+    if write.is_exact and first.content:
+        return True
+    return first.is_zero and not all(type(each) is Constant for each in write.values)
 
 
 def _addresses(array: Any) -> Any:
@@ -197,7 +209,9 @@ def _step_of(node: ast.expr) -> str | None:
     return None
 
 
-def _without_options(writes: list[Write], called: set[FunctionType]) -> list[Write]:
+def _without_options(
+    writes: list[Write], called: set[FunctionType], is_read: Callable[[str], bool]
+) -> list[Write]:
     """Leaves out those that may fill in an option which the analyst has set, as `complete(OPTIONS)` does.
 
     They do count beside a set-up that stays behind, since one of them may be its flag.
@@ -214,13 +228,12 @@ def _without_options(writes: list[Write], called: set[FunctionType]) -> list[Wri
     }
 
     def is_certain(write: Write) -> bool:
-        if write.is_by_name or write.builds_on_old or write.function in with_set_up or write.step in flags:
+        if write.is_by_name or write.adds_up or write.function in with_set_up or write.step in flags:
             return True
         if write.step == ANY_STEP and type(write.holder) is dict and {*map(type, write.holder)} - {str}:
             return True
-        return issubclass(type(write.holder), np.ndarray) or all(
-            type(each) is Constant for each in write.values
-        )
+        is_plain = all(type(each) is Constant for each in write.values) or not is_read(write.step)
+        return (write.is_unconditional and is_plain) or issubclass(type(write.holder), np.ndarray)
 
     certain = [*filter(is_certain, writes)]
     stored = (part_of(each.holder, each.step) if each.step else each.holder for each in writes)
@@ -238,7 +251,10 @@ def _writes_of(called: set[FunctionType], reach: Reach) -> list[Write]:
         if all(each.is_setter for each in definitions_of(function)):
             setters.append(function)
         else:
-            writes.follow(function, _owners(function, reach) if function in called else {}, owns_self=True)
+            owners = _owners(function, reach) if function in called else {}
+            writes.follow(
+                function, owners, owns_self=any(each.keeps_state for each in definitions_of(function))
+            )
     named = set().union(*(names_in(each.__code__) for each in called if travels_by_name(each)))
     for function in {each for each in setters if _own_name(each) in named} & called - writes.followed:
         writes.follow(function, {})
@@ -263,7 +279,7 @@ def _called(functions: set[FunctionType], bound: set[str]) -> set[FunctionType]:
     What they write is no memo: `self.options = load()` is just how an object gets its settings.
     """
     uses = {each: names_in(each.__code__) - {each.__name__} for each in functions}
-    named, wanted = set().union(*uses.values()), {"__call__", "__getitem__", *bound}
+    named, wanted = set().union(*uses.values()), {*_IMPLICIT, *bound}
     called = {each for each in functions if "." not in _own_name(each) and each.__name__ not in named}
     while True:
         wanted = wanted.union(*(uses[each] for each in called)) - CONSTRUCTORS

@@ -8,14 +8,18 @@ from collections.abc import Iterator
 from contextlib import suppress
 from functools import cached_property
 from types import CodeType, ModuleType
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, TypeAlias
 
 from tailrace.executor.variables import Path
 
 _GROWING = {"add", "append", "appendleft", "extend", "insert", "pop", "popitem", "remove", "setdefault"}
 """The methods whose outcome depends on what a container held before."""
+_ADDING = {"add", "append", "appendleft", "extend"}
 _CHANGING = {*_GROWING, "clear", "discard", "fill", "update"}
 _ARITHMETIC = ast.Constant, ast.BinOp, ast.UnaryOp, ast.operator, ast.unaryop
+EACH = ast.Name("")
+"""The index of a loop's variable among the items that it goes through."""
+_Function: TypeAlias = ast.FunctionDef | ast.AsyncFunctionDef | ast.Lambda
 
 
 class Change(NamedTuple):
@@ -25,12 +29,14 @@ class Change(NamedTuple):
     builds_on_old: bool = False
     is_inside: bool = False
     """Whether what the target holds is changed. Otherwise it is replaced."""
+    adds_up: bool = False
+    """Whether it counts, sums or logs."""
 
 
 class Definition:
     """The text of one function, together with the functions inside it."""
 
-    def __init__(self, function: ast.FunctionDef | ast.Lambda) -> None:
+    def __init__(self, function: _Function) -> None:
         self.nodes = list(ast.walk(function))
         self.changes = list(_changes(self.nodes))
         self.results = [each.value for each in self.nodes if isinstance(each, ast.Return) and each.value]
@@ -43,42 +49,41 @@ class Definition:
         self.updated: set[str] = set()
         """The names that an operator such as `+=` changes."""
         for node in self.nodes:
-            if isinstance(node, ast.arg):
+            if isinstance(node, ast.arg) and not (node.arg == "self" and "self" in self.bindings):
                 self.bindings.setdefault(node.arg, []).append(node)
-        for target, value, builds_on_old, is_inside in self.changes:
+        for target, value, builds_on_old, is_inside, _ in self.changes:
             if isinstance(target, ast.Name) and target.id not in outer and not is_inside:
                 if builds_on_old:
                     self.updated.add(target.id)
                 else:
                     self.bindings.setdefault(target.id, []).append(value)
-        statements = function.body if isinstance(function.body, list) else []
-        always = {node for each in statements if isinstance(each, ast.Assign) for node in ast.walk(each)}
-        self.stored_arguments = {
-            each
-            for each in always
-            if isinstance(each, ast.Name) and isinstance(self.bindings.get(each.id, [None])[0], ast.arg)
-        }
-        """The parameters in those assignments that are under no condition."""
+        self.unconditional = set(_unconditional(function.body if isinstance(function.body, list) else []))
+        """The targets that every call assigns, or that are only under conditions about themselves."""
+        self.in_targets = {each for change in self.changes for each in ast.walk(change.target)}
 
-    @cached_property
+    @property
     def is_setter(self) -> bool:
         """Whether it only stores what it is given, and so is there for the analyst to call."""
+        return not self.keeps_state and all(_path_of(each) == ("self",) for each in self.results)
+
+    @cached_property
+    def keeps_state(self) -> bool:
+        """Whether it is given nothing, or looks at what it is about to write."""
         if not {each.arg for each in self.nodes if isinstance(each, ast.arg)} - {"self", "cls"}:
-            return False
-        in_targets = {each for change in self.changes for each in ast.walk(change.target)}
+            return True
         reads = [
             (_path_of(each), each.lineno)
             for each in self.nodes
-            if isinstance(each, ast.expr) and each not in in_targets
+            if isinstance(each, ast.expr) and each not in self.in_targets
         ]
-        for target, _, builds_on_old, _ in self.changes:
+        for target, _, builds_on_old, *_ in self.changes:
             path = _path_of(target)
             variable = path[:2] if path[:1] in (("self",), ("cls",)) else path[:1]
             is_outer = len(variable) == 2 or (variable and variable[0] not in self.bindings)
             is_read_first = any(each == variable and at <= target.lineno for each, at in reads)
             if is_outer and (builds_on_old or is_read_first):
-                return False
-        return all(_path_of(each) == ("self",) for each in self.results)
+                return True
+        return False
 
 
 class ModuleText:
@@ -90,11 +95,11 @@ class ModuleText:
         """The variables that imports make, each with its module, and its name there if it has one."""
         self.defaults: dict[Path, Any] = {}
         """The constants that `setdefault` gives to options."""
-        self._functions: dict[str, list[ast.FunctionDef | ast.Lambda]] = defaultdict(list)
+        self._functions: dict[str, list[_Function]] = defaultdict(list)
         self._definitions: dict[str, list[Definition]] = {}
         for node in ast.walk(self._tree):
             match node:
-                case ast.FunctionDef() | ast.Lambda():
+                case ast.FunctionDef() | ast.AsyncFunctionDef() | ast.Lambda():
                     self._functions[getattr(node, "name", "<lambda>")].append(node)
                 case ast.Call(ast.Attribute(whole, "setdefault"), [ast.Constant(key), ast.Constant(default)]):
                     self.defaults[(*_path_of(whole), f"[{key!s}")] = default
@@ -217,16 +222,28 @@ def _changes(nodes: list[ast.AST]) -> Iterator[Change]:
             case ast.AnnAssign(target, _, value) | ast.NamedExpr(target, value):
                 given[target] = value
             case ast.For(target, items) | ast.comprehension(target, items):
-                given[target] = ast.Subscript(items, ast.Name(""))  # It may be the item at any index.
+                given[target] = ast.Subscript(items, EACH)
             case ast.AugAssign(target):
                 updated.add(target)
                 yield Change(target, builds_on_old=True, is_inside=True)
             case ast.Name(ctx=ctx) | ast.Attribute(ctx=ctx) | ast.Subscript(ctx=ctx) if (
                 type(ctx) is not ast.Load
             ):
-                yield Change(node, given.get(node), node in updated)
+                yield Change(node, given.get(node), node in updated, adds_up=node in updated)
             case ast.Call():
                 yield from _changes_by(node)
+
+
+def _unconditional(statements: list[ast.stmt], tests: tuple[str, ...] = ()) -> Iterator[ast.AST]:
+    for statement in statements:
+        match statement:
+            case ast.If(test, body):
+                yield from _unconditional(body, (*tests, ast.unparse(test)))
+            case ast.With(_, body):
+                yield from _unconditional(body, tests)
+            case ast.Assign(targets):
+                nodes = (node for each in targets for node in getattr(each, "elts", [each]))
+                yield from (each for each in nodes if all(ast.unparse(each) in test for test in tests))
 
 
 def _assigned(target: ast.expr, value: ast.expr) -> Iterator[tuple[ast.expr, ast.expr]]:
@@ -242,9 +259,6 @@ def _assigned(target: ast.expr, value: ast.expr) -> Iterator[tuple[ast.expr, ast
 
 
 def _changes_by(call: ast.Call) -> Iterator[Change]:
-    for each in call.keywords:
-        if each.arg in ("out", "output"):
-            yield Change(each.value, None, ast.dump(each.value) in map(ast.dump, call.args), is_inside=True)
     match call:
         case ast.Call(ast.Attribute(_, "copyto"), [target, *_]):
             yield Change(target, is_inside=True)
@@ -260,7 +274,7 @@ def _changes_by(call: ast.Call) -> Iterator[Change]:
                     ast.copy_location(ast.Subscript(whole, ast.Constant(each.arg)), call), each.value
                 )
         case ast.Call(ast.Attribute(whole, method)) if method in _CHANGING:
-            yield Change(whole, None, method in _GROWING, is_inside=True)
+            yield Change(whole, None, method in _GROWING, is_inside=True, adds_up=method in _ADDING)
 
 
 def _path_of(part: ast.expr) -> Path:

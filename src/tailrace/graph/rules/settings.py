@@ -118,6 +118,7 @@ class Settings:
                 variable.below(path)
                 for path in sorted(written)
                 if path[:-1] in touched - different and not self._memos.is_read(path[-1])
+                if variable.below(path).get() is met.get(path, [None])[0]
             ]
         else:
             (self._behind if changed else self._optional).append(variable)

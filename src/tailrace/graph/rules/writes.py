@@ -7,7 +7,7 @@ import ast
 import inspect
 import sys
 from collections import defaultdict
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping, MutableMapping, MutableSequence, MutableSet
 from contextlib import suppress
 from itertools import islice
 from types import FunctionType, MemberDescriptorType, MethodType, ModuleType, SimpleNamespace
@@ -17,7 +17,7 @@ import numpy as np
 
 from tailrace.executor.namespaces import closure_of
 from tailrace.executor.variables import LONG_TABLE
-from tailrace.graph.rules.module_texts import Change, Definition, text_of
+from tailrace.graph.rules.module_texts import EACH, Change, Definition, text_of
 from tailrace.graph.rules.reach import is_own
 
 UNKNOWN: Any = object()
@@ -55,12 +55,14 @@ class Write(NamedTuple):
     """As in a `Path`."""
     values: list[Any]
     builds_on_old: bool
+    adds_up: bool
     is_by_name: bool
     """Whether the function names the holder itself, and does not get it by an argument or a local name."""
     is_exact: bool
     """For an array, whether all of that view is written."""
+    is_unconditional: bool
     is_argument: bool
-    """Whether every call stores one of its arguments there."""
+    """Whether it stores one of the function's arguments."""
     function: FunctionType
 
 
@@ -93,9 +95,9 @@ class Writes:
         return self._results.get(key, [UNKNOWN])
 
 
-def definitions_of(function: FunctionType) -> list[Definition]:
+def definitions_of(function: Any) -> list[Definition]:
     """Only a function of the analyst's own modules has any."""
-    module = sys.modules.get(function.__globals__.get("__name__", ""))
+    module = type(function) is FunctionType and sys.modules.get(function.__globals__.get("__name__", ""))
     if not module or module.__name__ == "__main__" or not is_own(module):
         return []
     return text_of(module.__name__).definitions_of(function.__code__)
@@ -129,7 +131,7 @@ class _Call:
         return [each for result in self._definition.results for each in self._values(result)]
 
     def _note(self, change: Change) -> None:
-        target, value, builds_on_old, is_inside = change
+        target, value, builds_on_old, is_inside, adds_up = change
         places, root = [*(self._insides(target) if is_inside else self._places(target))], target
         while isinstance(root, ast.Attribute | ast.Subscript | ast.Call):
             if isinstance(root, ast.Subscript) and (
@@ -140,17 +142,30 @@ class _Call:
         is_by_name = isinstance(root, ast.Name) and (
             root.id in {*self._own_names, *self._closure} or root.id not in self._definition.bindings
         )
-        for holder, step in places:
-            if _is_real(holder):
-                is_exact = type(holder) is not _Within
-                facts = builds_on_old, is_by_name, is_exact, value in self._definition.stored_arguments
-                whole = holder if is_exact else holder.array
-                self._writes.found.append(Write(whole, step, self._values(value), *facts, self._function))
+        read = {each.id for each in (ast.walk(value) if value else ()) if isinstance(each, ast.Name)}
+        builds_on_old |= not is_by_name and getattr(root, "id", None) in read
+        is_argument = isinstance(self._definition.bindings.get(getattr(value, "id", ""), [None])[0], ast.arg)
+        self._writes.found += [
+            Write(
+                holder.array if type(holder) is _Within else holder,
+                step,
+                self._values(value),
+                builds_on_old,
+                adds_up,
+                is_by_name,
+                is_exact=type(holder) is not _Within,
+                is_unconditional=target in self._definition.unconditional,
+                is_argument=is_argument,
+                function=self._function,
+            )
+            for holder, step in places
+            if _is_real(holder)
+        ]
 
     def _insides(self, target: ast.expr) -> Iterator[tuple[Any, str]]:
-        """A method such as `np.add` or `model.update` is not the one that changes a container."""
+        """Neither `np.add` nor `+=` on a tuple changes a container."""
         for each in self._values(target):
-            if issubclass(type(each), dict | list | set | _Within) or is_a_librarys(each):
+            if _is_array(each) or issubclass(type(each), MutableMapping | MutableSequence | MutableSet):
                 yield each, ANY_STEP
 
     def _places(self, target: ast.expr) -> Iterator[tuple[Any, str]]:
@@ -193,10 +208,21 @@ class _Call:
             case ast.Attribute(whole, name):
                 return [part for each in self._values(whole) for part in self._attribute(each, name)]
             case ast.Subscript(whole, index):
-                return [part for each in self._values(whole) for part in _items(each, self._index(index))]
+                holders = [each for each in self._values(whole) if not self._may_copy(each, node)]
+                return [part for each in holders for part in _items(each, self._index(index))]
             case ast.Call():
                 return self._called(node)
         return []
+
+    def _may_copy(self, holder: Any, node: ast.Subscript) -> bool:
+        """Whether the index may take a number or a copy from an array, and not a view."""
+        if not _is_array(holder) or node in self._definition.in_targets:
+            return False
+        indices = node.slice.elts if isinstance(node.slice, ast.Tuple) else [node.slice]
+        numbers = [each for each in indices if not isinstance(each, ast.Slice)]
+        if any(self._index(each) is UNKNOWN and each is not EACH for each in numbers):
+            return True
+        return bool(len(numbers) >= (1 if type(holder) is _Within else holder.ndim))
 
     def _named(self, name: str) -> list[Any]:
         if name in self._closure or (bindings := self._definition.bindings.get(name)) is None:
@@ -265,30 +291,43 @@ class _Call:
                 yield callee
             elif issubclass(type(callee), type):
                 yield UNKNOWN if call.args or call.keywords else New(callee)
-            elif type(callee) is np.ufunc:
-                for output in call.args[callee.nin :]:
-                    is_input = ast.dump(output) in map(ast.dump, call.args[: callee.nin])
-                    self._note(Change(output, None, is_input, is_inside=True))
-                yield UNKNOWN
-            else:
+            elif definitions_of(_unwrapped(callee)[0]):
                 yield from self._result_of(callee, arguments, keywords, is_open)
+            else:
+                inputs = call.args[: callee.nin if type(callee) is np.ufunc else None]
+                named = [each.value for each in call.keywords if each.arg in ("out", "output")]
+                for output in (
+                    each for x in (*call.args[len(inputs) :], *named) for each in getattr(x, "elts", [x])
+                ):
+                    self._note(
+                        Change(output, None, ast.dump(output) in map(ast.dump, inputs), is_inside=True)
+                    )
+                yield UNKNOWN
 
     def _result_of(
         self, callee: Any, arguments: list[list[Any]], keywords: dict[str, list[Any]], is_open: bool = False
     ) -> list[Any]:
         """With `is_open` the call may have more arguments."""
-        method = inspect.getattr_static(type(callee), "__call__", None)
-        if type(callee) is MethodType:
-            callee, arguments = callee.__func__, [[callee.__self__], *arguments]
-        elif type(method) is FunctionType and definitions_of(method):
-            callee, arguments = method, [[callee], *arguments]
-        callee = inspect.getattr_static(callee, "__wrapped__", callee)  # A decorator passes its arguments on.
-        if type(callee) is not FunctionType or self._function.__name__ in CONSTRUCTORS:
+        callee, bound = _unwrapped(callee)
+        arguments = [*([each] for each in bound), *arguments]
+        if not definitions_of(callee) or self._function.__name__ in CONSTRUCTORS:
             return [UNKNOWN]
         code, defaults = callee.__code__, {} if is_open else _defaults_of(callee)
         given = {name: [Constant(each) if np.isscalar(each) else each] for name, each in defaults.items()}
         given |= dict(zip(code.co_varnames[: code.co_argcount], arguments, strict=False)) | keywords
         return self._writes.follow(callee, given, self._depth + 1)
+
+
+def _unwrapped(callee: Any) -> tuple[Any, list[Any]]:
+    """The function that a call runs, and the object that it is bound to, if any."""
+    method, bound = inspect.getattr_static(type(callee), "__call__", None), []
+    if type(callee) is MethodType:
+        callee, bound = callee.__func__, [callee.__self__]
+    elif definitions_of(method):
+        callee, bound = method, [callee]
+    return inspect.getattr_static(
+        callee, "__wrapped__", callee
+    ), bound  # A decorator passes its arguments on.
 
 
 def _defaults_of(function: FunctionType) -> dict[str, Any]:
