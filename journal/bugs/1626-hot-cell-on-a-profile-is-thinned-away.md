@@ -12,7 +12,7 @@ Of the cells that share a place, the server and the page both kept the one furth
 
 ## Fix
 
-Both measure a cell against its surroundings, as a waterfall's bursts already were. The picture of the extremes through a volume still goes by a median, since a thick blob would else count as the usual value.
+Both measure a cell against its surroundings, as a waterfall's bursts already were.
 
 ## Test
 
@@ -24,4 +24,4 @@ None that was measured.
 
 ## What did not work
 
-The first design held.
+It left out the extremes through a volume ([1639](1639-hot-cell-in-a-volume-is-missing.md)).

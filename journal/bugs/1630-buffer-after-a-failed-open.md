@@ -24,4 +24,4 @@ None that was measured.
 
 ## What did not work
 
-The first design held.
+The manual's new fragment at first staged the buffer, which copies it.

@@ -24,4 +24,4 @@ None that was measured.
 
 ## What did not work
 
-The first design held.
+It left out the curve's history ([1638](1638-negative-history-is-drawn-as-positive.md)).

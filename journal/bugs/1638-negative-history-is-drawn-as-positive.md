@@ -1,19 +1,27 @@
-# 1638: A curve's history shows negative values as positive
+# 1638: A curve's history still draws negative values as positive
 
-State: open. Harm: wrong. Found by the third tester of the clients. 0.5.0 has it too.
+State: fixed. Harm: wrong. Found by the third tester of the clients, in the fix of 1634.
 
 ## How it showed
 
-A Gaussian profile got a dip to -0.47 while the page was open. Its picture over time kept the log scale that the page had chosen, which shows magnitudes, and did not say so. After a reload it was right.
+The picture of a curve's history kept the logarithmic scale that it had chosen for itself.
 
 ## Cause
 
-`drawImage` in `dashboard/static/images.js` takes the scale from the first plot alone. The fix of [1634](1634-negative-curve-is-drawn-as-positive.md) changed only `drawLines`.
+[1634](1634-negative-curve-is-drawn-as-positive.md) changed only the drawer of curves. We had misread the code, and thought that no picture chooses that scale.
 
 ## Fix
 
-None yet.
+The same rule, in the drawer of pictures.
 
 ## Test
 
-`test_a_history_that_turns_negative_leaves_the_log_scale_or_says_that_it_shows_magnitudes` in `tests/cluster/dashboard/test_dashboard_pictures.py` is expected to fail.
+That of 1634.
+
+## Cost
+
+None that was measured.
+
+## What did not work
+
+The first design held.

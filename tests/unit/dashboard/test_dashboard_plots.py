@@ -222,3 +222,10 @@ def test_a_cell_that_stands_out_from_a_profile_survives_thinning(row, value):
     density[row, 101] = value
     assert thinning.outliers(density, (2, 2))[row // 2, 50] == value
     assert thinning.outliers(density[:, 101], (4,))[row // 4] == value
+
+
+def test_a_hot_cell_and_a_blob_at_a_cold_edge_show_among_a_volumes_extremes():
+    density = np.linspace(10.1, 0.1, 20)[:, None, None] * np.ones((20, 20, 30))
+    density[19, 3, 7], density[16:, 10:, :12] = 5, 4
+    extremes = thinning.through_depth(density)
+    assert extremes[19, 3] == 5 and (extremes[16:, 10:] == 4).all()

@@ -199,7 +199,8 @@ export function drawImage(tile, first) {
 
   function update(plot, sheet) {
     const scene = plot.kind === "picture" ? picture(plot) : waterfall(plot, sheet.restarts);
-    const [colours, stops] = colourScale(plot.values, isLogarithmic());
+    const hasNegatives = plot.values.some((value) => value < 0);
+    const [colours, stops] = colourScale(plot.values, isLogarithmic(first.logarithmic && !hasNegatives));
     const ticks = colours.ticks(4);
     let raster = null;
     const paintBehind = (ctx, width, height) => {
@@ -227,7 +228,7 @@ export function drawImage(tile, first) {
     const rightPx = 24 + CHARACTER_PX * Math.max(3, ...ticks.map((tick) => colours.spell(tick).length));
     chart.show({ ...scene, yLabel: axisLabel(plot.y), rightPx, paintBehind, describe });
     tile.remark(plot.marks.map((mark) => `◯ ${mark.name}`).join("  "));
-    tile.footnote(scene.pooling ?? "");
+    tile.footnote([scene.pooling, colours.logarithmic && hasNegatives && "magnitudes"].filter(Boolean).join(", "));
   }
 
   // One line for each cell, which any tool can read and pivot. Where a waterfall's columns stand for

@@ -87,10 +87,10 @@ def outliers(array: NDArray[Any], block: tuple[int, ...]) -> NDArray[Any]:
 
 @np.errstate(all="ignore")
 def through_depth(array: NDArray[Any]) -> NDArray[Any]:
-    """For each place on the first two axes: the value that is furthest from the first plane's median."""
+    """For each place on the first two axes: the value that is furthest from the usual one at that place."""
     columns = array.reshape(*array.shape[:2], -1)
-    finite = columns[..., 0][np.isfinite(columns[..., 0])]
-    return _further(np.median(finite) if finite.size else 0, columns.min(2), columns.max(2))
+    planes = (columns[..., n].astype(float) for n in np.linspace(0, columns.shape[2] - 1, 5, dtype=int))
+    return _further(_median_of_five(*planes), columns.min(2), columns.max(2))
 
 
 def block_middles(coordinates: NDArray[Any], length: int) -> NDArray[np.float64]:
