@@ -16,7 +16,7 @@ The same rule, in the drawer of pictures.
 
 ## Test
 
-That of 1634.
+The first in `tests/cluster/dashboard/test_dashboard_pictures.py`.
 
 ## Cost
 

@@ -1,7 +1,6 @@
 """A picture hides neither a value's sign nor a hot cell."""
 
 import numpy as np
-import pytest
 from playwright.sync_api import expect
 
 import tailrace
@@ -11,7 +10,6 @@ from tests.cluster.browser import card, open_page
 from tests.cluster.commands import Command, one_rank
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1638")
 def test_a_history_that_turns_negative_leaves_the_log_scale_or_says_that_it_shows_magnitudes():
     with (
         tailrace.LocalCluster(workers=1) as cluster,
@@ -28,10 +26,9 @@ def test_a_history_that_turns_negative_leaves_the_log_scale_or_says_that_it_show
         expect(history.get_by_role("button", name="log")).to_have_attribute("aria-pressed", "true")
         step = put(-decay)
         expect(profile).to_contain_text(f"step {step} ")
-        assert "magnitude" in history.inner_text() or not history.locator("[aria-pressed=true]").count()
+        expect(history.get_by_role("button", name="log")).to_have_attribute("aria-pressed", "false")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1639")
 def test_the_extremes_of_three_axes_show_a_hot_cell_at_the_cold_end_of_a_profile():
     density = np.linspace(10.1, 0.1, 64)[:, None, None] * np.ones((8, 4))
     density[-3, 3, 1] = 5

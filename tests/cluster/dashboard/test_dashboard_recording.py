@@ -350,7 +350,7 @@ def test_a_small_screen_shows_a_hot_cell_in_the_cold_part_of_a_profile(tmp_path)
 
 def test_a_curve_that_turns_negative_leaves_the_logarithmic_scale_or_says_that_it_shows_magnitudes(tmp_path):
     gaussian = np.exp(-(np.linspace(-4, 4, 40) ** 2))
-    record_job(tmp_path, Job("first", {"profile": ok([gaussian] * 3)}))
+    record_job(tmp_path, Job("first", {"profile": ok([gaussian])}))
     with (
         Recording(tmp_path) as recording,
         serving(recording, lambda: "token", "127.0.0.1", 0) as url,
@@ -360,9 +360,7 @@ def test_a_curve_that_turns_negative_leaves_the_logarithmic_scale_or_says_that_i
         curve = card(page, "profile").locator("figure.curve")
         switch = curve.get_by_role("button", name="log")
         expect(switch).to_have_attribute("aria-pressed", "true")
-        record_job(tmp_path, Job("first", {"profile": ok([*[gaussian] * 3, gaussian - 0.5])}))
+        record_job(tmp_path, Job("first", {"profile": ok([gaussian, gaussian - 0.5])}))
         expect(switch).to_have_attribute("aria-pressed", "false")
-        history = card(page, "profile").locator("figure.waterfall")
-        expect(history.get_by_role("button", name="log")).to_have_attribute("aria-pressed", "false")
         switch.click()
         expect(curve.locator(".footnote")).to_have_text("magnitudes")
