@@ -11,7 +11,7 @@ from tailrace import storage
 from tailrace.client import Job, Result
 from tailrace.client.captures.handle import Capture
 from tailrace.client.streams import merged, with_gaps
-from tailrace.errors import ClusterError
+from tailrace.errors import CaptureLost, ClusterError
 
 logger = logging.getLogger("tailrace")
 
@@ -45,13 +45,14 @@ class CaptureSaver:
     def _saving(self, job: Job, analysis: str, held: list[Capture]) -> Iterator[None]:
         for capture in _captures(job, analysis, held):
             if capture.step >= self.next_steps.get((job.id, analysis), 0):
-                self._save(capture, analysis, job.run)
+                self._save(capture, analysis, job)
                 self.next_steps[job.id, analysis] = capture.step + 1
                 self._on_progress()
                 yield
 
-    def _save(self, capture: Capture, analysis: str, run: str) -> None:
-        path = self._folder / storage.file_name(analysis) / f"step-{capture.step}-{run}.zarr"
+    def _save(self, capture: Capture, analysis: str, job: Job) -> None:
+        """Raises ClusterError if the capture may yet be had, because the cluster or the job is only away."""
+        path = self._folder / storage.file_name(analysis) / f"step-{capture.step}-{job.run}.zarr"
         what, reserved_bytes = f"The capture of {analysis!r} at step {capture.step}", 0
         try:
             if storage.exists(path):
@@ -62,6 +63,10 @@ class CaptureSaver:
         except (ClusterError, OSError) as error:
             with self._lock:
                 self._used_bytes -= reserved_bytes
+            if isinstance(error, ClusterError):
+                is_listed = any(each.id == job.id for each in job.directory.placement.jobs)
+                if not (is_listed and isinstance(error, CaptureLost)):
+                    raise
             logger.warning("%s is not saved: %s", what, error)
 
     def _reserve(self, size_bytes: int) -> int:

@@ -1,13 +1,14 @@
-"""A recorder that is away while its job makes more results than the workers can keep."""
+"""A recorder and its job that are apart for a while."""
 
 from contextlib import contextmanager
 
 import pytest
 
 import tailrace
-from tests.cluster.batch_jobs import RECIPE, bridge_at, put
-from tests.cluster.commands import Command
-from tests.system import PATIENCE_S
+from tests.cluster.batch_jobs import RECIPE, bridge_at, put, simulate
+from tests.cluster.commands import Command, run
+from tests.promises.harness.processes import paused
+from tests.system import PATIENCE_S, eventually
 
 LARGE = "import numpy as np\n" + RECIPE.replace("u[:, 0] > 100", "u[:, :1] * np.ones(250_000)")
 OVERFLOW = 24
@@ -55,3 +56,15 @@ def test_a_job_goes_on_without_a_recorder_that_was_stopped_on_purpose(cluster, c
         put(bridge, range(OVERFLOW))
         results = client.job("edge").results("high", start=OVERFLOW - 1, timeout=PATIENCE_S)
         assert next(results).status == "ok"
+
+
+def test_a_recorder_waits_for_workers_that_a_new_scheduler_does_not_know_of(cluster, tmp_path):
+    with recorder(cluster, tmp_path) as command:
+        with paused([each.pids[0] for each in cluster.workers]):
+            cluster.restart_scheduler()
+            cluster.add_worker()
+            command.line("The cluster has no jobs")
+        eventually(lambda: run("status", cluster.address)[1].count("edge"))
+        simulate(cluster.address, range(2))
+        assert command.wait() == 0
+    assert list(tailrace.open_results(tmp_path / "kept")["sum"].value) == [0, 1]

@@ -7,6 +7,7 @@ import shutil
 import signal
 import subprocess
 import sys
+from contextlib import suppress
 from pathlib import Path
 from types import SimpleNamespace
 
@@ -15,6 +16,7 @@ import pytest
 
 from tailrace import storage
 from tailrace.campaign import files
+from tailrace.errors import CaptureLost, ClusterError
 from tailrace.protocol.state.snapshots import History
 from tailrace.recording.captures import CaptureSaver
 
@@ -152,6 +154,29 @@ def test_a_capture_waits_for_the_disk_however_long_it_is_full(tmp_path, monkeypa
     job = SimpleNamespace(id=1, run="a", captures=lambda: held, results=lambda analysis: iter(()))
     CaptureSaver(tmp_path, 100).follow(job)
     assert saved == ["step-3-a.zarr"]
+
+
+@pytest.mark.parametrize(
+    ("error", "is_listed", "is_saved"),
+    [(ClusterError, True, True), (CaptureLost, False, True), (CaptureLost, True, False)],
+)
+def test_a_capture_is_not_given_up_because_the_cluster_is_away(tmp_path, error, is_listed, is_saved):
+    errors, saved = [error()], []
+
+    def save(path):
+        if errors:
+            raise errors.pop()
+        saved.append(path)
+
+    held = {"event": [SimpleNamespace(step=3, nbytes=8, save=save)]}
+    job = SimpleNamespace(id=1, run="a", captures=lambda: held, results=lambda analysis: iter(()))
+    job.directory = SimpleNamespace(placement=SimpleNamespace(jobs=[job] * is_listed))
+    saver = CaptureSaver(tmp_path, 8)
+    with suppress(ClusterError):
+        saver.follow(job)
+    assert bool(saver.next_steps) != is_saved
+    saver.follow(job)
+    assert bool(saved) == is_saved
 
 
 def test_a_file_system_that_cannot_sync_a_folder_takes_states(tmp_path, monkeypatch):
