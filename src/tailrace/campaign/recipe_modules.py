@@ -10,7 +10,8 @@ from types import ModuleType
 from typing import Any
 
 from tailrace.executor import bytecode, namespaces, scopes
-from tailrace.executor.variables import UNSET, Variable, fingerprint, fingerprints_of
+from tailrace.executor.kernels.elementwise import same
+from tailrace.executor.variables import UNSET, Variable, fingerprint, fingerprints_of, variables_of
 from tailrace.graph.rules import foreign, settings
 from tailrace.graph.rules.memos import Memos
 from tailrace.graph.rules.reach import Reach, is_own
@@ -25,7 +26,21 @@ def pack_recipe(recipe: Any) -> bytes:
         return value
 
     changes = settings.Settings(Reach([recipe]), checked)
-    return foreign.sent(bytecode.dumps, (recipe, changes.found, changes.unread), "the recipe")
+    pickler = bytecode.Pickler(file := io.BytesIO(), 5)
+    foreign.sent(pickler.dump, (recipe, changes.found, changes.unread), "the recipe")
+    # An object that the recipe took by `from config import OPTIONS` does not know its module otherwise.
+    pickled = pickler.memo.copy()
+    copied = [
+        each for each in list(sys.modules.values()) if type(each) is ModuleType and namespaces.is_copied(each)
+    ]
+    named = {each: each.get(module) for module in copied for each in variables_of(module) if not each.owner}
+    pickler.dump({key: each for key, each in named.items() if id(each) in pickled and _is_container(each)})
+    return file.getvalue()
+
+
+def _is_container(value: Any) -> bool:
+    """Whether it is data that can be changed in place."""
+    return not (callable(value) or isinstance(value, ModuleType | str | bytes | tuple))
 
 
 class OpenRecipe:
@@ -38,7 +53,10 @@ class OpenRecipe:
         self._before, earlier_copies = set(sys.modules), set(namespaces.COPIES)
         reader = pickle.Unpickler(io.BytesIO(pickled))  # It keeps the copies of modules alive.
         self._recipe, sent, unread = reader.load()
-        self._copies = {each.__name__: _Copy(each) for each in set(namespaces.COPIES) - earlier_copies}
+        modules = {each.__name__: each for each in set(namespaces.COPIES) - earlier_copies}
+        for variable, value in reader.load().items():
+            vars(modules.setdefault(variable.module, ModuleType(variable.module)))[variable.name] = value
+        self._copies = {name: _Copy(each) for name, each in modules.items()}
         loaded = scopes.differing(sent)
         for name in self._newly_imported():
             settings.note_as_imported(name, [variable for each in sent for variable in each.variables])
@@ -65,6 +83,8 @@ class OpenRecipe:
         """
         if not self._copies or not (functions := list(functions)):
             return
+        for name in self._copies.keys() & sys.modules.keys():
+            self._copies[name].take_changes()
         reach = Reach(functions)
         while missing := (reach.imports & self._copies.keys()) - sys.modules.keys():
             try:
@@ -87,9 +107,24 @@ class _Copy:
     def __init__(self, module: ModuleType) -> None:
         self._module = module
         self._fingerprints = {key: each.parts for key, each in fingerprints_of(module).items()}
+        self._seen = dict(self._fingerprints)
+        """The twin's variables when they were last looked at."""
         self._first_values = {each: each.get(module) for each in self._fingerprints}
         self._in_twin: dict[int, tuple[Variable, Any]] = {}
         """By `id`: the objects that the twin was imported with."""
+
+    def take_changes(self) -> None:
+        """Those that the recipe has made in the twin, as by a setter in a subfolder's helper."""
+        if (twin := sys.modules[self._module.__name__]) is self._module:
+            return
+        now = {each: fingerprint(each.get()).parts for each in self._first_values if not each.owner}
+        new = {each for each in now if now[each] != self._seen[each] and each.get() is not UNSET}
+        self._seen |= now
+        if new := {each for each in new if each.get() is not each.get(self._module)}:
+            # What the twin's import or its functions have made is its own.
+            found = settings.Settings(Reach([twin, *(each.name for each in now)]), same).found
+            for variable in new.intersection(variable for each in found for variable in each.variables):
+                setattr(self._module, variable.name, variable.get())
 
     def note_twin(self) -> None:
         if not self._in_twin:
@@ -108,3 +143,4 @@ class _Copy:
             if value is not UNSET and fingerprint(value).parts != self._fingerprints.get(source):
                 self._fingerprints.pop(source, None)  # So a later change back is passed on too.
                 target.set(value)
+                self._seen[source] = fingerprint(source.get()).parts

@@ -109,16 +109,52 @@ def test_each_run_of_a_recipe_starts_from_its_helper_as_it_is_imported(tmp_path)
     helper = "GAIN = [5]\ndef doubled(x):\n    GAIN[0] *= 2\n    return GAIN[0] * x"
     thrice = (
         "from tailrace.campaign.recipe_modules import OpenRecipe; "
-        "from tailrace.executor import bytecode; packed = bytecode.dumps((recipe, [], [])); "
+        "from tailrace.executor import bytecode; "
+        "packed = bytecode.dumps((recipe, [], [])) + pickle.dumps({}); "
         "del sys.modules['lib'], sys.modules['lib.gains']; "
         "print([OpenRecipe(packed).run(1) for _ in range(3)][-1])"
     )
     assert opened(tmp_path, helper, "from lib import gains", "gains.doubled", thrice) == 10
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1272")
-def test_a_change_to_an_imported_name_reaches_a_helper_in_a_subfolder(sums, tmp_path):
+@pytest.mark.parametrize(
+    "scaled",
+    [
+        "u.apply(gains.scaled, shape=(), dtype=float)",
+        pytest.param(
+            "gains.scaled(u)", marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1272")
+        ),
+    ],
+)
+def test_a_change_to_an_imported_name_reaches_a_helper_in_a_subfolder(sums, tmp_path, scaled):
     (tmp_path / "config.py").write_text("OPTIONS = {'gain': 5}")
     helper = "import config\ndef scaled(x): return config.OPTIONS['gain'] * x"
     top = "from config import OPTIONS; from lib import gains"
-    assert sums(helper, range(3), top, "OPTIONS['gain'] = 2") == [0, 2, 6]
+    assert sums(helper, range(3), top, "OPTIONS['gain'] = 2", scaled) == [0, 2, 6]
+
+
+CONFIG = "GAIN = 5\ndef scaled(x): return GAIN * x"
+SETTER = "import config\ndef use(gain): config.GAIN = gain\ndef scaled(x): return config.GAIN * x"
+
+
+@pytest.mark.parametrize(
+    ("top", "inside"),
+    [
+        ("import config; from lib import gains", "gains.use(2)"),
+        (
+            "import config; from lib import gains",
+            "gains.use(3); arrays['u'].map(gains.scaled); config.GAIN = 2",
+        ),
+        ("import config; config.GAIN = 2; from lib import gains", "gains.scaled(1)"),
+    ],
+)
+def test_a_change_by_a_helper_in_a_subfolder_reaches_one_beside_the_recipe(sums, tmp_path, top, inside):
+    (tmp_path / "config.py").write_text(CONFIG)
+    assert sums(SETTER, range(3), top, inside, "u.apply(config.scaled, shape=(), dtype=float)") == [0, 2, 6]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1272")
+def test_the_recipe_itself_sees_a_change_by_a_helper_in_a_subfolder(sums, tmp_path):
+    (tmp_path / "config.py").write_text(CONFIG)
+    top = "import config; from lib import gains"
+    assert sums(SETTER, range(3), top, "gains.use(2)", "config.GAIN * u") == [0, 2, 6]
