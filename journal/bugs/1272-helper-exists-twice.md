@@ -15,13 +15,15 @@ A module beside the recipe travels as a copy. Those three reach it by its name, 
 A setting at the top of the recipe travels to that second module as in [bug 813](813-changed-module-setting-is-ignored.md).
 One that `analyses` makes is passed on from the copy before each call, by `campaign/recipe_modules.py`.
 
-What remains: a change inside `analyses` is missed if it goes the other way, from the second module to the copy, or is made to an object that the recipe took by `from config import OPTIONS`.
+That now holds for an object that the recipe took by `from config import OPTIONS` too, and a change to the second module is passed back to the copy.
+
+What remains: changes are passed on only when a function is handed to `map`, `apply` or `scan`. Code that runs in `analyses` itself may still read the other module's value.
 A class of such a module is two classes as well.
 
 ## Test
 
 The cases `cached`, `late_import`, `second_module` and `shared_dict` in `tests/cluster/own_code`.
-`test_a_change_to_an_imported_name_reaches_a_helper_in_a_subfolder` in `tests/cluster/campaign/test_subfolder_helpers.py` is expected to fail.
+`tests/cluster/campaign/test_subfolder_helpers.py` has both directions, and two expected failures for code in `analyses` itself.
 
 ## Cost
 
@@ -30,3 +32,5 @@ None that was measured.
 ## What did not work
 
 Sending such a module as text alone would leave just one. It was rejected on paper: one import inside a function would make the workers import a whole package and all that it needs, and readers of the results would need it for its classes.
+
+Letting the second module be the copy was rejected on paper too. A `from config import GAIN` in another helper would then see the recipe's value, where the analyst's process had the file's.

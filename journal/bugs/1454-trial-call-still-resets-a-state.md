@@ -13,8 +13,8 @@ The work array counts as a setting, as in [1369](1369-work-array-resets-a-state.
 
 ## Fix
 
-`graph/rules/writes.py` follows the text of the helper's functions over the real objects of the analyst's process: through arguments, results, closures, views, and local names that are assigned once.
-So it knows which array `fill(WORK, x)` writes. `graph/rules/memos.py` then takes a difference from a fresh import for a memo if those writes can have made it:
+`graph/rules/own_code/writes.py` follows the text of the helper's functions over the real objects of the analyst's process: through arguments, results, closures, views, and local names that are assigned once.
+So it knows which array `fill(WORK, x)` writes. `graph/rules/own_code/memos.py` then takes a difference from a fresh import for a memo if those writes can have made it:
 
 | Write | It is the function's own |
 |---|---|

@@ -14,8 +14,8 @@ An importable module is pickled by name, and the workers import its file afresh.
 
 The workers still import the module, and a call takes along just the variables that the analyst has changed.
 
-1. `graph/rules/reach.py` finds the variables that a call can read: those of modules, classes and functions, also through an import inside a function, and through the objects that an earlier call hands it.
-2. `graph/rules/settings.py` compares each with what a fresh import gives. For a constant such as `GAIN = 5.0` the text tells that. Otherwise another process on the analyst's machine imports the module, and reports fingerprints. An unchanged module adds nothing to the job.
+1. `graph/rules/own_code/reach.py` finds the variables that a call can read: those of modules, classes and functions, also through an import inside a function, and through the objects that an earlier call hands it.
+2. `graph/rules/own_code/settings.py` compares each with what a fresh import gives. For a constant such as `GAIN = 5.0` the text tells that. Otherwise another process on the analyst's machine imports the module, and reports fingerprints. An unchanged module adds nothing to the job.
 3. `executor/scopes.py` sets those variables while the call runs, so two calls of one analysis can have two values.
 
 `evaluate` needs no other process. It keeps each variable as it was, and uses that copy if the variable has changed by the time of the run.

@@ -13,7 +13,8 @@ from tailrace.client.captures.handle import HeldShards
 from tailrace.executor.packing import PackedState
 from tailrace.executor.runner import Emitted, Runner
 from tailrace.graph import Analysis, VirtualArray, compile_job, source
-from tailrace.graph.rules import labelling, settings
+from tailrace.graph.rules import labelling
+from tailrace.graph.rules.own_code import settings
 from tailrace.protocol.arrays import dlpack, index_lists
 from tailrace.protocol.arrays.declaration import Block, assemble
 from tailrace.protocol.arrays.labels import Labels

@@ -14,8 +14,8 @@ from tailrace.campaign.digests import Digests, Texts, digest
 from tailrace.graph import VirtualArray
 from tailrace.graph.api.reactions import Reaction
 from tailrace.graph.ir.expressions import Expression
-from tailrace.graph.rules.reach import Reach
-from tailrace.graph.rules.settings import read_installed_settings
+from tailrace.graph.rules.own_code.reach import Reach
+from tailrace.graph.rules.own_code.settings import read_installed_settings
 from tailrace.protocol.arrays.declaration import Layout
 
 WITH_STATE = {"scan": (), "time_average": (), "incremental_pca": ("components", "thin", "method")}

@@ -12,9 +12,10 @@ from typing import Any
 from tailrace.executor import bytecode, namespaces, scopes
 from tailrace.executor.kernels.elementwise import same
 from tailrace.executor.variables import UNSET, Variable, fingerprint, fingerprints_of, variables_of
-from tailrace.graph.rules import foreign, settings
-from tailrace.graph.rules.memos import Memos
-from tailrace.graph.rules.reach import Reach, is_own
+from tailrace.graph.rules import foreign
+from tailrace.graph.rules.own_code import settings
+from tailrace.graph.rules.own_code.memos import Memos
+from tailrace.graph.rules.own_code.reach import Reach, is_own
 
 _IMPORTED: set[str] = set()
 """The analyst's modules that recipes have imported in this process."""

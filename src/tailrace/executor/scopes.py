@@ -1,7 +1,7 @@
 """Runs an analyst's function amid the variables and classes that it would have had when its call was written.
 
 An executor imports a module once, and the calls of one analysis may each need another value in it. So the
-values are set while a call runs. See `graph.rules.settings` for how they are chosen.
+values are set while a call runs. See `graph.rules.own_code.settings` for how they are chosen.
 """
 
 import io

@@ -9,8 +9,8 @@ import cloudpickle
 import pytest
 
 from tailrace.executor import bytecode
-from tailrace.graph.rules import settings
 from tailrace.graph.rules.freezing import Scope, frozen
+from tailrace.graph.rules.own_code import settings
 
 
 def sent(f):

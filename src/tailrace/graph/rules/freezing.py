@@ -24,8 +24,8 @@ from tailrace.executor import namespaces, scopes
 from tailrace.executor.kernels.elementwise import same
 from tailrace.graph.rules.axis_arrays import AxisArray
 from tailrace.graph.rules.foreign import sent
-from tailrace.graph.rules.reach import Reach, travels_by_name
-from tailrace.graph.rules.settings import Settings
+from tailrace.graph.rules.own_code.reach import Reach, travels_by_name
+from tailrace.graph.rules.own_code.settings import Settings
 
 _EARLIER_VERSIONS: WeakKeyDictionary[type, dict[bytes, type]] = WeakKeyDictionary()
 """By their descriptions: the classes that stand for a script's class as it was."""

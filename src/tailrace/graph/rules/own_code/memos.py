@@ -17,8 +17,8 @@ import numpy as np
 from tailrace.executor import sharing
 from tailrace.executor.namespaces import names_in
 from tailrace.executor.variables import COMPARED_BYTES, UNSET, FirstArray, Path, Variable, cell_of, part_of
-from tailrace.graph.rules.reach import Reach, travels_by_name
-from tailrace.graph.rules.writes import (
+from tailrace.graph.rules.own_code.reach import Reach, travels_by_name
+from tailrace.graph.rules.own_code.writes import (
     ANY_STEP,
     CONSTRUCTORS,
     UNKNOWN,

@@ -17,8 +17,8 @@ import numpy as np
 
 from tailrace.executor.namespaces import closure_of
 from tailrace.executor.variables import LONG_TABLE
-from tailrace.graph.rules.module_texts import EACH, Change, Definition, text_of
-from tailrace.graph.rules.reach import is_own
+from tailrace.graph.rules.own_code.module_texts import EACH, Change, Definition, text_of
+from tailrace.graph.rules.own_code.reach import is_own
 
 UNKNOWN: Any = object()
 """What the text does not tell, such as a step's data or the result of a sum."""

@@ -25,10 +25,10 @@ from tailrace.executor.own_modules import OwnModules
 from tailrace.executor.scopes import Setting
 from tailrace.executor.variables import UNSET, Fingerprint, Imported, Path, Variable, fingerprint
 from tailrace.graph.rules.libraries import files_of_small_package
-from tailrace.graph.rules.memos import Memos
-from tailrace.graph.rules.module_texts import ModuleText, text_of
-from tailrace.graph.rules.reach import Reach, is_own
-from tailrace.graph.rules.writes import is_a_librarys
+from tailrace.graph.rules.own_code.memos import Memos
+from tailrace.graph.rules.own_code.module_texts import ModuleText, text_of
+from tailrace.graph.rules.own_code.reach import Reach, is_own
+from tailrace.graph.rules.own_code.writes import is_a_librarys
 
 IMPORT_S = 60
 UNCOMPARED_BYTES = 16 << 20

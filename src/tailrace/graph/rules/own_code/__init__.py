@@ -1,0 +1,1 @@
+"""Finds the variables of an analyst's own modules that a call must take along."""
