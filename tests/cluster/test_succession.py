@@ -3,7 +3,7 @@
 import os
 import shutil
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 
 import pytest
 from msgspec.structs import replace
@@ -86,6 +86,25 @@ def test_a_contact_file_that_others_could_read_hands_on_the_jobs_but_not_the_tok
     assert contact.read(cluster.path).token != before.token
     eventually(lambda: client.status().epoch >= contact.read(cluster.path).epoch)
     assert [job.name for job in client.status().jobs] == ["recipe"]
+
+
+def test_a_reader_with_a_replaced_token_gets_no_more_results_and_the_run_goes_on(cluster, monkeypatch):
+    first, client = cluster.start_with_a_recipe()
+    before, job = contact.read(cluster.path), client.job("recipe")
+    monkeypatch.setenv("TAILRACE_TOKEN", before.token)
+    with one_rank(cluster.path) as put, tailrace.Client(before.address) as former:
+        revoked = former.job("recipe").results("total", start=put(1), timeout=3)
+        assert eventually(lambda: next_or_none(revoked)).value == 8 * 16
+        stop(first)
+        cluster.start_scheduler(TAILRACE_TOKEN=before.token[::-1])
+        eventually(lambda: client.status().epoch >= contact.read(cluster.path).epoch)
+        assert next(job.results("total", start=put(2), timeout=PATIENCE_S)).value == 2 * 8 * 16
+        assert next_or_none(revoked) is None
+
+
+def next_or_none(results):
+    with suppress(TimeoutError, tailrace.ClusterError):
+        return next(results)
 
 
 def test_of_two_schedulers_that_race_for_a_file_the_last_to_write_it_stays(cluster, tmp_path):

@@ -290,6 +290,11 @@ class _StoreShell(Shell[Store]):
             self._step_timer.install(view, sum(sizes))
             self.spawn(self._arena.prepare(sizes, view.steps_kept, self._idle_room_bytes))
 
+    def opened(self, link: Link) -> None:
+        if link == self._scheduler_link:
+            self._close_links_of_old_tokens()
+        super().opened(link)
+
     def dial(self, link: Link, address: str, use: Use) -> None:
         if address == HELPER:
             self._fork(link, None, executors.HELPER_MODULE)
@@ -383,6 +388,12 @@ class _StoreShell(Shell[Store]):
         for executor in self._executors.values():
             executor.kill()
         self._arena.close()
+
+    def _close_links_of_old_tokens(self) -> None:
+        """Whoever dialled in with a replaced token must prove the new one. Ranks stay, to lose no step."""
+        for link, each in list(self.connections.items()):
+            if link > 0 and each.token != self.token and not self.machine.leads_to_rank(link):
+                each.fail("the token has been replaced")
 
     def _check_memory(self) -> None:
         """Kills some executors if the worker is over its limit, and they take more than their share."""

@@ -106,6 +106,9 @@ class Store(Machine):
         """Whether everything has been handed over, or there is nobody to take it."""
         return bool(self.refusal) or self.departure.may_go(self.view, self.is_drained)
 
+    def leads_to_rank(self, link: Link) -> bool:
+        return self._ranks.owns(link)
+
     def leave(self) -> None:
         self.departure.begin()
         self._scheduler_link.tell_once(self._registration())
