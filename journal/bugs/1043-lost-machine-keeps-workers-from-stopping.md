@@ -16,6 +16,9 @@ Since the fix for [109](109-sigterm-between-runs.md), a silent worker may yet co
 There is none for the wait. Take two clusters in which one worker is silent and the others get SIGTERM. In one its machine is gone, and in the other it is paused, to return after any time that one cares to name.
 Until then every process sees the same in both. In the second, leaving loses the recipe's state to a single fault, which the first guarantee rules out. So they must stay in the first too.
 
+A second developer checked this as a sceptic, and it holds. The wait could end only if the data had a third place to go. A disk is ruled out unless an analyst names a path.
+The scheduler has no memory set aside for states and results, and would be their only copy. A process that the worker leaves behind is a worker that has not stopped. A cluster with no job or recipe already stops at once.
+
 Only the operator knows which it is. So the status and the scheduler's log now name the silent worker, and say that it can be given up.
 The manual and the upgrade step say so too. After `tailrace give-up` the tester's workers left at once, with exit code 0. The tester's own case, which gives nobody up, still fails.
 

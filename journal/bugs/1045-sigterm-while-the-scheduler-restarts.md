@@ -31,7 +31,12 @@ A copy names that file, and the scheduler tells its workers of it in each `Seal`
 - The taker fell silent, the scheduler missed it and then ended, and the silence lasts for 10 s more. A batch job that has lost a node, and stops, gives the same events in the same order.
   Only the future differs. This form takes two faults, and the old workers say what they did, and exit with code 1.
 
-Waiting in either would hang every script that stops a cluster that way, until the job's time limit.
+Waiting in either would hang every script that stops a cluster that way, until the job's time limit. A second developer tried both in the simulator.
+With workers that never leave without a scheduler, the test of the first form passed, and `test_a_whole_cluster_stops_quickly` failed. With workers that never abandon a silent peer, `test_it_stops_without_a_machine_that_was_lost` failed.
+In each pair of stories the old workers get the same events, so no rule passes both.
+
+One corner of the first form could be mended, and was not. A new worker on the same machine as an old one could leave its note in the temporary folder.
+The old workers on other machines would have to hear of it too, and the note would need a name that tells clusters apart without giving away anything about the token.
 
 ## Test
 

@@ -18,6 +18,12 @@ They are now **one rank has come or died** (`Admission.review_doubt`), and **eve
 
 **What remains has no fix.** If every rank was on the lost machine, the results still wait. The other machine then hears nobody, just as in 906, where it was itself cut off and a successor published other values.
 
+A second developer looked for a way round that, on paper, and found none:
+
+- Publishing only the accepted steps is not safe. The successor has those too, and an analysis that draws random numbers, or runs out of time on one side, gives it other results.
+- The contact file could settle who goes on, if the old scheduler left a mark there that made any successor wait. But a successor that has every rank is promised to go on, however late it starts.
+  Until it starts, the old scheduler sees the same in both cases, in the file too.
+
 ## Test
 
 `test_accepted_steps_are_published_after_one_of_two_machines_is_lost_with_a_rank` in `tests/simulated/recovery/test_evidence.py`, which was expected to fail before, and still is with all ranks lost. The test after it fails if only the first rule is changed. The case passes.

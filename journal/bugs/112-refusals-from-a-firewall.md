@@ -16,7 +16,9 @@ The kernel reports that message as `ECONNREFUSED`, just as it does a reset, and 
 - A firewall can send resets too. So while most machines are missing, their refusals count only once a rank or a worker from some other machine has kept a link to the scheduler for 3.4 s (`Sealing._may_be_walled_off`).
 
 **What remains:** a firewall that sends resets between the scheduler's side and the rest, if that side has half of the workers' machines or more and no rank. It sees the ranks' links reset, and the other machine refuse. That is what it sees when the simulation and that machine have both crashed, and then it must publish. So it aborts the run, and the simulation goes on in a new one.
-In the simulator every accepted step still had its `ok` result afterwards, and the state was kept.
+We put such a firewall up for 20 s in 12 simulated runs. With two or three machines, every step that was accepted before it had its `ok` result.
+In four of those eight runs, about ten steps that were put behind the firewall were `lost`, although a rank was told `accepted` for its own piece once it was lifted. That also follows a real death of another rank.
+With two of four machines on each side, which is more than one fault, an accepted step had no `ok` result in two runs of four.
 
 No rule can settle this form. A killed process with unread bytes resets its links, and so does a machine that has rebooted, and both then refuse every dial. Those are all the packets that the firewall sends.
 The guarantees demand that the run be aborted in the one case, and go on in the other.
@@ -33,6 +35,7 @@ A refused dial takes a second round trip. If most machines really die at once, t
 
 ## What did not work
 
+- Waiting for the ranks instead of aborting, or distrusting refusals whenever they would cost both copies, was rejected on paper. Either would leave real crashes, which are far commoner, waiting for an operator.
 - The simulator's firewall at first stood anywhere. 8 seeds of 300 failed, and none once it spared a scheduler with one of two machines. The one that we traced had its run aborted in the way described above.
 - Believing only an orderly close, which no firewall forges, was tried on real processes. A killed rank was still noticed beside two healthy workers, even if it held the GIL, because its standby sends it nothing.
   But one that held the GIL was not noticed with a single worker, or after a worker's crash, and its run stayed open. That is far commoner than this firewall.

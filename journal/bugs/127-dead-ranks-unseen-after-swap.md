@@ -18,6 +18,7 @@ A worker's `Report` names the ranks whose links have closed, and `Install` hands
 
 In both, nothing that the cluster can see changes when the rank dies. The child keeps every link open, as a paused rank does, and the rank with the GIL has no link left to close. Ending such a run would end a paused simulation's too.
 The last holder could stay until the rank has moved. That was not built, because a paused rank would then keep a worker from stopping for as long as the pause lasts.
+Every rank could also keep an idle link to the scheduler. That was not built either. The link is gone after a restart of the scheduler, unless every rank dials the new one, whose traffic must not grow with the ranks.
 
 ## Test
 
