@@ -24,16 +24,16 @@ As in 1521, but both cuts came at once. The healthy workers were often benched, 
 
 The case now has one failover in 45 s, and 154 of 154 steps accepted.
 
-We also drew 90 lasting cuts in the simulator, among 3 to 8 workers. These are the means of the `ok` steps, of about 350, and of the epochs in 70 s. The later runs had ten more seeds.
+We also drew 90 lasting cuts in the simulator, among 3 to 8 workers. These are the means of the `ok` steps, of about 350, and of the epochs in 70 s.
 
 | Who is cut off from its peers | Before | After |
 |---|---|---|
-| Single workers | 324, in 10 epochs | 349, in 1 |
+| Single workers | 324, in 10 epochs | 350, in 1 |
 | Workers that have just joined | 237, in 14 | 350, in 2 |
 | Whole machines | 277, in 10 | 350, in 1 |
 | A group whose workers reach each other | 299, in 11 | 349, in 1 |
 | Both ends of single links | 343, in 11 | 349, in 2 |
-| Both holders of some data | 112, in 20 | 299, in 5 |
+| Both holders of some data | 112, in 20 | 296, in 5 |
 
 In two runs of the last kind no result came until the cuts healed. The cluster then waits for data that it cannot reach, and says so.
 
@@ -47,7 +47,7 @@ A report has two more fields, and `CutOff` is a new message. Each benched worker
 
 ## What did not work
 
-- Keeping every worker out until its probes are answered stopped two simulated runs for good. The side with the only copies had been benched, and was never tried again.
+- Keeping every worker out until its probes are answered left one simulated run with no result. Trying those that may hold the only copies gave it 327.
 - Benching a culprit's neighbours with it, whichever side they were on, scattered a cut that ran through both machines. One run had 21 epochs and no result.
-- Where nobody hears anybody, benching all but one made results flow on that one worker. That hid the storm, so the timeouts never grew, and the test of a slow network failed. Such an epoch still evicts one.
+- Where nobody hears anybody, benching all but one failed the test of a slow network: the evictions never ended. Results from the last worker probably hid the storm. Such an epoch still evicts one.
 - Probing any serving worker missed a single bad link. One run kept its 27 epochs.

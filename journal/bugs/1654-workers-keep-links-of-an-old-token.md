@@ -26,4 +26,4 @@ None.
 
 ## What did not work
 
-Closing them on the worker's next tick made the case pass, but not the test. A whole epoch and a step fitted into that tenth of a second.
+Closing them on the worker's next tick made the case pass, but not the test. One more result got out.

@@ -206,7 +206,7 @@ def beside_a_small_machine():
 
 
 def test_no_healthy_worker_is_benched_for_two_that_are_cut_off_together():
-    story = beside_a_small_machine()
+    story = Story(workers=5, machines=4)
     for node in story.cluster.workers[3:]:
         cut_from_peers(story, [node])
     assert not story.world.run(20, lambda: not serving(story) >= {"worker0", "worker1", "worker2"})
