@@ -5,6 +5,7 @@ decomposition nor on how Tailrace implements the calls. It is made when the call
 on to change a variable that an argument uses.
 """
 
+from collections import Counter
 from collections.abc import Callable, Iterable, Mapping
 from dataclasses import dataclass, field, replace
 from inspect import BoundArguments, Parameter
@@ -13,7 +14,6 @@ from typing import Any
 from tailrace.campaign.digests import Digests, Texts, digest
 from tailrace.graph import VirtualArray
 from tailrace.graph.api.reactions import Reaction
-from tailrace.graph.ir.expressions import Expression
 from tailrace.graph.rules.own_code.reach import Reach
 from tailrace.graph.rules.own_code.settings import read_installed_settings
 from tailrace.protocol.arrays.declaration import Layout
@@ -95,6 +95,8 @@ class Definitions:
         """As `Words.modules`, for all calls."""
         self._made: dict[int, tuple[Any, Definition]] = {}
         """By `id`: each result, which is kept alive so that no other takes its id, and its definition."""
+        self._alike = Counter[str]()
+        """How many calls with a `version=` there have been that differ only in what feeds them."""
         unknown = digest("unknown", submission)
         doubt = "it makes an array by other means than Tailrace's public functions"
         self._unknown = Definition(unknown, unknown, doubt, {-1: Definition(unknown, unknown, doubt)})
@@ -138,11 +140,7 @@ class Definitions:
         for number, x in enumerate(result if isinstance(result, tuple | list) else [result]):
             if isinstance(x, VirtualArray | Reaction):
                 exact = digest(made.exact, number)
-                # A version vouches for a state's elements, and not for a slice that its function takes.
-                is_known = made.places and (
-                    version is None or _shape_of(x) in [*filter(None, map(_shape_of, given.values()))]
-                )
-                places = digest(made.places, number, _shape_of(x)) if is_known else exact
+                places = digest(made.places, number) if made.places else exact
                 definition = replace(
                     made,
                     exact=exact,
@@ -162,22 +160,23 @@ class Definitions:
         shared = {id(each): (each, Digests(self._texts, self._as_before).of(each)) for each in exact.shared}
         shared |= {key: item for each in exact.inputs for key, item in each.shared.items()}
         stateful = [each for each in exact.inputs if each.states]
-        behind = sorted({each.places for each in stateful})
         if version is not None:
-            own = digest("version", version)
             fed_by = digest(*(each.exact for each in exact.inputs))
             return Definition(
-                exact_digest, own, is_versioned=True, shared=shared, places=digest(own, behind), fed_by=fed_by
+                exact_digest,
+                digest("version", version),
+                is_versioned=True,
+                shared=shared,
+                places=self._places_of_state(name, given),
+                fed_by=fed_by,
             )
         if any(each.exact != each.declared for each in exact.inputs):
             declared = _Arguments(self._texts, self._as_before, self._at_call, is_exact=False)
             declared_digest = self._digest(declared, name, given)
         states = {number: state for each in exact.inputs for number, state in each.states.items()}
         kind, places = _kind_of(name, given), ""
-        if kind in ELEMENTWISE:
-            places = digest(behind, "elementwise")
-        elif name == "__getitem__" and len(exact.inputs) == 1:
-            places = digest(behind, Digests(self._texts).of(given[1]))
+        if name == "__getitem__" and len(exact.inputs) == len(stateful) == 1:
+            places = digest(stateful[0].places, Digests(self._texts).of(given[1]))
         passes_on = kind in ELEMENTWISE or name == "__getitem__"
         is_gathered = kind in GATHERING or (passes_on and all(each.is_gathered for each in stateful))
         reads_whole = is_gathered or kind in READ_WHOLE | ELEMENTWISE
@@ -193,6 +192,16 @@ class Definitions:
             places=places,
             is_gathered=is_gathered,
         )
+
+    def _places_of_state(self, name: str, given: Mapping[Any, Any]) -> str:
+        """Which elements of its state a call puts out depends on its function, and not on what feeds that."""
+
+        def if_stateful(x: Any) -> Definition:
+            return found if (found := self._at_call(x)).states else Definition("", "")
+
+        own = self._digest(_Arguments(self._texts, self._as_before, if_stateful, is_exact=True), name, given)
+        self._alike[own] += 1
+        return digest(own, self._alike[own])
 
     def _digest(self, digests: _Arguments, name: str, given: Mapping[Any, Any]) -> str:
         arguments = digests.of(dict(given))
@@ -210,11 +219,6 @@ def _kind_of(name: str, given: Mapping[Any, Any]) -> str:
         return str(given[1].__name__)
     is_plain_ufunc = name == "__array_ufunc__" and given[2] == "__call__" and not given[1].signature
     return "astype" if is_plain_ufunc or (name == "map" and given.get("elementwise")) else name
-
-
-def _shape_of(x: Any) -> tuple[int, ...] | None:
-    """That of one step, if it is a virtual array of numbers."""
-    return x.step.shape if isinstance(x, VirtualArray) and isinstance(x.step, Expression) else None
 
 
 def functions_among(arguments: Iterable[Any]) -> list[Callable[..., Any]]:

@@ -11,6 +11,7 @@ from types import FunctionType
 from unittest import mock
 
 import cloudpickle
+import dask.array as da
 import numpy as np
 import pytest
 from msgspec.structs import replace
@@ -456,6 +457,11 @@ def test_a_threshold_after_a_slice_keeps_a_partial_state_that_was_cut_anew():
     assert not restore_sources.restore_source_of(3, watched(2, width=3), later, None, 5).origin
 
 
+def crossed(x, n):
+    p, q = summed(x, version=1), summed(2 * x, version=1)
+    return p[:, 2] + q[:, 20] if n == 2 else q[:, 2] + p[:, 20]
+
+
 def summed(x, **options):
     return tailrace.scan(lambda a, b: (a + b,) * 2, 0.0, x, **options)
 
@@ -469,7 +475,11 @@ def summed(x, **options):
         (lambda x, n: np.clip(summed(x)[:, :2], 0, n), True),
         (lambda x, n: np.where(summed(x)[:, :2] > n, 1, 0), True),
         (lambda x, n: tailrace.alert(summed(x)[:, :2], above=n)["peak"], True),
-        (lambda x, n: (n * summed(x))[:, :2], True),
+        (
+            lambda x, n: tailrace.scan(lambda a, b: (a + b, da.roll(a + b, -n, 0)), 0.0, x, version=1)[:, 0],
+            False,
+        ),
+        (crossed, False),
         (lambda x, n: summed(n * x, version=1)[:, :2], True),
         (lambda x, n: summed(x, version=1)[:, :n], False),
         (lambda x, n: summed(summed(x)[:, n], version=1), False),
