@@ -12,14 +12,14 @@ Such a state has blanks, and serves only an analysis with the same reach. That w
 
 ## Fix
 
-The reach now names just which elements of which state are needed (`Definition.places`). It passes through elementwise calls, and through a scan with a `version` that keeps its input's shape.
+The reach now names just which elements of which state are needed (`Definition.places`). It passes through slices, and leaves out the input of a scan with a `version`.
 `apply` and `alert` need all of their input, so nothing after them changes it. `map_blocks`, `window` and NumPy's reductions join the list. Both of the tester's cases pass.
 
-What remains is an edit in Dask code after the state, or in another call that may pick elements. `map(lambda a: a[2])` and `map(lambda a: a[20])` compute the same chunk, and only the second reads a blank.
+What remains is an edit in Dask code after the state, in any call between the state and its slice, or in the function of a scan with a `version`. `map(lambda a: a[2])` and `map(lambda a: a[20])` compute the same chunk, and only the second reads a blank.
 
 ## Test
 
-`test_a_partial_state_that_was_cut_anew_outlasts_an_edit_that_needs_the_same_elements` in `tests/unit/campaign/test_identity.py`, with eight edits that go on and eight that must not.
+`test_a_partial_state_that_was_cut_anew_outlasts_an_edit_that_needs_the_same_elements` in `tests/unit/campaign/test_identity.py`, with edits that go on and edits that must not.
 `test_a_partial_state_that_was_cut_anew_outlasts_an_edit_to_a_map_after_its_slice` is expected to fail.
 
 ## Cost
@@ -29,3 +29,4 @@ None that was measured.
 ## What did not work
 
 Comparing the regions that the compiled job asks of the state was rejected on paper. Dask code asks for whole chunks, blanks and all.
+The first fix also let `places` pass through elementwise calls and any versioned function, which caused [1657](1657-edit-reads-a-partial-states-blanks.md).

@@ -13,7 +13,7 @@ A new chunk that shared nothing with the old state was taken for a wider slice. 
 ## Fix
 
 This bug, [1641](1641-sliced-lag-on-other-ranks.md) and [1647](1647-padded-state-reset-by-an-edit.md) have one rule: an analysis that needs the same elements reads nothing that a partial state lacks, whichever chunks it computes.
-So such a chunk is filled with zeros, like the rest of a larger one. Only format 1, whose signature does not tell what was needed, keeps the check. The tester's case passes.
+So such a chunk is filled with zeros, like the rest of a larger one. The check stays for an edited analysis, and for format 1, whose signature does not tell what was needed. The tester's case passes.
 
 ## Test
 
@@ -21,4 +21,4 @@ The cases `halo of ...` of `test_a_scan_misses_no_step_on_larger_blocks_though_o
 
 ## Cost
 
-None that was measured. A state of 0.4.0 behind a halo still starts afresh if its very first restart is on fewer ranks, and says why.
+None that was measured. A state behind a halo still starts afresh, and says why, if the restart on fewer ranks comes with an edit, or is the first after 0.4.0.

@@ -1,6 +1,6 @@
 # 1657: An edit goes on from elements that a partial state never had
 
-State: open. Harm: wrong. Found by the third tester of the operator's tools. It came with the fixes of [1647](1647-padded-state-reset-by-an-edit.md) and [1651](1651-halo-of-a-partial-state.md).
+State: fixed. Harm: wrong. Found by the third tester of the operator's tools. It came with the fixes of [1647](1647-padded-state-reset-by-an-edit.md) and [1651](1651-halo-of-a-partial-state.md).
 
 ## How it showed
 
@@ -15,6 +15,15 @@ Each of these edits, between two batch jobs on the same two ranks, gave wrong va
 `Definition.places` is the same before and after each edit. It does not see that axes pair by name, takes a versioned scan of an unchanged shape for elementwise, and does not tell two scans of one version apart.
 So `reach` is equal, the state is taken up, and `Rechunk` fills the chunks that it lacks with zeros.
 
+## Fix
+
+Only a slice passes `places` on. A scan with a `version` counts by its function and its other arguments, without the inputs that have no state, and scans that are alike in that are numbered.
+All of the tester's edits now start afresh, and say why. After an edit, a chunk that shares nothing with the old state stops it again too.
+
 ## Test
 
-`test_a_versioned_scan_whose_output_moves_does_not_go_on_from_a_partial_state` in `tests/unit/campaign/test_blanks_after_an_edit.py` has the second edit, and is expected to fail.
+`tests/unit/campaign/test_blanks_after_an_edit.py`, and two more cases of `test_a_partial_state_that_was_cut_anew_outlasts_an_edit_that_needs_the_same_elements` in `tests/unit/campaign/test_identity.py`.
+
+## Cost
+
+An edit between a partial state and its slice starts it afresh unless the same chunks are carried, as before 1647.

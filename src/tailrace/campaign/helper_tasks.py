@@ -121,9 +121,9 @@ def _resume(order: e.Resume) -> _Work:
     parts = _patiently(partial(files.read_parts, folder)) if origin.folder and not origin.held else None
     old = parts.map if parts else (yield from _state_map(origin.job, origin.pipeline))
     new = yield from _state_map(order.job, order.pipeline)
-    if parts and parts.is_format_1:
-        check_overlap(old, new)
     is_unchanged = new.signature is not None and new.signature.whole == origin.signature.whole
+    if not is_unchanged or (parts and parts.is_format_1):
+        check_overlap(old, new)
     rechunk = Rechunk(old, new, order.partitions, order.with_history, is_unchanged)
     _classes_of(new)
     for partition, numbers in rechunk.needs.items():

@@ -87,7 +87,7 @@ class Rechunk:
 
 
 def check_overlap(old: StateMap, new: StateMap) -> None:
-    """For a state whose signature does not say which of its elements its analysis needed."""
+    """For a state that may have served an analysis which needed other elements of it."""
     for target, sources in overlaps.overlapping(old.slots, new.slots):
         if target.array in old.arrays and all(target.shape) and not sources:
             raise LookupError("only a part of it was kept, and other parts are needed now")

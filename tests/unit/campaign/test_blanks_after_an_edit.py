@@ -8,7 +8,6 @@ from tests.unit.campaign.test_campaign_states import compiled
 from tests.unit.campaign.test_identity import restart
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1657")
 def test_a_versioned_scan_whose_output_moves_does_not_go_on_from_a_partial_state():
     def rolled(shift):
         def add(total, now):
