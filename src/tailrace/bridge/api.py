@@ -349,5 +349,7 @@ class Bridge:
 def _describe(error: BaseException | None) -> str:
     """Why the simulation failed. Empty if it did not."""
     if isinstance(error, SystemExit):
-        return f"it exited with status {error.code}" if error.code else ""
+        # Python exits with 1 for anything that is neither None nor an `int`, such as a NumPy zero.
+        is_clean = error.code is None or (isinstance(error.code, int) and error.code == 0)
+        return "" if is_clean else f"it exited with status {error.code}"
     return f"{type(error).__name__}: {error}".removesuffix(": ") if error else ""

@@ -60,7 +60,7 @@ def _blaming(path: Path) -> Iterator[None]:
     """Turns an error in the analyst's file into one line that says where it was."""
     try:
         yield
-    except Exception as error:
+    except (Exception, SystemExit) as error:
         lines = [
             each.lineno for each in traceback.extract_tb(error.__traceback__) if each.filename == str(path)
         ]

@@ -105,7 +105,7 @@ def _leaves(
     elif isinstance(value, Mapping):
         for key, part in value.items():
             yield from _leaves(part, (*path, key), None)
-    elif isinstance(value, tuple | list) and any(map(_has_parts, value)):
+    elif isinstance(value, tuple | list) and (any(map(_has_parts, value)) or _would_round(value)):
         for key, part in zip(getattr(value, "_fields", range(len(value))), value, strict=True):
             yield from _leaves(part, (*path, key), None)
     elif value is not None:
@@ -122,6 +122,12 @@ def _own_labels(value: Any) -> Mapping[Any, Any]:
         axes = zip(("index", "columns"), value.axes, strict=False)
         return {name: axis for name, axis in axes if list(axis) != list(range(len(axis)))}
     return {}
+
+
+def _would_round(numbers: Sequence[Any]) -> bool:
+    """Whether one array of these would be of floats, which cannot hold one of their integers."""
+    is_large = (isinstance(n, int | np.integer) and abs(int(n)) > EXACT_IN_FLOATS for n in numbers)
+    return any(is_large) and np.asarray(numbers).dtype.kind in "fc"
 
 
 def _has_parts(value: Any) -> bool:

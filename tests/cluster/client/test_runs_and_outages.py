@@ -200,6 +200,7 @@ UNSEEN_ON_3_11 = pytest.mark.xfail(sys.version_info < (3, 12), strict=True, reas
     [
         ("sys.exit(1)", "rank 0 failed: it exited with status 1"),
         ("sys.exit(0)", ""),
+        ("sys.exit(np.False_)", "rank 0 failed: it exited with status False"),
         ("try: sys.exit(1)\nexcept SystemExit as error: error.code", ""),
         ("import threading; threading.Thread(target=sys.exit, args=[1]).start()", ""),
         ("raise SystemExit(1)", "rank 0 failed: it exited with status 1"),

@@ -220,6 +220,12 @@ EDGE = np.arange(16) % 5 == 3
         lambda a: np.average(a[a > 1], returned=True)[1],
         lambda a: (a > 1).argmax(),
         lambda a: (a < 1).argmin(keepdims=True),
+        lambda a: np.take(a, EDGE[::-1], axis=1)[:, 2:4] + np.take(a, [12, 13], axis=1),
+        lambda a: (a > 1).dot((a > 1).T),
+        lambda a: a[None, ..., -17::-1].sum() + a[-3::-2, 1].sum(),
+        lambda a: np.linalg.inv(a[:, :12] + np.eye(12)[::-1] + 1e-14 * np.eye(12)).round(9),
+        lambda a: np.linalg.solve(a[:, :12] + np.eye(12)[::-1], a[:, 12]),
+        lambda a: np.piecewise(a, [a > 3], [np.sqrt, 1]),
         lambda a: np.delete(a, EDGE, axis=1),
         lambda a: np.insert(a, EDGE, 7, axis=1),
         lambda a: np.apply_along_axis(np.sort, 1, a)[:, -1],
@@ -238,6 +244,8 @@ def test_what_dask_cannot_count_inside_map_is_refused_or_fails():
     sim = Simulation({"x": BLOBS[None]}, (3, 4))
     with pytest.raises(TypeError, match="cannot count"):
         sim["x"].map(lambda a: np.cov(a[a > 1]))
+    with pytest.raises(TypeError, match="each element alone"):
+        sim["x"].map(lambda a: np.piecewise(a, [a > 1], [lambda part: part - part.mean(), 0]))
     (result,) = sim.run(sim["x"].map(lambda a: np.bincount(a.ravel().astype(int), minlength=2)[-1]))
     assert result.status == "failed" and "raise `minlength`" in result.reason
 

@@ -7,6 +7,7 @@ on by name, and the functions that would still differ are replaced.
 
 import warnings
 from collections.abc import Callable, Sequence
+from contextlib import suppress
 from functools import partial, wraps
 from inspect import Parameter, signature
 from threading import get_ident
@@ -49,6 +50,7 @@ def with_numpy_meanings(f: Callable[..., Any]) -> Callable[..., Any]:
             "__array_function__": _dispatch,
             "__array_ufunc__": _dispatch_ufunc,
             "__matmul__": _matmul,
+            "dot": _dot,
             "__getitem__": numpy_indexing.get_item,
             **writes.methods,
         }
@@ -200,7 +202,13 @@ def _slope(spacing: Any, axis: int, edge_order: Any, block: Any) -> Any:
 
 
 def _take(x: Any, indices: Any, axis: int | None = None) -> Any:
-    """Without an axis NumPy flattens the array, and Dask takes the first axis."""
+    """Without an axis NumPy flattens the array, and Dask takes the first axis.
+
+    NumPy also takes booleans for the indices 0 and 1, and Dask for a mask.
+    """
+    indices = indices if isinstance(indices, da.Array) or np.ndim(indices) == 0 else np.asarray(indices)
+    if np.ndim(indices) and indices.dtype.kind == "b":
+        indices = indices.astype(int)
     return da.take(x.ravel(), indices) if axis is None else da.take(x, indices, axis)
 
 
@@ -343,6 +351,38 @@ def _lstsq(a: Any, b: Any, rcond: float | None = None) -> Any:
     return x, residuals, da.from_delayed(solved[2], (), int), singular
 
 
+def _solve(a: Any, b: Any) -> Any:
+    """Dask chooses its pivots within each chunk, which can lose all digits."""
+    a, b = _inexact(a), _inexact(b)
+    solved = delayed(np.linalg.solve)(a.rechunk(-1), b.rechunk(-1))
+    shape = a.shape[:-1] if b.ndim == 1 else (*np.broadcast_shapes(a.shape[:-2], b.shape[:-2]), *b.shape[-2:])
+    return da.from_delayed(solved, shape, np.result_type(a.dtype, b.dtype))
+
+
+def _inv(a: Any) -> Any:
+    a = _inexact(a)
+    return a.rechunk({-2: -1, -1: -1}).map_blocks(np.linalg.inv, meta=a._meta)
+
+
+def _piecewise(x: Any, condlist: Any, funclist: Any, *args: Any, **options: Any) -> Any:
+    """Dask runs the functions on each chunk, which is right only if they treat each element alone."""
+    sample = np.arange(1, 7).astype(x.dtype)
+    if any(
+        _looks_at_others(lambda part, f=f: f(part, *args, **options), sample) for f in funclist if callable(f)
+    ):
+        raise TypeError(f"in pieces, np.piecewise needs functions that treat each element alone: {USE_APPLY}")
+    return da.piecewise(x, condlist, funclist, *args, **options)
+
+
+def _looks_at_others(f: Callable[..., Any], sample: Any) -> bool:
+    with suppress(Exception), np.errstate(all="ignore"):  # The sample may lie outside the function's domain.
+        whole, *halves = (
+            np.broadcast_to(f(part.copy()), part.shape) for part in (sample, *np.split(sample, 2))
+        )
+        return not np.allclose(whole, np.concatenate(halves), equal_nan=True)
+    return False
+
+
 def _svd(x: Any, full_matrices: bool = True, compute_uv: bool = True) -> Any:
     if not compute_uv:
         return da.linalg.svd(x)[1]
@@ -364,6 +404,9 @@ _REPLACED: dict[Any, Callable[..., Any]] = {
     np.select: _select,
     np.linalg.cholesky: _cholesky,
     np.linalg.svd: _svd,
+    np.linalg.solve: _solve,
+    np.linalg.inv: _inv,
+    np.piecewise: _piecewise,
     np.linalg.lstsq: _lstsq,
     np.insert: _insert,
     np.cov: partial(_of_known_shape, da.cov),

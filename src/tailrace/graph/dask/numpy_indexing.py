@@ -6,6 +6,7 @@ miscounts the axes after an integer, and then reverses the wrong one.
 """
 
 import sys
+from itertools import accumulate
 from typing import Any
 
 import dask.array as da
@@ -19,6 +20,7 @@ _ALL = slice(None)
 
 
 def get_item(array: da.Array, key: Any) -> Any:
+    key = _without_early_starts(array, key)
     if not _has_one_list(key):
         return _DASKS_GET(array, key)
     taken = _DASKS_GET(array, tuple(item for item in key if item is not None))
@@ -40,6 +42,21 @@ def set_item(array: da.Array, key: Any, value: Any) -> None:
         value = value[tuple(None if _is_integer(x) else x if x is ... else _ALL for x in key)]
         key = tuple(slice(x, x + 1 or None) if _is_integer(x) else x for x in key)
     _DASKS_SET(array, key, value)
+
+
+def _without_early_starts(array: da.Array, key: Any) -> Any:
+    """A reversal that starts before the first element is empty, and Dask would take the whole axis."""
+    items = key if isinstance(key, tuple) else (key,)
+    if not any(type(item) is slice and (item.step or 1) < 0 and (item.start or 0) < 0 for item in items):
+        return key
+    spanned = array.ndim - sum(item is not None and item is not ... for item in items)
+    ends = accumulate(spanned if item is ... else item is not None for item in items)
+    return tuple(
+        slice(0, 0)
+        if type(item) is slice and (item.step or 1) < 0 and (item.start or 0) < -array.shape[end - 1]
+        else item
+        for item, end in zip(items, ends, strict=True)
+    )
 
 
 def _as_indices(item: Any) -> Any:
