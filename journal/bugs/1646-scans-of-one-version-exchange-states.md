@@ -14,11 +14,15 @@ States go by the order of their calls, and the version hides everything else fro
 
 The signature also has digests of each such call and of its input. If one of them has moved to another's place, the analysis starts afresh and says why, as it already did with two versions or none. The old state stays.
 
+That includes the scans without a version behind one that has it. Two lags of one shape and type that feed a scan are known by a rough digest of how they are computed, and each keeps its own past.
+Two that differ only inside a function of `map` or `apply` still go by their order.
+
 States of 0.5.0 lack those digests. Nor can it be seen if the functions and the inputs of both scans change in the same edit.
 
 ## Test
 
-`test_scans_of_one_version_never_exchange_their_states` in `tests/unit/campaign/test_identity.py`.
+`test_scans_of_one_version_never_exchange_their_states` and `test_scans_that_a_version_hides_never_exchange_their_states` in `tests/unit/campaign/test_identity.py`.
+`test_two_lags_keep_their_own_pasts_when_an_edit_changes_their_order` in `tests/unit/campaign/test_earlier_lags.py`.
 
 ## Cost
 

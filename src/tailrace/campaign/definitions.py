@@ -64,7 +64,9 @@ class Definition:
     is_gathered: bool = False
     """Whether any part of it needs all of `reach`."""
     fed_by: str = ""
-    """For a call with a `version=`: the exact digest of the virtual arrays that it was given."""
+    """The exact digest of the virtual arrays that its call was given."""
+    order: Mapping[int, tuple[str, str]] = field(default_factory=dict)
+    """As `states`, but with those that a `version=` hides, and with just their `exact` and `fed_by`."""
 
 
 class _Arguments(Digests):
@@ -132,10 +134,11 @@ class Definitions:
         given = _given(name, arguments)
         version = given.pop("version", None) if name in WITH_STATE else None
         made = self._define(name, given, version)
-        states = dict(made.states)
+        states, order = dict(made.states), dict(made.order)
         if name in WITH_STATE:
             own = {key: value for key, value in given.items() if key not in WITH_STATE[name]}
             states[len(self._made)] = made if len(own) == len(given) else self._define(name, own, version)
+            order[len(self._made)] = states[len(self._made)].exact, made.fed_by
         result = call()
         for number, x in enumerate(result if isinstance(result, tuple | list) else [result]):
             if isinstance(x, VirtualArray | Reaction):
@@ -146,6 +149,7 @@ class Definitions:
                     exact=exact,
                     declared=digest(made.declared, number),
                     states=states,
+                    order=order,
                     is_versioned=False,
                     reach=made.reach or frozenset([places] if states else []),
                     places=places,
@@ -160,8 +164,9 @@ class Definitions:
         shared = {id(each): (each, Digests(self._texts, self._as_before).of(each)) for each in exact.shared}
         shared |= {key: item for each in exact.inputs for key, item in each.shared.items()}
         stateful = [each for each in exact.inputs if each.states]
+        fed_by = digest(*(each.exact for each in exact.inputs))
+        order = {number: call for each in exact.inputs for number, call in each.order.items()}
         if version is not None:
-            fed_by = digest(*(each.exact for each in exact.inputs))
             return Definition(
                 exact_digest,
                 digest("version", version),
@@ -169,6 +174,7 @@ class Definitions:
                 shared=shared,
                 places=self._places_of_state(name, given),
                 fed_by=fed_by,
+                order=order,
             )
         if any(each.exact != each.declared for each in exact.inputs):
             declared = _Arguments(self._texts, self._as_before, self._at_call, is_exact=False)
@@ -191,6 +197,8 @@ class Definitions:
             reach=frozenset().union(*(each.reach for each in exact.inputs if reads_whole)),
             places=places,
             is_gathered=is_gathered,
+            fed_by=fed_by,
+            order=order,
         )
 
     def _places_of_state(self, name: str, given: Mapping[Any, Any]) -> str:

@@ -5,8 +5,10 @@ at all: a gate that had its past beside a value that lacked it would make a scan
 took in. The others only spare the results a warm-up, and each goes on if it is known to be the same.
 """
 
-from collections import defaultdict
+import re
+from collections import Counter, defaultdict
 from collections.abc import Callable, Mapping
+from functools import partial
 from typing import Any, NamedTuple
 
 from msgspec.structs import replace
@@ -37,7 +39,8 @@ def matches(old: StateMap, new: StateMap, is_unchanged: bool) -> list[Match] | N
     elif has_same_names and not has_roles:
         targets, name = [slot for slot in new.history if slot.feeds], _name
     else:
-        targets, name = [slot for slot in new.history if slot.role != NO_ROLE], _role
+        targets = [slot for slot in new.history if slot.role != NO_ROLE]
+        name = partial(_role, _outlines(old) & _outlines(new))
     # Such an analysis needs no element that the old state lacks, though it may compute whole chunks.
     may_pad = is_unchanged and not (old.is_complete and new.mixes_lags)
     by_name = {
@@ -62,8 +65,17 @@ def _name(slot: StateSlot) -> str:
     return in_double(slot.array).removesuffix(IN_RANGE)
 
 
-def _role(slot: StateSlot) -> str:
-    return in_double(slot.role)
+def _role(known: set[str], slot: StateSlot) -> str:
+    """A past goes by its outline if both states have that, and otherwise by its place among the others."""
+    place, _, outline = in_double(slot.role).partition(" #")
+    return re.sub(r"input \d+", outline, place) if outline in known else place
+
+
+def _outlines(states: StateMap) -> set[str]:
+    """Those that belong to just one field."""
+    fields = {role.partition(" of ")[2] for role in {in_double(slot.role) for slot in states.history}}
+    counts = Counter(each.partition(" #")[2] for each in fields if " #" in each)
+    return {outline for outline, count in counts.items() if count == 1}
 
 
 def _precision(slot: StateSlot) -> str:

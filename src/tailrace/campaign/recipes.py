@@ -241,5 +241,7 @@ def _signature(written: Analysis, analysis: AnalysisSpec, whole: Definition) -> 
         packages=tuple(sorted({package for each in own for package in each.packages})),
         blocks=ANY_BLOCKS if all(each.is_versioned for each in own) else "",
         reach=digest(*sorted(whole.reach)),
-        order=tuple((each.exact, each.fed_by) for each in own if each.is_versioned),
+        order=tuple(
+            call for _, call in sorted(whole.order.items()) if any(each.is_versioned for each in own)
+        ),
     )

@@ -267,3 +267,24 @@ def moments_by(keys, lag, x):
 def test_the_items_of_a_state_go_on_by_their_keys_in_any_order(monkeypatch):
     before, after = partial(moments_by, [".", ".."], 1), partial(moments_by, ["..", "."], 1)
     assert_as_if_never_stopped(monkeypatch, restarted(monkeypatch, before, after), after)
+
+
+@pytest.mark.parametrize(
+    "pair",
+    [
+        lambda x: (x["a"].max(SPACE), x["b"].max(SPACE)),
+        lambda x: (x["a"].max(SPACE), x["a"].min(SPACE)),
+        lambda x: (x["a"][:, :5].mean(SPACE), x["a"][:, 5:].mean(SPACE)),
+        lambda x: ((x["a"] ** 2).sum(SPACE), (x["a"] ** 3).sum(SPACE)),
+    ],
+)
+def test_two_lags_keep_their_own_pasts_when_an_edit_changes_their_order(monkeypatch, pair):
+    def before(x):
+        one, other = map(change, pair(x))
+        return total(one - other)
+
+    def after(x):
+        one, other = map(change, pair(x))
+        return total(-other + one)
+
+    assert_as_if_never_stopped(monkeypatch, restarted(monkeypatch, before, after), after)

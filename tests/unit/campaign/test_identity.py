@@ -702,3 +702,14 @@ def test_scans_of_one_version_never_exchange_their_states(gains, factor, goes_on
     )
     past = restart(old, new)
     assert (past.origin is not None, "changed places" in past.note) == (goes_on, not goes_on)
+
+
+@pytest.mark.parametrize(("gains", "goes_on"), [((2, 1), False), ((1, 5), True)])
+def test_scans_that_a_version_hides_never_exchange_their_states(gains, goes_on):
+    def recipe(gains, arrays):
+        means = {gain: tailrace.time_average(gain * arrays["phi"]) for gain in gains}
+        return {"x": summed(means[max(gains)] - means[min(gains)], version=1)}
+
+    old, new = (analysis_of(recipes.pack(partial(recipe, each))) for each in [(1, 2), gains])
+    past = restart(old, new)
+    assert (past.origin is not None, "changed places" in past.note) == (goes_on, not goes_on)

@@ -4,8 +4,11 @@ Leased pieces do not outlive their run, so these are carried as state. Those tha
 checkpoint, or the scan would miss steps at each restart. Others go only if all of the analysis' are small.
 """
 
+import hashlib
+from collections import Counter
 from collections.abc import Iterable, Sequence
 from math import inf
+from numbers import Number
 
 from msgspec.structs import replace
 
@@ -13,8 +16,8 @@ from tailrace.executor.kernels import histories
 from tailrace.executor.program import PIECE, RECALL, TIMESTAMP
 from tailrace.graph.dask.scans import describe, scans_behind
 from tailrace.graph.dask.tracing import Traced
-from tailrace.graph.ir.expressions import Expression, Field
-from tailrace.graph.ir.fields import TIME, Drawn, Source
+from tailrace.graph.ir.expressions import Elementwise, Expression, Field, in_order
+from tailrace.graph.ir.fields import TIME, Derived, Drawn, Source
 from tailrace.graph.ir.history import Window, lagged_views, longest_leased_lag
 from tailrace.graph.ir.indices import IndexList
 from tailrace.graph.ir.subexpressions import fields_behind, inputs_of
@@ -117,8 +120,28 @@ def _roles(fields: Sequence[Field], feeding: set[Field]) -> dict[Field, str]:
     """Names for the fields' pasts, which no edit after the scans can change."""
     computed = [field for field in fields if field in feeding and field.stage]
     roles = {field: f"input {n}: {_kind(field)}" for n, field in enumerate(computed)}
+    # Two pasts of one kind could pass for each other if an edit changes their order.
+    kinds = Counter(map(_kind, computed))
+    if alike := [field for field in computed if kinds[_kind(field)] > 1]:
+        outlines = _outlines(fields_behind(field.view() for field in alike))
+        roles |= {field: f"{roles[field]} #{outlines[field]}" for field in alike}
     roles |= {x: f"array {x.layout.name}: {_kind(x)}" for x in fields if isinstance(x, Source)}
     return roles | {TIME: "time"}
+
+
+def _outlines(fields: Sequence[Field]) -> dict[Field, str]:
+    """A rough digest of how each is computed. They must come after those that they are computed from."""
+    found: dict[Field, str] = {}
+    for field in fields:
+        parts: list[object] = [type(field).__name__, field.identity if isinstance(field, Source) else ""]
+        for x in field.arguments if isinstance(field, Derived) else ():
+            steps = in_order(x) if isinstance(x, Elementwise) else []
+            parts += [(found[view.field], view.ranges, view.lag) for view in x.views]
+            parts += [getattr(each.function, "__name__", "") for each in steps]
+            parts += [n for each in steps for n in each.operands if isinstance(n, Number)]
+        parts += [getattr(each, "ufunc", type(each).__name__) for each in field.form or ()]
+        found[field] = hashlib.sha256(repr(parts).encode()).hexdigest()[:8]
+    return found
 
 
 def _behind_scans(slots: Sequence[Slot]) -> tuple[dict[Task, int], set[Task]]:
