@@ -22,9 +22,10 @@ def call_at_exit(handler: Callable[[], None]) -> Callable[[], None]:
     """Returns a function that takes the handler back."""
     _watch()
     atexit.register(handler)
-    # A child that `multiprocessing` has forked may run no `atexit` handler, but it runs these.
     is_child = multiprocessing.parent_process() is not None
-    finalizer = multiprocessing.util.Finalize(None, handler, exitpriority=0) if is_child else None
+    finalizer = (
+        multiprocessing.util.Finalize(None, _end_child, [handler], exitpriority=0) if is_child else None
+    )
 
     def take_back() -> None:
         atexit.unregister(handler)
@@ -34,13 +35,20 @@ def call_at_exit(handler: Callable[[], None]) -> Callable[[], None]:
     return take_back
 
 
+def _end_child(handler: Callable[[], None]) -> None:
+    """A child of `multiprocessing` runs this as its target ends, maybe while an error is on the way out."""
+    error = sys.exception()
+    if error and error.__traceback__ and error.__traceback__.tb_frame.f_code is _CHILDS_START:
+        _note(error)
+    if multiprocessing.get_start_method() != "spawn":  # A forked one may run no `atexit` handler.
+        vars(threading)["_shutdown"]()  # It waits for the solver's threads, as the child is about to.
+        handler()
+
+
 def fatal_error() -> BaseException | None:
     """For an exit handler. At an interactive prompt the last exception did not end the process."""
     if _exits:
         return _exits[0]
-    error = sys.exception()  # A child's finalizers may run while its error is on the way out.
-    if error and error.__traceback__ and error.__traceback__.tb_frame.f_code is _CHILDS_START:
-        return error
     return None if hasattr(sys, "ps1") else getattr(sys, "last_value", None)
 
 

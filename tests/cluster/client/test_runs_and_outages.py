@@ -216,9 +216,17 @@ def test_a_rank_that_exits_with_an_error_code_outside_with_aborts_its_run(cluste
     assert job.aborted == aborted
 
 
+LATE_THREAD = """
+import threading
+def solve():
+    threading.main_thread().join()
+    bridge.close(failure="the thread still had its bridge")
+threading.Thread(target=solve).start()
+"""
 FORKED_RANK = f"""
 import multiprocessing, sys
-child = multiprocessing.get_context("fork").Process(target=exec, args=[{PUTS_ONE_STEP!r} + sys.argv[2], {{}}])
+context = multiprocessing.get_context(sys.argv[3])
+child = context.Process(target=exec, args=[{PUTS_ONE_STEP!r} + sys.argv[2], {{}}])
 child.start()
 child.join()
 """
@@ -229,13 +237,15 @@ child.join()
     [
         ("", ""),
         ("sys.exit(2)", "rank 0 failed: it exited with status 2"),
+        (LATE_THREAD, "rank 0 failed: the thread still had its bridge"),
         ("raise OSError('diverged')", "rank 0 failed: OSError: diverged"),
     ],
 )
+@pytest.mark.parametrize("method", ["fork", "spawn"])
 def test_a_rank_that_multiprocessing_has_forked_closes_its_bridge_as_it_ends(
-    cluster, client, ending, aborted
+    cluster, client, ending, aborted, method
 ):
-    with subprocess.Popen([sys.executable, "-c", FORKED_RANK, cluster.address, ending]):
+    with subprocess.Popen([sys.executable, "-c", FORKED_RANK, cluster.address, ending, method]):
         job = client.submit(field(client.arrays()))
         assert len(list(job.results("u", timeout=PATIENCE_S))) == 1
     assert job.aborted == aborted

@@ -44,7 +44,11 @@ def writes_that_dask_honours(a):
     total += 1
     edge = a[0] * 1
     edge -= before
-    return edge.sum()
+    term = a[0] + 1
+    for k in 1, 2, 3:  # The last term is never used.
+        edge += term
+        term *= a[1] / k
+    return edge.dot(other=edge) if hasattr(edge, "dask") else edge.dot(edge)
 
 
 def write_by_another_name(a):

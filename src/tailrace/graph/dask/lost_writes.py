@@ -1,7 +1,7 @@
 """Refuses a write that would change an array in NumPy, and is lost in Dask.
 
 A slice of a Dask array is no view, and `a /= 2` makes a new array. Code that was written for Dask goes on
-with the new array. If it never does, while the old one is part of the result, it has counted on a view.
+with the new array. If it never does, and goes on with the old one, it has counted on a view.
 """
 
 import operator
@@ -17,6 +17,7 @@ from tailrace.executor import nested
 from tailrace.graph.dask import numpy_indexing
 from tailrace.graph.dask.tracing import LAZY
 
+_DASKS_GRAPH: Any = da.Array.__dask_graph__
 _VIEWS = {"getitem", "transpose", "real", "imag", "reshape"}
 """How Dask's names begin for the arrays that are views in NumPy."""
 _OPERATORS = ("add", "sub", "mul", "truediv", "floordiv", "mod", "pow", "and", "or", "xor")
@@ -26,25 +27,33 @@ class Writes:
     """Those of one call of an analyst's function."""
 
     def __init__(self) -> None:
-        self._changed: dict[str, set[str]] = {}
-        """By the name of what a write has made: the arrays that it would have changed in NumPy."""
+        self._unread: dict[str, set[str]] = {}
+        """By the name of an array that NumPy would have changed: the names of those writes' outcomes."""
+        self._passed_over: set[str] = set()
+        """The outcomes after which the function has used such an array all the same."""
 
     @property
     def methods(self) -> dict[str, Callable[..., Any]]:
-        """What stands in for the methods of `da.Array` that write."""
+        """What stands in for the methods of `da.Array` that write, and for the one that every use calls."""
         in_place = {f"__i{name}__": partial(self._in_place, f"__{name}__") for name in _OPERATORS}
-        return {"__setitem__": self._set_item, **in_place}
+        return {"__setitem__": self._set_item, "__dask_graph__": self._graph_of, **in_place}
 
     def check(self, result: Any) -> None:
-        graphs = [each.__dask_graph__() for each in nested.split(result, LAZY)[1]] if self._changed else []
+        graphs = [each.__dask_graph__() for each in nested.split(result, LAZY)[1]]
+        if not self._passed_over:
+            return
         # An assignment copies its value's tasks into its own layer, so the layers' names do not tell.
         used = {key[0] for graph in graphs for key in graph if isinstance(key, tuple)}
-        if any(name not in used and changed & used for name, changed in self._changed.items()):
+        if self._passed_over - used:
             raise TypeError(
                 "this function writes to a slice, or changes an array in place under another name, and "
                 "never uses the outcome. Dask has no views, so the array itself would stay as it was: write "
                 "a[1, 3] = 0 in place of a[1][3] = 0, have helpers return their array, or use apply"
             )
+
+    def _graph_of(self, array: Any) -> Any:
+        self._passed_over.update(self._unread.pop(array.name, ()))
+        return _DASKS_GRAPH(array)
 
     def _set_item(self, array: Any, key: Any, value: Any) -> None:
         bases = _bases(array)
@@ -59,7 +68,8 @@ class Writes:
 
     def _note(self, result: Any, changed: set[str]) -> None:
         if changed and numpy_indexing.is_called_by_analyst():
-            self._changed[result.name] = changed
+            for name in changed:
+                self._unread.setdefault(name, set()).add(result.name)
 
 
 def _bases(array: Any) -> set[str]:

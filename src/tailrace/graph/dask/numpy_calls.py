@@ -47,7 +47,7 @@ def with_numpy_meanings(f: Callable[..., Any]) -> Callable[..., Any]:
             "__array_function__": _dispatch,
             "__array_ufunc__": _dispatch_ufunc,
             "__matmul__": _matmul,
-            "dot": REPLACED[np.dot],
+            "dot": lambda array, other: REPLACED[np.dot](array, other),
             "__getitem__": numpy_indexing.get_item,
             **writes.methods,
         }
