@@ -28,6 +28,8 @@ The built-in `sys.exit` of 3.11 makes no error unless something catches it, so t
 
 `test_a_rank_that_exits_with_an_error_code_outside_with_aborts_its_run` there has eight endings. On Python 3.11 that with the early `sys.exit` is expected to fail.
 
+`test_a_rank_that_never_closes_still_hands_over_its_last_step` had asserted that `raise SystemExit(3)` is a clean end. It now expects the abort.
+
 ## Cost
 
 A field in `Records`. Asking a job that runs costs a round trip to a worker, and so needs an open client. A Python rank takes one of the tool ids of `sys.monitoring`, or on 3.11 has its `sys.exit` and `SystemExit.code` wrapped.

@@ -58,7 +58,8 @@ def test_a_rank_that_never_closes_still_hands_over_its_last_step(client, ending,
         assert sums(client) == [("ok", 1000)]
     assert rank.returncode == code
     run = client.status().run
-    failure = "rank 0 failed: ZeroDivisionError: division by zero" if code == 1 else ""
+    cause = {1: "ZeroDivisionError: division by zero", 3: "it exited with status 3"}.get(code)
+    failure = f"rank 0 failed: {cause}" if cause else ""
     assert (run.state, run.reason) == ("aborted" if failure else "ended", failure)
 
 
