@@ -10,6 +10,7 @@ from numpy.testing import assert_array_equal
 import tailrace
 from tailrace.bridge import Receipt
 from tailrace.bridge.arrays import cutting
+from tailrace.bridge.timing import AcceptancePredictor
 from tests.cluster.playing import published, values
 from tests.system import PATIENCE_S, eventually
 
@@ -173,6 +174,8 @@ def test_a_default_put_waits_briefly_and_only_in_a_small_run(cluster, client, mo
 
         def put():
             admit([bridge])
+            # After one late step, a put would wait again only once four in a row had been prompt.
+            bridge._prompt_by_default = AcceptancePredictor(4)
             return bridge.put({"x": x}).status
 
         if waits:
