@@ -6,6 +6,7 @@ A broken promise exits with 1.
 """
 
 import argparse
+import math
 import sys
 import tempfile
 import time
@@ -19,6 +20,7 @@ from tests.promises.harness.company import Company
 from tests.promises.harness.run import Run
 
 PERIOD_S = 0.25
+MOST_STRETCHES = 5
 CALM = ("total", "alert")
 LOADS = {"calm": CALM, "overloaded": (*CALM, "slow")}
 
@@ -33,13 +35,25 @@ def load_with(
         run.repaired(workers)
         time.sleep(settling_s)
         with tailrace.Client(cluster.address) as client:
-            first, before = run.steps_put(), client.scheduler_statistics()
-            time.sleep(seconds)
-            steps, after = run.steps_put() - first, client.scheduler_statistics()
+            steps, traffic = _count_in_pace(run, client, seconds)
         run.stop_ranks()
         run.analyst.process.wait()  # A backlog may take longer than a test's patience.
         run.finish()
-    return Load(field.size, workers, *(count / steps for count in _traffic(before, after)))
+    return Load(field.size, workers, *(count / steps for count in traffic))
+
+
+def _count_in_pace(run: Run, client: tailrace.Client, seconds: float) -> tuple[int, tuple[int, int]]:
+    """The steps and the traffic of the first stretch in which the ranks keep their pace, or of the last.
+
+    Heartbeats go by the clock, so ranks that fall behind or catch up distort the traffic of a step.
+    """
+    for _ in range(MOST_STRETCHES):
+        began, first, before = time.monotonic(), run.steps_put(), client.scheduler_statistics()
+        time.sleep(seconds)
+        steps, after = run.steps_put() - first, client.scheduler_statistics()
+        if math.isclose(steps * PERIOD_S, time.monotonic() - began, rel_tol=0.15):
+            break
+    return steps, _traffic(before, after)
 
 
 def costs_of_events(ranks: int, out: Path) -> dict[str, Load]:
