@@ -114,7 +114,7 @@ class Excuses(Struct, frozen=True):
     suspended: frozenset[str] = frozenset()
     """Analyses that may hang, and so be skipped for steps that their equals get."""
     awake: dict[str, set[int]] = {}
-    """By analysis: the steps that were decided while it was awake again, if the test can know them."""
+    """By analysis: the steps that were decided while it was not suspended, if the test can know them."""
     undelivered: bool = False
     """Ranks may have closed while the cluster was out of reach."""
     given_up: bool = False

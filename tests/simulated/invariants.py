@@ -20,8 +20,8 @@ class Invariants:
         self.violations = []
         self.left_behind = [set() for _ in range(simulation.size)]
         """By rank: the steps that it had pending, or had voted for, when it left a run."""
-        self.awake = {}
-        """By pipeline that has been suspended: the steps that were decided while it was awake again."""
+        self.awake = defaultdict(set)
+        """By pipeline: the steps that were decided while it was not suspended."""
         self._schedule = None
         self._in_run = {}
         self._is_memory_least, self._workers_at_offer = is_memory_least, {}
@@ -151,15 +151,14 @@ class Invariants:
         return min([*map(len, lost), *(len(members) - len(serving) for members in then)], default=0)
 
     def _note_decisions(self, run_state):
-        """A step is decided when it is offered, or else when the ranks pass it. So they are not in order."""
+        """A step is decided when it is offered, and when the ranks pass it unadmitted. So not in order."""
         old, new = self._schedule or run_state.schedule, run_state.schedule
         self._schedule = new
+        passed = range(min(old.reached, old.decided), min(new.reached, new.decided))
+        decided = {*new.offers} - {*old.offers} | {*passed} - {*old.admitted, *new.admitted}
         for pipeline, cursor in run_state.cursors.items():
-            if cursor.suspended:
-                self.awake.setdefault(pipeline, set())
-            elif pipeline in self.awake and not cursor.is_draining:
-                passed = range(min(old.reached, old.decided), min(new.reached, new.decided))
-                self.awake[pipeline] |= {*new.offers, *passed} - {*old.offers, *old.admitted}
+            if not (cursor.suspended or cursor.is_draining):
+                self.awake[pipeline] |= decided
 
     def _check_scheduler(self, scheduler):
         run_state = scheduler.registry.admission.run_state

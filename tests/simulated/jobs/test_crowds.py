@@ -15,6 +15,6 @@ def test_a_step_that_no_job_gets_has_each_jobs_own_reason(seed):
     assert crowds.run(seed) == []
 
 
-@pytest.mark.parametrize("seed", [2_040_377, 2_040_388])
-def test_an_analysis_that_has_woken_may_be_behind_at_a_step_before_its_last_suspended_one(seed):
+@pytest.mark.parametrize("seed", [2_000_951, 2_040_377, 2_040_388, 2_640_050])
+def test_a_step_between_two_suspended_ones_may_have_been_decided_before_or_after_the_suspension(seed):
     assert crowds.run(seed) == []
