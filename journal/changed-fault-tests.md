@@ -14,6 +14,7 @@ A model that wrote none of these changes read every test that has lost a line si
 | `tight-memory` went from 248 to 266 MB. | Its job is now refused below 264.9 MB, rightly: two workers share a machine ([408](bugs/408-machine-loss-overfills.md)). So 266 MB is as tight. The old limit is back as `tight-memory-spread`, with a machine for each worker, where the least is 247.4 MB. It passed one round of every fault. |
 | `test_seeds.py` showed the planted bug "silent workers are not waited for" by a story, so nothing showed that the seeds still find it. | The same 400 seeds must find it again. The search begins at 188, the first that does. |
 | `test_recording.py`: the recorder that wakes was paused after an array had grown, and no longer before. | It is paused at both places. Nothing failed. |
+| `test_admission.py` expected one offer, not two, while a lower recipe is compiled. | The old demand is back, as an expected failure: a higher job can really skip steps there ([1662](bugs/1662-lower-recipe-costs-the-second-step.md)). |
 | `test_analyses_pca.py`: one tolerance went from 1e-6 to 5e-6, in twelve cases. | Ten have 1e-6 again. For the two wide float32 fields the old test was wrong: on one thread, 0.5.0 itself is off by 1.2e-6 with OpenBLAS' Sandybridge kernels, and 0.6.0 by 1.3e-6 with Haswell's. |
 
 ## The old test was wrong, and the new one is as strict about the promise
@@ -50,3 +51,5 @@ A model that wrote none of these changes read every test that has lost a line si
 | The tests of a restart's history, and of a scheduler's predecessor. | Moved to `test_lineage.py` and `test_succession.py`. |
 
 Other tests that lost lines have no faults. They follow new formats, answers and sizes, and the bugs' entries give those costs.
+
+The review itself changed the judge's rule for [1302](bugs/1302-checker-misjudges-a-waking-analysis.md), and two tests without faults for [705](bugs/705-tests-that-fail-now-and-then.md). Their entries say why those are as strict.

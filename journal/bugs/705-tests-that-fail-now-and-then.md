@@ -18,11 +18,14 @@ Then CI refused this round's first hand-in, for a test of the dashboard that had
 | A failing exit names the first rank | It interrupted the other rank, which might not have put the step yet. | It waits for that put. |
 | A forked child keeps no link open | It waited for a child of C's `fork` to exit. If another thread had just asked for the GIL, the child waits for ever to hand it over: 141 of 200 did in a trial with a short switch interval. | It kills the child. |
 | A plan that promises too much is caught | It searched for 130 s, and timed out at a load of about 100. | It begins at a seed that shows the planted bug. |
-| A default `put` waits briefly | It needs one round trip of under 10 ms, and got none in a minute at a load of about 100. | Nothing. That time is what it tests. |
+| A default `put` waits briefly | After one late step, `put` waits again only after four prompt ones in a row. A third of a busy core never gave those, in three runs. | Each try gets a fresh predictor, so one round trip of under 10 ms is enough, as it was for the first `put`. It then passed all three. |
+| The scheduler's traffic | Starved ranks fell behind, while heartbeats go by the clock. So a step seemed to cost 10 messages where it costs 6. | It counts the first of up to five stretches in which the ranks keep their pace. The limit is unchanged. |
 
 ## Fix
 
-Those in the table. After them, all 494 real-process tests passed once with the sleeps, at loads of up to 120. The failure of 0.5.0 never came again, so its cause is still unknown, and three tests still need a machine that is not overloaded.
+Those in the table. After them, all 494 real-process tests passed once with the sleeps, at loads of up to 120. The failure of 0.5.0 never came again, not even in 14 runs on a third of a busy core, so its cause is still unknown.
+
+**What remains.** Two tests need more than half of one busy core for their whole cluster. That of the traffic, with 128 ranks, failed one of three runs there. That of 64 ranks failed its one.
 
 ## Test
 
@@ -31,3 +34,6 @@ None is marked. The bug is in the tests' steadiness.
 ## What did not work
 
 The first patch slept in each shell by itself. Some tests run 64 bridges on one event loop, which then slept all the time, and 11 tests failed for that alone. The sleeps have to be counted for the whole process.
+
+The test of 64 ranks gives its 200 steps a minute. With a minute for every ten steps it got further, and then five puts overran their bound by more than their own wait for the core.
+They probably waited for the GIL, whose holder had no core. Excusing that would hide real overruns, so the test is unchanged.

@@ -292,6 +292,15 @@ def test_the_first_step_waits_for_no_recipe_of_a_lower_priority(priority, offers
     assert admission.run_state.schedule.offers == ([0, 1] if offers else [])
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1662")
+def test_the_second_step_waits_for_no_recipe_of_a_lower_priority():
+    admission = Admission(RunState())
+    admission.install(Placement(1, run=RUN.id, jobs=[job(1, 1)], revision=1), budget([job(1)]))
+    admission.await_recipes([0])
+    admission.absorb(altered(ProgressReport(1, ranks=PUTTING), revision=1, adopted=1, low=0), 0.0)
+    assert admission.publish(0.0).schedule.offers == [0, 1]
+
+
 @pytest.mark.parametrize("slowdown", [1.5, 2, 5])
 def test_a_window_gets_unbroken_stretches_beside_a_slow_analysis(slowdown):
     windowed = job(1)
