@@ -19,7 +19,7 @@ Then CI refused this round's first hand-in, for a test of the dashboard that had
 | A forked child keeps no link open | It waited for a child of C's `fork` to exit. If another thread had just asked for the GIL, the child waits for ever to hand it over: 141 of 200 did in a trial with a short switch interval. | It kills the child. |
 | A plan that promises too much is caught | It searched for 130 s, and timed out at a load of about 100. | It begins at a seed that shows the planted bug. |
 | A default `put` waits briefly | After one late step, `put` waits again only after four prompt ones in a row. A third of a busy core never gave those, in three runs. | Each try gets a fresh predictor, so one round trip of under 10 ms is enough, as it was for the first `put`. It then passed all three. |
-| The scheduler's traffic | Starved ranks fell behind, while heartbeats go by the clock. So a step seemed to cost 10 messages where it costs 6. | It counts the first of up to five stretches in which the ranks keep their pace. The limit is unchanged. |
+| The scheduler's traffic | Starved ranks fell behind, while heartbeats go by the clock. So a step seemed to cost 10 messages where it costs 6. | It counts the first of up to five stretches in which the ranks keep their pace. The limit is unchanged. That is meant for a passing overload, and was not shown to help under a lasting one. |
 
 ## Fix
 
