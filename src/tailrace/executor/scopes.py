@@ -54,7 +54,7 @@ def differing(settings: Iterable[Setting]) -> list[Loaded]:
     found = []
     for variable, wanted, value in settings:
         try:
-            if isinstance(variable, Contents) and layout_of(variable.variable.get()) != variable.layout:
+            if isinstance(variable, Contents) and layout_of(variable.variable) != variable.layout:
                 variable = variable.variable
             present = variable.get()
         except ImportError:  # The call may never need that module, and otherwise fails by itself.

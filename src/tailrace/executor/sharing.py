@@ -4,6 +4,7 @@ import gc
 import io
 import logging
 import pickle
+import sys
 from collections import Counter
 from collections.abc import Iterable, Iterator, Mapping
 from contextlib import suppress
@@ -53,13 +54,16 @@ class Contents:
         np.copyto(self.variable.get(), value)
 
 
-def layout_of(value: Any) -> Any:
-    """Where an array lies in its memory. None if it is none that can be written."""
+def layout_of(variable: Variable) -> Any:
+    """Where its array lies in which variables' memory. None if it has no array that can be written."""
+    value = variable.get()
     if type(value) is not np.ndarray or not value.flags.writeable:
         return None
     base = base_of(value)
     offset = value.ctypes.data - base.ctypes.data
-    return value.shape, value.dtype.str, value.strides, offset, base.nbytes, base.flags.owndata
+    others = vars(sys.modules[variable.module]).items()
+    names = sorted(name for name, each in others if type(each) is np.ndarray and base_of(each) is base)
+    return *names, value.shape, value.dtype.str, value.strides, offset, base.nbytes, base.flags.owndata
 
 
 def is_lent(value: Any) -> bool:

@@ -61,7 +61,6 @@ TRIALS = {
     "    return x",
     "in_a_deque": "import collections\nM = collections.deque()\ndef f(x): return M.append(x) or x",
     "in_a_thread_local": "L = threading.local()\ndef f(x):\n    L.x = x\n    return x",
-    "table_by_argument": "M = {}\ndef keep(m, x): m[x] = x\ndef f(x): return keep(M, x) or M[x]",
     "times_by_argument": "T = {'f': 0}\ndef add(t, key, dt): t[key] += dt\n"
     "def f(x): return add(T, 'f', x) or x",
     "solver_by_argument": "P = S(n=0, lock=None)\ndef prepare(p, n): p.n, p.lock = n, threading.Lock()\n"
@@ -73,12 +72,14 @@ TRIALS = {
     "def f(x):\n    if ONE.n != x: ONE.prepare(x)\n    return ONE.lock and x",
     "flag_beside_a_table": "P = S(n=0)\nT = None\ndef prepare(p, n):\n    global T\n    p.n, T = n, [n]\n"
     "def f(x):\n    if P.n != x: prepare(P, x)\n    return T[0]",
-    "size_by_argument": "P = S(n=0)\ndef prepare(p, n): p.n = n\n"
-    "def f(x):\n    if P.n != x: prepare(P, x)\n    return x",
     "timer": "class T:\n    n = 0\n    def __enter__(self): pass\n"
     "    def __exit__(self, *error): self.n += 1\n"
     "ONE = T()\ndef f(x):\n    with ONE: return x",
     "latest_time": "class A:\n    def run(self, x):\n        self.seconds = x / 2\n        return x\n"
+    "ONE = A()\ndef f(x): return ONE.run(x)",
+    "flag_of_an_item": "ALL, LOCKS = {'a': S(ready=False)}, {}\ndef f(x):\n    for k, s in ALL.items():\n"
+    "        if not s.ready: LOCKS[k], s.ready = threading.Lock(), True\n    return x",
+    "private_flag": "class A:\n    def run(self, x):\n        self.__ready = True\n        return x\n"
     "ONE = A()\ndef f(x): return ONE.run(x)",
     "flag_by_argument": "P = S(ready=False)\ndef start(p): p.ready = True\ndef f(x): return start(P) or x",
     "default": "G = None\ndef use(g):\n    global G\n    G = g\ndef f(x):\n"
@@ -176,6 +177,27 @@ SETTINGS = {
         "class A:\n    g = 5\n    def load(self, g):\n        self.g = g\n        return g\n"
         "ONE = A()\ndef f(x): return ONE.g * x if x else np.load('x')",
         "ONE.load(2)",
+    ),
+    "capped": (
+        "W, TOP = np.zeros(2), 5\ndef cap(w): w[w > TOP] = TOP\ndef f(x): return cap(W) or W.sum() * x",
+        "W[0] = 3",
+    ),
+    "never_in_place": (
+        "W = np.zeros(1)\ndef g(w, x, in_place=False):\n    if in_place: w[:] = x\n    return w[0] * x\n"
+        "def f(x): return g(W, x)",
+        "W[0] = 3",
+    ),
+    "completed_list": (
+        "P = [1]\ndef g(p):\n    if 0 not in p: p.append(0)\ndef f(x): return g(P) or sum(P) * x",
+        "P = [3, 5]",
+    ),
+    "gain_of_a_channel": (
+        "G = {0: 1}\ndef gain(t, n): return t.setdefault(n, 1)\ndef f(x): return gain(G, x)",
+        "G[3] = 2",
+    ),
+    "replaced_beside_its_default": (
+        "W = DEFAULT = np.ones(1)\nP = W.ctypes.data\ndef f(x): return W[0] / DEFAULT[0] * x",
+        "W = 2 * W",
     ),
     "in_a_singleton": (TRIALS["singleton"], "C.get().g = 2"),
     "beside_a_solver": (

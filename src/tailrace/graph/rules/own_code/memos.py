@@ -7,7 +7,7 @@ functions can have made it. In doubt it is a setting, since one too many still g
 
 import ast
 from collections import defaultdict
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping, Sized
 from functools import cached_property
 from types import FunctionType
 from typing import Any
@@ -43,6 +43,8 @@ class Memos:
         """By the `id` of the array that owns the memory."""
         self._values: dict[tuple[int, str], list[Any]] = {}
         """By a holder's `id` and a step: what the functions may store there."""
+        self._flags: dict[str | None, list[Any]] = {}
+        """By a step: the constants that they may store there, in any holder."""
         self._note(writes)
         # A function that has stored another argument than the helper gives it was called by the analyst.
         analysts = {
@@ -54,11 +56,13 @@ class Memos:
             and each.step
             and not self._may_store(each.holder, each.step, part_of(each.holder, each.step))
         }
-        self._note(
-            _without_options(
-                [each for each in writes if each.function not in analysts], self._called, self.is_read
-            )
-        )
+        writes = [each for each in writes if each.function not in analysts]
+        stored = (part_of(each.holder, each.step) if each.step else each.holder for each in writes)
+        if all(map(sharing.can_be_sent, {id(each): each for each in stored}.values())):
+            writes = _without_options(writes, self.is_read)
+        else:  # A set-up stays behind, and so must all that may be its flag.
+            self._flags = _constants_stored(self._called)
+        self._note(writes)
         for item in reach.objects:
             members = (pair for kind in type(item).__mro__ for pair in vars(kind).items())
             for name in (name for name, member in members if type(member) is cached_property):
@@ -104,7 +108,7 @@ class Memos:
                     return True
             return False
 
-        if not (self._values or self._arrays):
+        if not (self._values or self._arrays or self._flags):
             return set()
         return {path for path in paths if any(is_inside_memo(path, n) for n in range(len(path) + 1))}
 
@@ -131,7 +135,8 @@ class Memos:
 
     def _may_store(self, holder: Any, step: str, value: Any) -> bool:
         keys = {_key(holder, step), (id(holder), ANY_STEP)}
-        return any(self._may_be(each, value) for key in keys for each in self._values.get(key, ()))
+        stored = [*self._flags.get(step, ()), *(each for key in keys for each in self._values.get(key, ()))]
+        return any(self._may_be(each, value) for each in stored)
 
     def _may_be(self, stored: Any, value: Any) -> bool:
         if type(stored) is Constant:
@@ -167,7 +172,7 @@ class Memos:
             return any(each.is_by_name for each in writes)
         if (first.shape, first.dtype) != (array.shape, str(array.dtype)):
             return False
-        writes = [each for each in writes if _fills(each, first)]
+        writes = [each for each in writes if _fills(each, first, array)]
         views = [each.holder for each in writes]
         if not first.content or any(
             each.nbytes > COMPARED_BYTES or each.dtype != array.dtype for each in views
@@ -178,15 +183,15 @@ class Memos:
         return bool(np.isin(_addresses(array)[now != before], written).all())
 
 
-def _fills(write: Write, first: FirstArray) -> bool:
+def _fills(write: Write, first: FirstArray, array: Any) -> bool:
     """Weights may be scaled or masked in place too, but only a work array or a sum begins as zeros."""
     if write.is_by_name:
         return first.is_zero or not write.builds_on_old
-    if write.builds_on_old:
+    if write.builds_on_old or not write.is_sure:
         return False
-    if write.is_exact and first.content:
-        return True
-    return first.is_zero and not all(type(each) is Constant for each in write.values)
+    if write.is_exact:
+        return bool(first.content) or (first.is_zero and 2 * write.holder.size > array.size)
+    return first.is_zero and write.is_in_loop
 
 
 def _addresses(array: Any) -> Any:
@@ -209,39 +214,30 @@ def _step_of(node: ast.expr) -> str | None:
     return None
 
 
-def _without_options(
-    writes: list[Write], called: set[FunctionType], is_read: Callable[[str], bool]
-) -> list[Write]:
-    """Leaves out those that may fill in an option which the analyst has set, as `complete(OPTIONS)` does.
+def _constants_stored(functions: set[FunctionType]) -> dict[str | None, list[Any]]:
+    found = defaultdict(list)
+    for change in (change for each in functions for text in definitions_of(each) for change in text.changes):
+        if isinstance(change.value, ast.Constant):
+            found[_step_of(change.target)].append(Constant(change.value.value))
+    return found
 
-    They do count beside a set-up that stays behind, since one of them may be its flag.
-    """
-    with_set_up = {
-        each.function for each in writes if each.is_by_name and each.step and not each.builds_on_old
-    }
-    flags = {  # As in `if state.n != len(x)`.
-        _step_of(side)
-        for node in (node for each in called for text in definitions_of(each) for node in text.nodes)
-        if isinstance(node, ast.Compare) and isinstance(node.ops[0], ast.NotEq)
-        if not isinstance(node.comparators[0], ast.Constant)
-        for side in (node.left, *node.comparators)
+
+def _without_options(writes: list[Write], is_read: Callable[[str], bool]) -> list[Write]:
+    """Leaves out those that may fill in an option which the analyst has set, as `complete(OPTIONS)` does."""
+    set_ups = {  # A setter that stores a table by name may store its flag through an argument.
+        each.function
+        for each in writes
+        if each.is_by_name and each.step and isinstance(part_of(each.holder, each.step), Sized)
+        if all(text.is_setter for text in definitions_of(each.function))
     }
 
-    def is_certain(write: Write) -> bool:
-        if write.is_by_name or write.adds_up or write.function in with_set_up or write.step in flags:
-            return True
-        if write.step == ANY_STEP and type(write.holder) is dict and {*map(type, write.holder)} - {str}:
+    def is_own(write: Write) -> bool:
+        if write.is_by_name or issubclass(type(write.holder), np.ndarray) or write.function in set_ups:
             return True
         is_plain = all(type(each) is Constant for each in write.values) or not is_read(write.step)
-        return (write.is_unconditional and is_plain) or issubclass(type(write.holder), np.ndarray)
+        return (write.is_unconditional and is_plain) or (write.is_sure and write.adds_up)
 
-    certain = [*filter(is_certain, writes)]
-    stored = (part_of(each.holder, each.step) if each.step else each.holder for each in writes)
-    if len(certain) < len(writes) and all(
-        map(sharing.can_be_sent, {id(each): each for each in stored}.values())
-    ):
-        return certain
-    return writes
+    return [*filter(is_own, writes)]
 
 
 def _writes_of(called: set[FunctionType], reach: Reach) -> list[Write]:

@@ -57,8 +57,10 @@ class Definition:
                     self.updated.add(target.id)
                 else:
                     self.bindings.setdefault(target.id, []).append(value)
-        self.unconditional = set(_unconditional(function.body if isinstance(function.body, list) else []))
-        """The targets that every call assigns, or that are only under conditions about themselves."""
+        self.conditional = {
+            each for node in self.nodes for branch in _branches_of(node) for each in ast.walk(branch)
+        }
+        """The nodes that a call may never come to."""
         self.in_targets = {each for change in self.changes for each in ast.walk(change.target)}
 
     @property
@@ -234,16 +236,15 @@ def _changes(nodes: list[ast.AST]) -> Iterator[Change]:
                 yield from _changes_by(node)
 
 
-def _unconditional(statements: list[ast.stmt], tests: tuple[str, ...] = ()) -> Iterator[ast.AST]:
-    for statement in statements:
-        match statement:
-            case ast.If(test, body):
-                yield from _unconditional(body, (*tests, ast.unparse(test)))
-            case ast.With(_, body):
-                yield from _unconditional(body, tests)
-            case ast.Assign(targets):
-                nodes = (node for each in targets for node in getattr(each, "elts", [each]))
-                yield from (each for each in nodes if all(ast.unparse(each) in test for test in tests))
+def _branches_of(node: ast.AST) -> list[ast.AST]:
+    match node:
+        case ast.If(_, body, other) | ast.While(_, body, other):
+            return [*body, *other]
+        case ast.IfExp(_, one, another):
+            return [one, another]
+        case ast.BoolOp(_, [_, *later]):
+            return [*later]
+    return [node] if isinstance(node, ast.ExceptHandler | ast.match_case) else []
 
 
 def _assigned(target: ast.expr, value: ast.expr) -> Iterator[tuple[ast.expr, ast.expr]]:

@@ -198,8 +198,9 @@ class Settings:
 
 def _is_pinned(variable: Variable, held: set[int]) -> bool:
     """Whether it is an array whose memory is used by something that cannot be copied along with it."""
-    if sharing.layout_of(value := variable.get()) is None:
+    if sharing.layout_of(variable) is None:
         return False
+    value = variable.get()
     is_addressed = (
         not (variable.owner or variable.inner) and variable.name in text_of(variable.module).addressed
     )
@@ -207,9 +208,9 @@ def _is_pinned(variable: Variable, held: set[int]) -> bool:
 
 
 def _in_place(variable: Variable) -> Setting:
-    copy = np.array(value := variable.get())
+    copy = np.array(variable.get())
     return Setting(
-        sharing.Contents(variable, sharing.layout_of(value)), fingerprint(copy), partial(same, copy)
+        sharing.Contents(variable, sharing.layout_of(variable)), fingerprint(copy), partial(same, copy)
     )
 
 

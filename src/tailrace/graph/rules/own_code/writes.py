@@ -61,6 +61,10 @@ class Write(NamedTuple):
     is_exact: bool
     """For an array, whether all of that view is written."""
     is_unconditional: bool
+    is_sure: bool
+    """Whether the calls on the way to it are under no condition either."""
+    is_in_loop: bool
+    """Whether its index runs through a range, as in a kernel."""
     is_argument: bool
     """Whether it stores one of the function's arguments."""
     function: FunctionType
@@ -75,21 +79,27 @@ class Writes:
         """They are kept alive, so that nothing else takes their ids."""
 
     def follow(
-        self, function: FunctionType, given: Mapping[str, list[Any]], depth: int = 0, owns_self: bool = False
+        self,
+        function: FunctionType,
+        given: Mapping[str, list[Any]],
+        depth: int = 0,
+        owns_self: bool = False,
+        is_sure: bool = True,
     ) -> list[Any]:
         """Returns its results. A parameter that is not `given` may be its default, or anything else."""
         names = (
             (name, *(repr(each) if type(each) is Constant else id(each) for each in values))
             for name, values in given.items()
         )
-        key = function, owns_self, *names
+        key = function, owns_self, is_sure, *names
         is_too_far = depth > DEEPEST_CALL or (depth and len(self._results) > MOST_CALLS)
         if key not in self._results and not is_too_far:
             self._arguments.append(given)
             self._results[key] = [UNKNOWN]  # A recursive function meets this.
             self.followed.add(function)
             calls = [
-                _Call(self, function, each, given, depth, owns_self) for each in definitions_of(function)
+                _Call(self, function, each, given, depth, owns_self, is_sure)
+                for each in definitions_of(function)
             ]
             self._results[key] = [result for each in calls for result in each.results()] or [UNKNOWN]
         return self._results.get(key, [UNKNOWN])
@@ -112,7 +122,9 @@ class _Call:
         given: Mapping[str, list[Any]],
         depth: int,
         owns_self: bool,
+        is_sure: bool,
     ) -> None:
+        self._is_sure = is_sure
         self._writes, self._function, self._definition, self._depth = writes, function, definition, depth
         self._closure, defaults = closure_of(function), _defaults_of(function)
         self._given = {name: [each, UNKNOWN] for name, each in defaults.items()} | dict(given)
@@ -145,6 +157,7 @@ class _Call:
         read = {each.id for each in (ast.walk(value) if value else ()) if isinstance(each, ast.Name)}
         builds_on_old |= not is_by_name and getattr(root, "id", None) in read
         is_argument = isinstance(self._definition.bindings.get(getattr(value, "id", ""), [None])[0], ast.arg)
+        is_unconditional = self._definition.conditional.isdisjoint([target, root])
         self._writes.found += [
             Write(
                 holder.array if type(holder) is _Within else holder,
@@ -154,13 +167,27 @@ class _Call:
                 adds_up,
                 is_by_name,
                 is_exact=type(holder) is not _Within,
-                is_unconditional=target in self._definition.unconditional,
+                is_unconditional=is_unconditional,
+                is_sure=is_unconditional and self._is_sure,
+                is_in_loop=isinstance(target, ast.Subscript)
+                and any(map(self._is_counter, ast.walk(target.slice))),
                 is_argument=is_argument,
                 function=self._function,
             )
             for holder, step in places
             if _is_real(holder)
         ]
+
+    def _is_counter(self, node: ast.AST) -> bool:
+        match self._definition.bindings.get(getattr(node, "id", ""), [None])[0]:
+            case ast.Subscript(ast.Call(function, ends)) if ast.unparse(function).endswith("range"):
+                return not all(isinstance(each, ast.Constant) for each in ends)
+        return False
+
+    def _mangled(self, name: str) -> str:
+        """Python puts the name of the class before a private attribute's."""
+        kind = self._function.__qualname__.rpartition(".")[0].rpartition(".")[2].lstrip("_")
+        return f"_{kind}{name}" if kind and name.startswith("__") and not name.endswith("__") else name
 
     def _insides(self, target: ast.expr) -> Iterator[tuple[Any, str]]:
         """Neither `np.add` nor `+=` on a tuple changes a container."""
@@ -176,7 +203,7 @@ class _Call:
             case ast.Name(name) if name not in self._definition.bindings:
                 yield sys.modules[self._function.__globals__["__name__"]], f".{name}"
             case ast.Attribute(whole, name):
-                yield from ((each, f".{name}") for each in self._values(whole))
+                yield from ((each, f".{self._mangled(name)}") for each in self._values(whole))
             case ast.Subscript(whole, part):
                 index = self._index(part)
                 for each in self._values(whole):
@@ -201,12 +228,15 @@ class _Call:
                 return [Constant(-value)]
             case ast.Name(name):
                 return self._named(name)
-            case ast.BoolOp(_, options):
-                return [each for option in options for each in self._values(option)]
-            case ast.IfExp(_, one, other):
-                return [*self._values(one), *self._values(other)]
+            case ast.IfExp(_, one, other) | ast.BoolOp(_, [one, other]):  # It may never pick an object.
+                values = *self._values(one), *self._values(other)
+                return [UNKNOWN if _is_real(each) else each for each in values]
             case ast.Attribute(whole, name):
-                return [part for each in self._values(whole) for part in self._attribute(each, name)]
+                return [
+                    part
+                    for each in self._values(whole)
+                    for part in self._attribute(each, self._mangled(name))
+                ]
             case ast.Subscript(whole, index):
                 holders = [each for each in self._values(whole) if not self._may_copy(each, node)]
                 return [part for each in holders for part in _items(each, self._index(index))]
@@ -292,7 +322,9 @@ class _Call:
             elif issubclass(type(callee), type):
                 yield UNKNOWN if call.args or call.keywords else New(callee)
             elif definitions_of(_unwrapped(callee)[0]):
-                yield from self._result_of(callee, arguments, keywords, is_open)
+                yield from self._result_of(
+                    callee, arguments, keywords, is_open, call not in self._definition.conditional
+                )
             else:
                 inputs = call.args[: callee.nin if type(callee) is np.ufunc else None]
                 named = [each.value for each in call.keywords if each.arg in ("out", "output")]
@@ -305,7 +337,12 @@ class _Call:
                 yield UNKNOWN
 
     def _result_of(
-        self, callee: Any, arguments: list[list[Any]], keywords: dict[str, list[Any]], is_open: bool = False
+        self,
+        callee: Any,
+        arguments: list[list[Any]],
+        keywords: dict[str, list[Any]],
+        is_open: bool = False,
+        is_sure: bool = True,
     ) -> list[Any]:
         """With `is_open` the call may have more arguments."""
         callee, bound = _unwrapped(callee)
@@ -315,7 +352,7 @@ class _Call:
         code, defaults = callee.__code__, {} if is_open else _defaults_of(callee)
         given = {name: [Constant(each) if np.isscalar(each) else each] for name, each in defaults.items()}
         given |= dict(zip(code.co_varnames[: code.co_argcount], arguments, strict=False)) | keywords
-        return self._writes.follow(callee, given, self._depth + 1)
+        return self._writes.follow(callee, given, self._depth + 1, is_sure=is_sure and self._is_sure)
 
 
 def _unwrapped(callee: Any) -> tuple[Any, list[Any]]:
