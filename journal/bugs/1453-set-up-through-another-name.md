@@ -16,10 +16,11 @@ Those writes are not recognised as the function's own, as in [1364](1364-flag-wi
 A setter that any helper calls counts as set-up, which mends the first form. Writes through an argument or a local name are now followed to their objects, as in [1454](1454-trial-call-still-resets-a-state.md).
 
 Such a write may also fill in an option that the analyst has set, as in `if options["dx"] is None`. So it is the function's own only with a sign of a set-up:
-it stores a constant, it builds on the old value, the code compares it by `!=`, the same function sets a global variable, or anything that the functions have stored cannot be pickled.
+its function always stores a constant there, or something that nothing reads; every call adds to it; the same setter stores a table by name; or anything that the functions have stored cannot be pickled.
+In that last case an option that they could have filled in stays behind too.
 The tester's cases `lu_alias`, `lu_dict` and `lu_2mod` pass.
 
-What remains is a set-up with none of those signs, such as `state.handle = library.create()` with a number for a handle. It is sent, and means nothing on a worker.
+What remains is a set-up with none of those signs, such as `state.handle = library.create()` with a number for a handle. It is sent, and means nothing on a worker. So is a flag that `setattr` stores under a computed name.
 Its text and its value are those of `options.dx = library.spacing()`, where the analyst may have set the number, and leaving that behind would give a wrong answer.
 
 ## Test
@@ -29,4 +30,4 @@ The cases `solver_by_...`, `flag_...` and `size_by_argument` in `tests/unit/grap
 
 ## Cost
 
-If a call has such a write, what its functions have stored is pickled once for a test, without the arrays' contents.
+For each call, what its functions have stored is pickled once for a test, without the arrays' contents.

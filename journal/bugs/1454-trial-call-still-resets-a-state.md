@@ -19,16 +19,18 @@ So it knows which array `fill(WORK, x)` writes. `graph/rules/own_code/memos.py` 
 | Write | It is the function's own |
 |---|---|
 | To an array, at indices that the text spells. | If no other element has changed. Above 1 MiB elements are not compared, and a write through an argument counts only as in the next row. |
-| To an array in place, as `W /= W.sum()`, or of new values through an argument at other indices. | If the import leaves the array as zeros. Weights are scaled and masked in the same way. |
+| To an array in place, as `W /= W.sum()`, or through an argument in a loop over a range. | If the import leaves the array as zeros. Weights are scaled and masked in the same way. |
 | Of a constant. | If the variable has that constant now. |
 | To an attribute or a key, through an argument. | See [1453](1453-set-up-through-another-name.md). |
 | Any other. | Always. |
+
+A write to an array through an argument counts only if it is under no condition.
 
 An object with a setting still travels whole. But the process that compiles the recipe keeps its own value of each attribute that the functions write and never read, such as a sum of timings.
 
 The tester's chains `objwork`, `padview` and `passwork` now resume a state of 0.5.0, and `set_timing` resumes its own.
 
-What remains is a write that no Python text shows: compiled code fills the work array, or the recipe's own function does. The answers are right, but the state starts afresh once after 0.5.0, or in each batch job if the trial's data is random.
+What remains is a write that no Python text shows: compiled code fills the work array, or the recipe's own function does. A memo or a work array that is written through an argument and under a condition is sent as well. The answers are right, but the state starts afresh once after 0.5.0, or in each batch job if the trial's data is random.
 The values cannot tell this from a setting. After `kernel(TABLE)` has filled a table of zeros, and after the analyst has filled it for `kernel(TABLE)` to read, the process is the same but for the machine code of `kernel`.
 In the second case the state must start afresh, or it would mix two definitions.
 

@@ -1,0 +1,23 @@
+# 1776: A flag arrives without its solver if its holder cannot be followed
+
+State: partly fixed. Harm: stops. Found by the third tester of analysts' code. 0.5.0 does not have this bug, which came with the fix of [813](813-changed-module-setting-is-ignored.md).
+
+## How it showed
+
+After a trial call every step failed, if a flag's holder came from `for k, s in STATES.items()`, from `with`, or from a name that is assigned twice. So it did with a private `self.__ready`, and with `setattr(S, k, v)`.
+
+## Cause
+
+The write was not followed to its object, so the flag was sent. The factorisation cannot be pickled.
+
+## Fix
+
+If anything that the functions have stored cannot be pickled, a constant that they store under some name stays behind in every holder. Private names are spelt as Python does. Four of the five cases pass. `setattr` with a computed name remains, as part of [1453](1453-set-up-through-another-name.md).
+
+## Test
+
+The cases `flag_of_an_item` and `private_flag` in `tests/unit/graph/test_memos.py`.
+
+## Cost
+
+What the functions have stored is pickled once for each call that is written, without the arrays' contents.
