@@ -12,7 +12,8 @@ Every string that looks like an ending was taken for one that the code picks. So
 
 ## Fix
 
-The bytecode tells whether a match ends that turn of the loop, or fails a filter. Files with such an ending do not count. If no file has any of the other endings, all the rest count.
+The bytecode tells whether a match ends that turn of the loop. If the code uses an ending in no other way, files with it do not count, and it picks none. An ending starts with a letter.
+A test in a function of its own, as for `filter`, is still taken for a pick, since it may as well choose between two readers ([1782](1782-passed-over-ending-is-read-elsewhere.md)).
 
 ## Test
 

@@ -19,14 +19,12 @@ None of the three was in the state's signature.
 For (a), the folder of `__file__`, one folder below a named one, and what a pattern of `glob` finds count too.
 In code that also writes files, a name counts if it stands in a call that only reads, and nowhere else.
 
-So do the files of a folder that a loop goes through, as in `for name in os.listdir(FOLDER)`, and an f-string of outer variables, such as `f"table_{N}.npy"`.
-
-What remains of (a): a path that is worked out from the step's data or from an argument, and a listing from which the code chooses by other means than endings. In code that also writes, so does a path that goes through a local variable or an object.
+What remains of (a): a path that is worked out from a number or a folder's listing. In code that also writes, so does a path that goes through a local variable or an object.
 Only running the function tells which of those files it reads. Counting all candidates fails the other way: `f"table_{n}.npy"` and `f"step_{n}.npy"` are the same code, and the second names more files in every batch job.
 
 ## Test
 
-`test_what_a_function_reads_from_outside_counts`, `test_a_log_that_a_function_appends_to_does_not_count`, `test_an_installed_helper_counts_by_its_text_until_its_version_changes` and `test_a_state_with_a_value_for_each_block_does_not_serve_other_blocks` in `tests/unit/campaign/test_identity.py`. The later forms have `test_a_file_counts_though_its_function_also_writes_a_log`, `test_a_file_counts_whose_path_is_worked_out` and `test_a_file_that_a_function_writes_does_not_count_though_it_opens_it`. Listings have `test_a_file_counts_that_is_found_by_listing_its_folder`. `test_a_file_counts_whose_name_depends_on_the_step` is expected to fail.
+`test_what_a_function_reads_from_outside_counts`, `test_a_log_that_a_function_appends_to_does_not_count`, `test_an_installed_helper_counts_by_its_text_until_its_version_changes` and `test_a_state_with_a_value_for_each_block_does_not_serve_other_blocks` in `tests/unit/campaign/test_identity.py`. The later forms have `test_a_file_counts_though_its_function_also_writes_a_log`, `test_a_file_counts_whose_path_is_worked_out` and `test_a_file_that_a_function_writes_does_not_count_though_it_opens_it`. `test_a_file_counts_that_is_found_by_listing_its_folder` and `test_a_file_counts_whose_name_depends_on_the_step` are expected to fail.
 
 ## Cost
 
@@ -35,5 +33,6 @@ A recipe's function runs twice more in a run whose blocks differ from an earlier
 ## What did not work
 
 Counting every named file would reset the state of any function that appends to a log, in each batch job, and strings do not say which file is read and which is written.
+Counting a folder that a loop goes through, and f-strings of outer variables, was landed and undone for [1781](1781-listed-logs-reset-a-state.md).
 Counting all files of a named folder would take in the simulation's output and the logs. Having the executors report what they open would be exact, but needs a new part of every saved state, and was not tried.
 For (b), `direct_url.json` does not tell one's own package from a library, since Spack builds everything that way. For (c), looking for chunks of equal size takes `x[:, ::7]` on two blocks for a value for each block.

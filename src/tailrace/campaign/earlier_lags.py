@@ -42,7 +42,7 @@ def matches(old: StateMap, new: StateMap, is_unchanged: bool) -> list[Match] | N
         targets = [slot for slot in new.history if slot.role != NO_ROLE]
         name = partial(_role, _outlines(old) & _outlines(new))
     # Such an analysis needs no element that the old state lacks, though it may compute whole chunks.
-    may_pad = is_unchanged and not (old.is_complete and new.mixes_lags)
+    may_pad = is_unchanged and (new.sheds_blanks or not old.is_complete)
     by_name = {
         (name(slot), _precision(slot), slot.length): slot
         for slot in old.history

@@ -9,7 +9,7 @@ import hashlib
 import os
 import re
 import sys
-from collections.abc import Iterable, Iterator, Mapping, Sequence, Set
+from collections.abc import Iterable, Iterator, Mapping, Set
 from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import cache
@@ -37,10 +37,7 @@ _READING = re.compile(
 _WRITING = ("write", "save", "dump", "tofile", "to_csv", "to_netcdf", "to_zarr", "to_hdf", "FileHandler")
 _OPENING = {"open", "File", "Dataset", "memmap"}
 _WRITING_MODE = re.compile(r"[aw][bt]?\+?[bt]?|r[bt]?\+[bt]?")
-_ENDING = re.compile(r"\.\w+")
-_LISTING = {"listdir", "scandir", "iterdir"}
-_CHOOSING = {"startswith", "match", "search", "fullmatch", "fnmatch", "CONTAINS_OP", "max", "min", "stat"}
-"""With one of these, code that lists a folder may pass over any of its files."""
+_ENDING = re.compile(r"\.[A-Za-z]\w*")
 _FILLERS = "EXTENDED_ARG", "NOP", "NOT_TAKEN", "TO_BOOL", "PRECALL"
 _CALLS = "CALL", "CALL_KW"
 _VARIABLES = "LOAD_GLOBAL", "LOAD_DEREF"
@@ -62,32 +59,24 @@ class Words:
     """The strings that those functions hand straight to a call that reads a file."""
     otherwise_used: set[str] = field(default_factory=set)
     """The strings that they use in any other place."""
-    listed: set[str] = field(default_factory=set)
-    """The folders whose files they go through one by one."""
     passed_over: set[str] = field(default_factory=set)
-    """The endings of the files that they leave out."""
+    """The endings by which they leave files out of a loop."""
+    wanted: set[str] = field(default_factory=set)
+    """The endings that they use in any other way."""
 
-    def note_uses(self, codes: Sequence[CodeType], variables: Mapping[str, Any]) -> None:
-        listed, steps = set[str](), set[str]()
+    def note_uses(self, codes: Iterable[CodeType], variables: Mapping[str, Any]) -> None:
         for code in codes:
             instructions = list(dis.get_instructions(code))
-            steps |= {*code.co_names, *(each.opname for each in instructions)}
             reads = any(map(_READING.fullmatch, code.co_names))
             calls = (_within(each, instructions) for each in instructions if reads and each.opname in _CALLS)
             readers = {each.offset for call in calls if _only_reads(call, variables) for each in call}
             for place, each in enumerate(instructions):
                 value = _loaded(each, variables)
-                if each.opname == "BUILD_STRING" and (value := _joined(instructions, place, variables)):
-                    self.constants.add(value)
                 if isinstance(value, str | PurePath):
                     (self.read_from if each.offset in readers else self.otherwise_used).add(str(value))
                 words = value if type(value) in (tuple, list, set, frozenset) else [value]
-                endings = [word for word in words if type(word) is str and _ENDING.fullmatch(word)]
-                if endings and _passes_over(instructions, place):
-                    self.passed_over.update(endings)
-                if each.opname in _CALLS and not _LISTING.isdisjoint(code.co_names):
-                    listed.update(_gone_through(instructions, place, variables))
-        self.listed |= listed if steps.isdisjoint(_CHOOSING) else set()
+                if endings := [word for word in words if type(word) is str and _ENDING.fullmatch(word)]:
+                    (self.passed_over if _passes_over(instructions, place) else self.wanted).update(endings)
 
     def inputs(self) -> frozenset[str]:
         """A line for each variable of the environment, and for each file, that may be read."""
@@ -115,10 +104,7 @@ class Words:
         written = {name + ending for name in self.otherwise_used for ending in ("", ".npy", ".npz")}
         names = _as_paths(self.read_from - written if _writes(self.names, self.constants) else words)
         joined = (f"{folder}/{name}" for folder, name in product(folders, names))
-        # Code that also writes may well do so in the folder that it lists.
-        lists = [] if _writes(self.names, self.constants) else _as_paths(self.listed)
-        listed = (path for each in lists for path in self._picked(iglob(f"{escape(each)}/*"), names))
-        found = chain(joined, self._matches(folders, names), listed)
+        found = chain(joined, self._matches(folders, names))
         for path in filter(os.path.isfile, [*names, *islice(found, MOST_PATHS)]):
             # Code counts by its own rules, and `__file__` names the recipe itself.
             is_data = not (path.endswith(".py") or Path(path).resolve().is_relative_to("/proc"))
@@ -146,11 +132,11 @@ class Words:
                     found = iglob(place + pattern, recursive=True)
                     yield from self._picked(found, names) if pattern.endswith("*") else found
 
-    def _picked(self, found: Iterable[str], names: list[str]) -> list[str]:
+    def _picked(self, found: Iterable[str], names: list[str]) -> Iterator[str]:
         """Code that takes any ending and names some picks by those, so the logs there do not count."""
-        left = [each for each in islice(found, MOST_PATHS) if not each.endswith(tuple(self.passed_over))]
-        endings = tuple(filter(_ENDING.fullmatch, names))
-        return [each for each in left if each.endswith(endings)] or left
+        unwanted = self.passed_over - self.wanted
+        endings = tuple(set(filter(_ENDING.fullmatch, names)) - unwanted)
+        return (each for each in found if each.endswith(endings or "") and not each.endswith(tuple(unwanted)))
 
 
 def _loaded(instruction: dis.Instruction, variables: Mapping[str, Any]) -> Any:
@@ -160,25 +146,8 @@ def _loaded(instruction: dis.Instruction, variables: Mapping[str, Any]) -> Any:
     return instruction.argval if instruction.opname == "LOAD_CONST" else None
 
 
-def _joined(instructions: list[dis.Instruction], place: int, variables: Mapping[str, Any]) -> str | None:
-    """The f-string that is built there, if it has only outer variables in it, and those are plain."""
-    earlier, parts = reversed(instructions[:place]), []
-    for _ in range(instructions[place].argval):
-        spec, each = "", next(earlier)
-        if each.opname == "FORMAT_WITH_SPEC" or (each.opname == "FORMAT_VALUE" and each.argval[1]):
-            spec = _loaded(next(earlier), variables)
-        if spec is None:
-            return None
-        value = _loaded(next(earlier) if each.opname.startswith("FORMAT_") else each, variables)
-        if not isinstance(value, str | int | float | PurePath):
-            return None
-        with suppress(TypeError, ValueError):
-            parts.append(format(value, spec))
-    return "".join(reversed(parts))
-
-
 def _passes_over(instructions: list[dis.Instruction], place: int) -> bool:
-    """Whether what is loaded there is tested, and a match ends that turn of a loop, or fails a filter."""
+    """Whether what is loaded there is tested, and a match ends that turn of a loop."""
 
     def from_offset(offset: int) -> Iterator[dis.Instruction]:
         return (each for each in instructions if each.offset >= offset and each.opname not in _FILLERS)
@@ -190,18 +159,9 @@ def _passes_over(instructions: list[dis.Instruction], place: int) -> bool:
     while (then := next(following)).opname == "UNARY_NOT":
         is_true = not is_true
     if not then.opname.endswith(("IF_TRUE", "IF_FALSE")):
-        return then.opname == "RETURN_VALUE" and not is_true
+        return False
     jumps = then.opname.endswith("IF_TRUE") == is_true
     return next(from_offset(then.argval) if jumps else following).opname in ("FOR_ITER", "JUMP_BACKWARD")
-
-
-def _gone_through(instructions: list[dis.Instruction], place: int, variables: Mapping[str, Any]) -> list[str]:
-    """The folder, if a loop takes what this call returns, as in `for name in sorted(os.listdir(FOLDER))`."""
-    if instructions[place + 1].opname not in ("GET_ITER", "FOR_ITER"):
-        return []
-    call = _within(instructions[place], instructions)
-    named = [str(value) for each in call if isinstance(value := _loaded(each, variables), str | PurePath)]
-    return named if len(named) == 1 and any(str(each.argval) in _LISTING for each in call) else []
 
 
 def _as_paths(words: Iterable[str]) -> list[str]:

@@ -24,7 +24,7 @@ from tailrace.graph.ir.tasks import Graph
 from tailrace.protocol.arrays.declaration import check_name
 from tailrace.protocol.control.jobs import FOREVER, AnalysisSpec, JobSpec
 from tailrace.protocol.state.public_calls import observed_by
-from tailrace.protocol.state.snapshots import KEPT_CHECKPOINTS, Signature, Snapshot
+from tailrace.protocol.state.snapshots import KEPT_CHECKPOINTS, TWINS, Signature, Snapshot
 from tailrace.protocol.state_machine import Payload
 from tailrace.protocol.wire.campaign_messages import Compile
 from tailrace.protocol.wire.documents import Run
@@ -217,6 +217,13 @@ def _can_be_sent(kind: type) -> bool:
     return False
 
 
+def _reach_of(whole: Definition) -> str:
+    """Two scans that are alike have states by the order of their calls, which no digest of theirs shows."""
+    if len({exact for exact, _ in whole.order.values()}) == len(whole.order):
+        return digest(*sorted(whole.reach))
+    return TWINS + digest(whole.exact, [sorted(whole.order).index(number) for number in whole.order])
+
+
 def _signature(written: Analysis, analysis: AnalysisSpec, whole: Definition) -> Signature:
     states, inputs = analysis.states, _expressions(written)
     # Without a scan, all that an analysis does decides what its lags and windows hold.
@@ -240,7 +247,7 @@ def _signature(written: Analysis, analysis: AnalysisSpec, whole: Definition) -> 
         inputs=digest(*sorted({line for each in own for line in each.inputs})),
         packages=tuple(sorted({package for each in own for package in each.packages})),
         blocks=ANY_BLOCKS if all(each.is_versioned for each in own) else "",
-        reach=digest(*sorted(whole.reach)),
+        reach=_reach_of(whole),
         order=tuple(
             call for _, call in sorted(whole.order.items()) if any(each.is_versioned for each in own)
         ),

@@ -288,3 +288,10 @@ def test_two_lags_keep_their_own_pasts_when_an_edit_changes_their_order(monkeypa
         return total(-other + one)
 
     assert_as_if_never_stopped(monkeypatch, restarted(monkeypatch, before, after), after)
+
+
+def test_a_long_lag_is_not_padded_since_a_checkpoint_would_save_its_blanks(monkeypatch):
+    def analysis(x):
+        return total(change(x["a"], 3).map(lambda step: step * 2)[:, 1])
+
+    assert [each.status for each in restarted(monkeypatch, analysis, analysis, (10,))[:3]] == ["warmup"] * 3

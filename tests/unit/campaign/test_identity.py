@@ -657,6 +657,7 @@ def test_a_file_that_a_function_writes_does_not_count_though_it_opens_it(tmp_pat
     assert restart(version("old"), version("new")).origin
 
 
+@pytest.mark.xfail(strict=True, reason="bug 318")
 def test_a_file_counts_that_is_found_by_listing_its_folder(tmp_path):
     (folder := tmp_path / "tables").mkdir()
     head = f"import os\ndef f(x): return sum(np.loadtxt(each) for each in os.scandir({str(folder)!r}))"
@@ -713,3 +714,15 @@ def test_scans_that_a_version_hides_never_exchange_their_states(gains, goes_on):
     old, new = (analysis_of(recipes.pack(partial(recipe, each))) for each in [(1, 2), gains])
     past = restart(old, new)
     assert (past.origin is not None, "changed places" in past.note) == (goes_on, not goes_on)
+
+
+def test_two_scans_that_are_alike_never_take_up_each_others_parts():
+    def twins(rows, split=(2, 1)):
+        def analysis(x):
+            means = {row: tailrace.time_average(x)[:, row] for row in rows}
+            return means[30] + 10 * means[1]
+
+        return compiled(analysis, split).analyses[0]
+
+    assert restart(twins((1, 30)), twins((1, 30), (3, 1))).origin
+    assert "only a part" in restart(twins((1, 30)), twins((30, 1))).note

@@ -50,17 +50,15 @@ def test_a_log_does_not_count_that_lies_among_the_tables(tmp_path):
         "return sum(np.loadtxt(p) for p in FOLDER.glob('*') if p.suffix != '.log')",
         "return sum(np.loadtxt(p) for p in FOLDER.glob('*') if p.suffix not in ('.log', '.err') and p.name)",
         "return sum(np.loadtxt(p) for p in FOLDER.glob('*') if not p.name.endswith('.log'))",
-        "return sum(map(np.loadtxt, filter(lambda p: p.suffix != '.log', FOLDER.glob('*'))))",
         "for p in FOLDER.glob('*'):\n        if p.suffix == '.log': continue\n        return np.loadtxt(p)",
+        "paths = [p for p in FOLDER.glob('*') if p.suffix != '.txt']\n"
+        "    return sum(np.loadtxt(p) for p in FOLDER.glob('*') if p.suffix == '.txt')",
         "for p in FOLDER.glob('*'):\n        if p.suffix != '.txt': continue\n        return np.loadtxt(p)",
-        "return sum(np.loadtxt(p) for p in sorted(FOLDER.iterdir()) if p.suffix == '.txt')",
-        "return np.loadtxt(f'{FOLDER}/table_{NUMBER:02d}.txt')",
-        "return np.loadtxt(FOLDER / f'table_0{NUMBER}.txt')",
     ],
 )
 def test_the_table_that_a_function_picks_counts_and_the_log_beside_it_does_not(tmp_path, body):
     (folder := tmp_path / "tables").mkdir()
-    head = f"import pathlib\nFOLDER, NUMBER = pathlib.Path({str(folder)!r}), 7\ndef f(x):\n    {body}"
+    head = f"import pathlib\nFOLDER = pathlib.Path({str(folder)!r})\ndef f(x):\n    {body}"
     (folder / "table_07.txt").write_text("2")
     old = submitted(tmp_path / "old", head)
     (folder / "job.log").write_text("started")

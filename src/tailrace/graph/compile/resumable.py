@@ -59,11 +59,15 @@ def with_history(
     states: StateMap, graph: Graph, tasks: Sequence[Task], expressions: Sequence[Expression]
 ) -> StateMap:
     """Adds the slots of the lags and windows to the map, if they can go with a checkpoint."""
-    mixes_lags = any(
+    inputs = _inputs_of_scans(expressions)
+    # Any element of a chunk may count for an analyst's function of it.
+    sheds_blanks = all(
+        x.warmup.first <= 1 and not x.warmup.windowed for x in (*inputs, *expressions)
+    ) and not any(
         isinstance(field, Traced) and not field.trace.repeats and _looks_back(field.arguments)
-        for field in fields_behind(_inputs_of_scans(expressions))
+        for field in fields_behind(inputs)
     )
-    states = replace(states, lags_feed_scans=bool(graph.scanned_lags), mixes_lags=mixes_lags)
+    states = replace(states, lags_feed_scans=bool(graph.scanned_lags), sheds_blanks=sheds_blanks)
     slots = [(slot, slot.past_of) for slot in graph.slots if slot.past_of]
     behind = _fields_behind(graph, _inputs_of_scans(expressions)) | _fields_behind(graph, expressions)
     with_past = {_original(graph, past.field) for _, past in slots}

@@ -170,8 +170,8 @@ class StateMap(Struct, frozen=True):
     """The chunks of its lags and windows, if those go with a checkpoint."""
     lags_feed_scans: bool = False
     """Whether a scan's input has lags or windows, without whose earlier steps the scan misses a step."""
-    mixes_lags: bool = False
-    """Whether those pass through an analyst's function of whole chunks, in which any element may count."""
+    sheds_blanks: bool = False
+    """Whether zeros in the unneeded part of a lag's chunk are harmless, and gone after a step."""
     signature: Signature | None = None
     """Only a recipe's analyses have one."""
     optional: str = ""

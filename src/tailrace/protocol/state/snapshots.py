@@ -48,6 +48,8 @@ class Signature(Struct, frozen=True):
 
 REVISED = "revised because "
 """In `Signature.shapes`, this comes before the reason why the states of earlier releases are of no use."""
+TWINS = "twins "
+"""`Signature.reach` begins with this if two scans are alike. The same `whole` may then need other parts."""
 PADDED = "padded"
 """The coverage of a partial state that was cut into other chunks. Those have zeros where it had nothing."""
 

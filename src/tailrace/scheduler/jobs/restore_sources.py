@@ -12,6 +12,7 @@ from tailrace.protocol.state.snapshots import (
     KEPT_CHECKPOINTS,
     PADDED,
     REVISED,
+    TWINS,
     History,
     RestoreSource,
     Signature,
@@ -238,7 +239,8 @@ def _change(old: Signature, new: Signature) -> str:
         return f"its state had the shape {old.shapes}, and now has {new.shapes}"
     # An analysis that needs the same elements reads nothing that a partial state lacks, however that is cut.
     # Format 1 does not say which analysis it served, so there `Rechunk` looks for what is lacking.
-    needs_the_same = old.whole in ("", new.whole) or (old.reach and old.reach == new.reach)
+    is_the_same = old.whole in ("", new.whole) and not old.reach.startswith(TWINS)
+    needs_the_same = is_the_same or (old.reach and old.reach == new.reach)
     if old.coverage not in ("", new.coverage) and not needs_the_same:
         return "only a part of its state was kept, and it may now need other parts"
     return ""
