@@ -12,7 +12,7 @@ A directory at the job's own path was taken for the job's own, and whatever runs
 
 ## Fix
 
-The campaign notes the latest run that each save has written (`Campaign.saved_run`). A directory that lists runs, but not that one, is an older copy. The command then replaces the idle job, and a replacement that resumes such a directory does not inherit the job's history.
+The campaign notes the latest run that each save has written (`Campaign.saved_run`). A directory that lists runs, but not that one, is an older copy. It undoes those runs if they rolled it back ([1721](1721-backup-taken-for-an-undone-rollback.md)). It undoes those runs if they rolled it back ([1721](1721-backup-taken-for-an-undone-rollback.md)). The command then replaces the idle job, and a replacement that resumes such a directory does not inherit the job's history.
 
 ## Test
 

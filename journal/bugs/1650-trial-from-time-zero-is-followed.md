@@ -13,7 +13,7 @@ A restart's first time was asked only if some run's clock went on from another's
 ## Fix
 
 A run from before a start at step 0 is now a rival too, if it has the checkpoint and its clock there is far from the latest run's. It is a long shot: it wins only if the restart's first time can come from its clock, and cannot from the other.
-A clock can lead to a time that lies up to four time steps ahead for each step, at the faster of the two paces.
+A clock can lead to a time that lies up to four time steps ahead for each step, at its own pace for the long shot ([1723](1723-new-clock-leads-back-to-a-trial.md)) and the faster of the two for the other.
 
 ## Test
 

@@ -388,8 +388,14 @@ def test_a_directory_and_its_copy_stay_two_campaigns_on_one_cluster(cluster, kee
     assert values(tmp_path / moved_to)[3] == sums(4)[3] + 2000
 
 
-@pytest.mark.parametrize("option", ["--priority=0", "--replace"])
-def test_a_copy_that_takes_the_directorys_place_undoes_a_rollback(cluster, keeping, tmp_path, option):
+@pytest.mark.parametrize(
+    ("rolls_back", "option"), [(True, "--priority=0"), (True, "--replace"), (False, "--priority=0")]
+)
+def test_a_copy_that_takes_the_directorys_place_undoes_a_rollback(
+    cluster, keeping, tmp_path, rolls_back, option
+):
+    """Without a rollback it is a backup, and the cluster fills in what it lacks."""
+
     def link(steps, *options, base=0):
         with keeping(*options) as command:
             simulate(cluster.address, steps, base=base)
@@ -397,12 +403,12 @@ def test_a_copy_that_takes_the_directorys_place_undoes_a_rollback(cluster, keepi
 
     link(range(4))
     shutil.copytree(kept := tmp_path / "kept", tmp_path / "backup")
-    link(range(2, 4), base=1000)
+    link(range(2, 4), base=1000) if rolls_back else link(range(4, 6))
     shutil.rmtree(kept)
     (tmp_path / "backup").rename(kept)
-    link(range(4, 6), option)
-    link(range(6, 7))
-    assert values(kept) == sums(7)
+    link(range(4 if rolls_back else 6, 8), option)
+    link(range(8, 9))
+    assert values(kept) == sums(9)
 
 
 def test_a_checkpoint_is_not_called_saved_if_a_state_had_gone_by_then(cluster, client, keeping, tmp_path):

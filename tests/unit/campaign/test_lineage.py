@@ -241,3 +241,19 @@ def test_a_trial_from_step_0_is_passed_over_if_the_restarts_time_rules_it_out(
     history = restarted(History(runs + [Segment("d", 30, 30, "b")] * has_empty_link), 30)
     history = lineage.following(history, lineage.predecessor_by_time(history, Moment(*first)))
     assert snapshots.surviving(history.segments).keys() & {"a", "b"} == {follows}
+
+
+@pytest.mark.parametrize("trial_pace", [0, 0.01])
+@pytest.mark.parametrize("time", [0, 1])
+def test_a_clock_that_starts_again_does_not_lead_back_to_a_slow_trial(trial_pace, time):
+    runs = [timed("a", 0, [trial_pace * n for n in range(12)], (10,)), timed("b", 0, range(12), (10,))]
+    assert lineage.predecessor_by_time(restarted(History(runs), 10), Moment(10, time)) == "b"
+
+
+@pytest.mark.parametrize("is_served", [False, True])
+def test_a_restart_with_other_arrays_counts_against_old_ranks_if_the_recipe_served_it(is_served):
+    old = replace(timed("a", 0, range(28), (20,)), launch="old", arrays="u")
+    new = replace(
+        timed("b", 20, range(20, 60), follows="a"), launch="new", arrays="uv", unserved=not is_served
+    )
+    assert lineage.was_restarted(History([old, new]), replace(old, run="c", first_step=28), 0) == is_served

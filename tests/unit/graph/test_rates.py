@@ -80,3 +80,12 @@ def test_a_new_clock_has_a_slope_from_its_second_step():
 def test_knowing_a_stray_time_takes_no_longer_lease_and_no_state():
     (spec,) = compile_job("", {"rate": derivative(parabola(UNEVEN)["x"])}, None).analyses
     assert (spec.depth, spec.state_bytes) == (1, {})
+
+
+def test_nor_is_a_carried_slope_taken_against_a_stray_time_that_fell_on_a_warmup():
+    times, x = [1, 2, 3, 4, 4, 0, 7, 8, 9], 10 * np.arange(9.0)[:, None] * np.ones(150_000)
+    sim = Simulation({"x": x}, times=times)
+    results = sim.run(derivative(sim["x"].mean(axis=1).apply(float, shape=(), dtype=float)))
+    assert results[5].status == "warmup"
+    assert {each.value for each in results if each.status == "ok"} == {10}
+    assert results[-1].status == "ok"

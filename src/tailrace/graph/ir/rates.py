@@ -7,10 +7,8 @@ does whatever is computed from it alone.
 from collections.abc import Sequence
 from typing import Any, NamedTuple
 
-import numpy as np
-
 from tailrace.executor.kernels import intervals
-from tailrace.executor.program import CALL, TIMESTAMP
+from tailrace.executor.program import TIMESTAMP
 from tailrace.graph.ir.expressions import Elementwise, Expression, Field, Region, Selection
 from tailrace.graph.ir.fields import TIME, Derived
 from tailrace.graph.ir.history import Window
@@ -33,8 +31,8 @@ class _TimeBefore(Field):
     weak = keeps_own_past = True
 
     def build(self, graph: Graph, region: Region, lag: int) -> Task:
-        if TIME.view().is_carried(graph, lag):  # A step whose time went back has failed, and carries nothing.
-            return graph.add(CALL, (np.float64, np.nan), (), self.dtype.itemsize, ANYWHERE)
+        if TIME.view().is_carried(graph, lag):
+            return graph.add(TIMESTAMP, ("turn", lag, 0), (), self.dtype.itemsize, ANYWHERE)
         return graph.add(TIMESTAMP, ("before", lag), (), self.dtype.itemsize, ANYWHERE)
 
 

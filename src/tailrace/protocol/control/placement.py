@@ -1,6 +1,6 @@
 """Who does what during one epoch. Every worker holds a copy, so the scheduler can get it back."""
 
-from collections.abc import Collection
+from collections.abc import Sequence
 from typing import Literal, NamedTuple
 
 from msgspec import Struct
@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from tailrace.protocol import pythons
 from tailrace.protocol.control.jobs import COORDINATOR, Steps, Timestamp
 from tailrace.protocol.state.captures import CaptureIndex, Room
-from tailrace.protocol.state.snapshots import History, RestoreSource, Snapshot, Times
+from tailrace.protocol.state.snapshots import History, RestoreSource, Snapshot, Times, surviving
 
 ONE_THREAD = dict.fromkeys(("OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS", "MKL_NUM_THREADS"), "1")
 """A worker's environment. Workers are the unit of parallelism, so BLAS must not add its own."""
@@ -317,9 +317,17 @@ class Campaign(Struct, frozen=True):
         """Whether it still serves new runs."""
         return self.state == "active"
 
-    def is_older_copy(self, runs: Collection[str]) -> bool:
-        """Whether its directory, which now lists these runs, has been exchanged for one that lacks some."""
-        return bool(self.saved_run and runs) and self.saved_run not in runs
+    def is_older_copy(self, runs: Sequence[str]) -> bool:
+        """Whether its directory, which now lists these runs, has been exchanged to undo a rollback.
+
+        A copy that only lacks the runs that went on from it is a backup, and the cluster can fill it in.
+        """
+        if not (self.saved_run and runs) or self.saved_run in runs:
+            return False
+        segments = self.history.segments
+        if (latest := next((each for each in segments if each.run == runs[-1]), None)) is None:
+            return True
+        return surviving(segments).get(latest.run, 0) < max(latest.clock.checkpoints, default=latest.end)
 
     def awaits(self, run: str) -> bool:
         """Whether it has yet to be compiled for the run."""

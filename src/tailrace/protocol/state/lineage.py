@@ -59,7 +59,9 @@ def was_restarted(history: History, sequel: Segment, first_step: int) -> bool:
     others = [each for each in history.segments if each.run != sequel.run]
     count = next((n + 1 for n in reversed(range(len(others))) if others[n].launch == sequel.launch), 0)
     return bool(count) and any(
-        each.arrays == sequel.arrays and (each.first_step or not first_step) and not _is_empty(history, each)
+        (not each.unserved or each.arrays == sequel.arrays)
+        and (each.first_step or not first_step)
+        and not _is_empty(history, each)
         for each in others[count:]
     )
 
@@ -338,11 +340,10 @@ def _long_shots(history: History, new: Segment) -> Iterator[str]:
 
 def _fits_only(moments: list[Moment], others: list[Moment], restart: int, first: Moment) -> bool:
     """Whether a restart's first known time can come from the one clock, and cannot from the other."""
-    if not (moments and others):
+    if not (moments and others and (own_pace := _time_step(moments))):
         return False
-    pace = max(_time_step(moments), _time_step(others))
 
-    def fits(clock: list[Moment]) -> bool:
+    def fits(clock: list[Moment], pace: float) -> bool:
         # The time at the checkpoint lies between the known ones around it.
         earlier = [each.time for each in clock if each.step < restart]
         later = next((each for each in clock if each.step >= restart - 1), clock[-1])
@@ -353,7 +354,7 @@ def _fits_only(moments: list[Moment], others: list[Moment], restart: int, first:
             <= later.time + TIME_STEP_SLACK * pace * steps
         )
 
-    return fits(moments) and not fits(others)
+    return fits(moments, own_pace) and not fits(others, max(own_pace, _time_step(others)))
 
 
 def _last_before(history: History, segments: Sequence[Segment], step: int) -> str:

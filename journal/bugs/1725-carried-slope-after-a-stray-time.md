@@ -1,0 +1,29 @@
+# 1725: A carried derivative takes its slope against a stray time
+
+State: partly fixed. Harm: wrong. Found by a tester of the campaigns' fixes.
+
+## How it showed
+
+With the times 1, 2, 3, 4, 4, 0, 7, the derivative of a mean gave 1.43 for 10 at the last step. Version 0.5.0 does the same.
+
+## Cause
+
+The fix of [874](874-derivative-after-a-stray-time.md) assumed that a step whose time goes back fails, and so carries nothing. But after a failed step it is a `warmup`, and is carried.
+
+## Fix
+
+A carried lag gets the time before its interval from the executor's own list of times, if the time went back there.
+
+**What remains:** a new executor lacks that list. So the slope is still taken if the analysis crashes, moves or restarts between such a stray step and the next.
+
+## Test
+
+`test_nor_is_a_carried_slope_taken_against_a_stray_time_that_fell_on_a_warmup` in `tests/unit/graph/test_rates.py`. What remains has no test.
+
+## Cost
+
+None that was measured.
+
+## What did not work
+
+Carrying that time too was rejected on paper, since it would change the states that 0.5.0 saved.
