@@ -53,3 +53,9 @@ A model that wrote none of these changes read every test that has lost a line si
 Other tests that lost lines have no faults. They follow new formats, answers and sizes, and the bugs' entries give those costs.
 
 The review itself changed the judge's rule for [1302](bugs/1302-checker-misjudges-a-waking-analysis.md), and two tests without faults for [705](bugs/705-tests-that-fail-now-and-then.md). Their entries say why those are as strict.
+
+## Changed after that review
+
+`test_campaigns.py` no longer looks in its seeds for the planted bug that ignores a partial state's coverage. They had stopped showing it, since it takes a wider slice at the right moment, and every change of the code moves their draws.
+It now has a story that draws neither its blocks nor its edit: a run keeps four elements, and the next needs seven on one larger block. The seeds' own check must pass without the planted bug, and with it must find a wrong `ok`.
+That is stricter, as a lost step no longer counts as a find. The seeds themselves and the other planted bugs are unchanged.

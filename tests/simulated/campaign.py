@@ -190,12 +190,13 @@ class SimulatedDirectory:
 class Run:
     """Ranks that put each step together, and mark every fourth as a checkpoint."""
 
-    def __init__(self, world, name, first_step, period_s, clock=0):
-        """The simulation's time is `clock` more than the step's number."""
+    def __init__(self, world, name, first_step, period_s, clock=0, edges=None):
+        """The simulation's time is `clock` more than the step's number. Blocks are drawn if not given."""
         self.clock = clock
         self.world, self.period_s, self.position, self.stop = world, period_s, first_step, None
         self.weights, self.checkpoints, self.nodes, self.receipts = {}, [], [], {}
-        self._edges = [0, *sorted(world.rng.sample(range(1, LENGTH), world.rng.choice([0, 1, 2, 4]))), LENGTH]
+        cuts = world.rng.sample(range(1, LENGTH), world.rng.choice([0, 1, 2, 4]))
+        self._edges = edges or [0, *sorted(cuts), LENGTH]
         for rank, (start, stop) in enumerate(pairwise(self._edges)):
             blocks = {"x": tailrace.Block((LENGTH,), (start,), (stop - start,), "int64")}
             size, buffer_bytes = len(self._edges) - 1, 8 * 8 * LENGTH
@@ -321,11 +322,11 @@ class Campaign:
     def _unfinished(self):
         return [job for job in self.placement.jobs if not job.is_over]
 
-    def propose(self):
+    def propose(self, edition=None):
         self.note(self.world.now, "a recipe is submitted")
         width, gain = next(reversed(self.editions.values()), Edition())
         edits = [Edition(width, gain), Edition(min(LENGTH, width + 5), gain), Edition(width, gain + 1)]
-        self.editions[job := next(self._ids)] = self.rng.choice(edits)
+        self.editions[job := next(self._ids)] = edition or self.rng.choice(edits)
         proposer = Proposer(self.world, job, self.editions[job])
         self.world.start(f"proposer{job}", proposer)
         assert self.world.run(60, lambda: proposer.done)

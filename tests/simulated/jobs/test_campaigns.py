@@ -11,7 +11,7 @@ from tailrace.campaign.rechunk import Rechunk
 from tailrace.protocol.state import snapshots
 from tailrace.scheduler.jobs import restore_sources
 from tailrace.worker.results.coordinator import Coordinator
-from tests.simulated.campaign import Campaign, Edition, HeadReader, Run, expected
+from tests.simulated.campaign import LENGTH, Campaign, Edition, HeadReader, Run, expected
 
 SEEDS = [0, 1, 266, 269, 518, 1011, 7053]
 """In 518, a replacement whose only step is skipped ends before the job that it replaces.
@@ -44,20 +44,38 @@ def _without_coverage(old, new, original=restore_sources._change):
         (Coordinator, "_noting_checkpoints", lambda self, watermark, step: watermark),
         (snapshots, "surviving", lambda segments: {segment.run: 1 << 60 for segment in segments}),
         (restore_sources, "_change", _without_definition),
-        (restore_sources, "_change", _without_coverage),
         (Rechunk, "__init__", partialmethod(_without_history, Rechunk.__init__)),
         (retention, "to_keep", lambda history, lines, room_bytes: [*retention._latest(history.snapshots)]),
     ],
 )
 def test_a_planted_bug_is_found(monkeypatch, owner, name, bug):
     monkeypatch.setattr(owner, name, bug)
-    complaint = r"goes on from|starts afresh"
-    if bug is _without_coverage:
-        # A partial state that is taken up wrongly may lack a whole chunk, which shows as a lost step.
-        complaint += "|'sliced'.*no copy is left"
-    with pytest.raises(AssertionError, match=complaint):
+    with pytest.raises(AssertionError, match=r"goes on from|starts afresh"):
         for seed in SEEDS:
             Campaign(seed).play()
+
+
+def widen_the_slice_on_a_larger_block():
+    """The first run keeps four elements of a state, and the second needs seven, all in one chunk."""
+    campaign = Campaign(0)
+    world, campaign.world.task_s = campaign.world, 0.001
+    for first_step, width, edges in [(0, 2, [0, 4, LENGTH]), (4, 7, [0, LENGTH])]:
+        campaign.propose(Edition(width))
+        run = Run(world, f"from{first_step}", first_step, 0.2, edges=edges)
+        assert world.run(20, run.is_admitted)
+        run.stop = first_step + 4
+        run.put()
+        world.run(5)
+        run.end(killed=False)
+        assert world.run(60, lambda: all(job.is_over for job in campaign.placement.jobs))
+        campaign._check(run, first_step, campaign.counted, killed=False)
+
+
+def test_the_blanks_of_a_partial_state_are_found_if_a_planted_bug_takes_it_up(monkeypatch):
+    widen_the_slice_on_a_larger_block()
+    monkeypatch.setattr(restore_sources, "_change", _without_coverage)
+    with pytest.raises(AssertionError, match=r"'sliced'.*status='ok'.*goes on from"):
+        widen_the_slice_on_a_larger_block()
 
 
 def hanging_from_step_4():
