@@ -57,6 +57,9 @@ UNREADY = Refusal(
     "wait_for_analysis waits for the recipes of the highest priority.",
 )
 NO_SLOT = Refusal(Cause.SLOW_ANALYSIS, "overload: earlier steps still take up the ranks' buffers")
+AWAITS_STATICS = Refusal(
+    Cause.MEMORY, "overload: other steps leave the workers no room for its static arrays"
+)
 ROUNDING = 1e-9
 RESTART_WINDOWS, RESTART_SHARE = 2, 3 / 4
 """After a skip, a level with a time window waits for the credits to fill that window this many times.
@@ -207,6 +210,11 @@ class Credit:
             if cursors[n].suspended
         }
         withheld |= {n: UNREADY for n in asking & cursors.keys() if step < cursors[n].since}
+        # Levels that are sent only summaries need no memory, so a newcomer's wait must not stop them.
+        for n in sorted(asking.intersection(self._budget.summarised).difference(withheld)):
+            if self._awaits_statics(job := self._jobs[n]):
+                withheld[n] = AWAITS_STATICS
+                self.full.add(job.priority)
         if self._budget.is_lean:
             self._unreplicated.add(step)
         granted: list[int] = []

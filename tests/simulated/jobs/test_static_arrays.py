@@ -1,0 +1,32 @@
+"""A new job whose static arrays have to wait for the room that another job's backlog takes."""
+
+import pytest
+
+from tailrace.scheduler.placement import memory_plan
+from tests.simulated import users
+from tests.simulated.jobs.test_jobs import statuses
+from tests.simulated.jobs.test_neighbours import data_room
+from tests.simulated.story import SIZE, Story
+
+STEP_BYTES = 32_000
+
+
+@pytest.mark.parametrize("priority", [1, 2])
+def test_its_wait_costs_an_alert_no_step(monkeypatch, priority):
+    monkeypatch.setattr(memory_plan, "LIGHT_STATE_BYTES", 1000)
+    with users.rows_by_rank(STEP_BYTES // SIZE // 8), users.in_floats(), data_room(2.5 * STEP_BYTES):
+        story = Story(buffer_bytes=STEP_BYTES)
+        story.world.hung.add(100)
+        story.world.run(2)
+        alert = story.submit(200, "peak", priority=1)
+        layouts = users.declaration.assemble(users.declarations(SIZE))
+        x, mesh = (users.source("", layouts[name]) for name in ("x", "mesh"))
+        spec = users.compile_job("", {"peak": x.max(axis=1) + 0 * mesh.sum()}, None)
+        story.world.start("newcomer", users.Submitter(story.world, 300, spec, priority))
+        story.world.run(2)
+        (newcomer,) = story.cluster.read(300, ("peak",))
+        story.world.run(10)
+        assert (statuses(alert), statuses(newcomer)) == ({"ok"}, {"skipped"})
+        story.world.hung.clear()
+        assert story.world.run(5, lambda: "ok" in statuses(newcomer))
+        assert statuses(alert) == {"ok"}
