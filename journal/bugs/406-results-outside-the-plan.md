@@ -19,14 +19,21 @@ Both coordinators also keep each pipeline's latest result whatever its size.
 - Freed memory goes back. Six delayed functions that each made 18 MB still took a worker to 755 MB, and nearly all of that stayed at rest. Each idle executor had 68 MB: `malloc` kept what it had freed, and the loop kept its last message.
   An executor that has emitted beyond the plan now maps large blocks one by one, and the store does so for results and values from 8 MiB. Three runs peaked at 406, 420 and 473 MB.
 
-**What remains.** Enough results of no declared size still take a worker past its limit, since each pipeline keeps its latest result on two workers. The job that stopped last also keeps its latest results outside the plan.
-No plan can prevent that. Before its first step, a function that returns 60 MB looks just like one that returns a number. Once a dozen have returned, their steps are accepted, and the worker can only hold the results, or lose them.
+- A long backlog makes way. Five results of 40 MB fitted on workers of 1 GB, and so did a slow job's backlog, at 544 MB, but together they took 1,111 MB.
+  Coordinators now report what each pipeline's results take, also for the job that stopped last, and the scheduler lets in that much less of a backlog. The case then peaked at 979 MB, in one run.
+  The backlog keeps at least 8 steps, and more for each further priority and for a time window. No job is refused or stopped by these figures.
+
+**What remains.** Results of no declared size still take a worker past its limit if they do not fit beside those few steps, or if the backlog was there before they were first made. A lean budget takes no notice of them.
+No plan can prevent the first two. Before its first step, a function that returns 60 MB looks just like one that returns a number. Once a dozen have returned, their steps are accepted, and each result must be on two workers.
+A worker can then only hold the results or lose them, and the same goes for the backlog's accepted steps. Twelve results of 18 MB peaked at 936 MiB on workers of 500 MB, with twelve executors at 62 MiB each.
 
 ## Test
 
 The two tests of `later_steps_wait` in `tests/unit/executor/test_runner.py`, and `test_large_results_are_charged_to_the_workers_that_may_come_to_hold_them` in `tests/unit/scheduler/test_budget.py`.
 
 `test_a_worker_keeps_no_memory_that_results_of_no_declared_size_have_freed` in `tests/cluster/worker/test_large_results.py` has the six functions.
+
+`tests/simulated/jobs/test_large_results.py` has the backlog, and the two ways in which making room for results could starve a job.
 
 For what remains, `test_a_worker_stays_within_its_limit_beside_many_results_of_no_declared_size` in `tests/cluster/worker/test_large_results.py` is expected to fail.
 The peak is sampled and can be missed, so the mark is not strict.
@@ -38,10 +45,14 @@ They go on while the scheduler is away, since the root then announces the commit
 
 Such an executor faults its large temporaries in afresh for each task, and a store its large results and values. That was not timed.
 
+Beside large results, a slow job skips steps sooner: 33 of 47 in the case, against 23.
+
 ## What did not work
 
 - A test of the worker's whole memory at rest passed on the old code too, so it now also looks at each executor.
 - `malloc_trim` after each batch mended the memory at rest, but left peaks of 493 to 695 MB. Within a step, a freed value is just too small for its own pickle, so an executor had three copies where it needs two.
 - Counting results alone changed nothing: 2,373 MB. The function ran on a rank's worker, and its value piled up on the way to the coordinator.
 - Fitting the number of steps under way to the sizes seen so far was not built. One large result after small ones would defeat it.
+- Shrinking the backlog to the usual least of 4 steps starved the lower priorities. Even 8 steps for each priority left the third with 4 steps of 19 in the simulator, where ranks had many slots.
+- Charging the sizes seen as if they had been declared was not built. A job that had been running would then get no step for good, while its latest results stayed.
 - Failing a step whose result of unknown size had no room brought the six delayed functions down to 681 MB. It lost accepted steps after a crash, and was undone: see [1101](1101-crash-fails-large-results.md).

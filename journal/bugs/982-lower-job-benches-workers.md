@@ -13,7 +13,7 @@ A rank has one primary for all jobs, and a worker either serves or does not.
 
 ## Fix
 
-None. The placement would have to keep just that pipeline's ranks and coordinators off the unfit workers. That helps only if the job reads few ranks, and there was no time to try it.
+None. The placement would have to keep just that pipeline's ranks and coordinators off the unfit workers. That was tried and dropped, as told below.
 
 ## Test
 
@@ -26,6 +26,17 @@ The higher jobs have fewer workers meanwhile, and may skip steps.
 ## What did not work
 
 Failing the lower job's steps instead was bug 901.
+
+A prototype let the unfit workers serve, and kept the lower job's ranks and coordinator off them. It passed the test above, and ten other tests of unfit workers. In the simulator, with two fit and two unfit workers:
+
+| The lower job reads | Workers with ranks, today and in the prototype | Three more jobs with that module are refused, today and in the prototype |
+|---|---|---|
+| One rank | 3 and 4 | All in both |
+| Every rank | 2 and 2 | None, and all |
+
+So the usual job, which reads every rank, gained nothing, since a rank sends to one worker for all jobs. It lost something: a new job is refused as soon as a serving worker cannot load it, and the unfit ones now served.
+They also stayed without ranks after the module was installed, since only the end of a term on the bench tries a worker again. Both could be mended, but only by more rules in the placement, for a gain in the rare case alone.
+A whole fix needs ranks that send to different workers for different jobs.
 
 Letting the unfit workers serve, while the lower job waits like a hung one, was not built. It would lose nothing, but one unfit joiner would then stop that job for good. Benching it leaves the higher jobs the workers that they had before.
 

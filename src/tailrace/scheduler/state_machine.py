@@ -421,6 +421,7 @@ class Scheduler(Machine):
                 self.seal()
                 return
             self._amend(phase.broadcast)
+        registry.follow_results(self.placement)
         if admission.progress and (run_state := admission.publish(now)):
             self._run_state = run_state
             self.send(phase.root, run_state)

@@ -144,4 +144,5 @@ class Pipelines:
             stopped=frozenset(pipeline for pipeline, each in coordinators if each.has_stopped),
             settings={pipeline: each.setting for pipeline, each in coordinators if each.setting},
             held_up=frozenset(pipeline for pipeline, each in coordinators if each.is_held_up),
+            result_bytes=self._results.needed_bytes(),
         )

@@ -114,6 +114,8 @@ class PipelineSummary(Struct, frozen=True, array_like=True):
     """By pipeline: the latest committed steering value, until the run state has it."""
     held_up: frozenset[int] = frozenset()
     """The pipelines whose next result waits until a recorder has written earlier ones."""
+    result_bytes: dict[int, int] = {}
+    """By pipeline with large results: what they may take on each of its coordinators."""
 
     def merge(self, other: "PipelineSummary") -> "PipelineSummary":
         return PipelineSummary(
@@ -123,13 +125,15 @@ class PipelineSummary(Struct, frozen=True, array_like=True):
             stopped=self.stopped | other.stopped,
             settings=self.settings | other.settings,
             held_up=self.held_up | other.held_up,
+            result_bytes=self.result_bytes
+            | {n: size for n, size in other.result_bytes.items() if size > self.result_bytes.get(n, 0)},
         )
 
     def adds_to(self, sent: "PipelineSummary") -> bool:
         return (
             self.watermarks.keys() != sent.watermarks.keys()
             or (self.loading, self.stuck, self.stopped) != (sent.loading, sent.stuck, sent.stopped)
-            or self.held_up != sent.held_up
+            or (self.held_up, self.result_bytes) != (sent.held_up, sent.result_bytes)
             or any(sent.settings.get(pipeline) != setting for pipeline, setting in self.settings.items())
         )
 

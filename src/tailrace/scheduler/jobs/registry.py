@@ -65,6 +65,8 @@ class JobRegistry:
         self._barred: Mapping[str, Set[int]] = {}
         self._latest_demand: Demand | None = None
         self._quotas = quotas.Quotas()
+        self._result_bytes: Mapping[int, int] = {}
+        """The workers' latest `PipelineSummary.result_bytes`."""
 
     @property
     def jobs(self) -> Mapping[int, JobEntry]:
@@ -345,6 +347,13 @@ class JobRegistry:
             self.admission.amend(placement, self._budget_for(placement))
         return placement
 
+    def follow_results(self, placement: Placement) -> None:
+        """Plans again if the workers have found that the results take more memory, or less."""
+        progress = self.admission.progress
+        if progress and progress.pipelines.result_bytes != self._result_bytes:
+            self._result_bytes = progress.pipelines.result_bytes
+            self.admission.amend(placement, self._budget_for(placement))
+
     def place(
         self,
         before: Placement,
@@ -382,7 +391,7 @@ class JobRegistry:
     def _budget_for(self, placement: Placement) -> memory_plan.Budget:
         """Plans for the placement that comes into force, and tells admission of the room that is left."""
         self.admission.spare_room = SpareRoom(placement, demand := self._demand())
-        return memory_plan.plan(placement, demand)
+        return memory_plan.plan_beside_results(placement, demand, self._result_bytes)
 
     def set_errors(self, errors: Mapping[int, str]) -> None:
         """By pipeline: why its steps are to fail."""

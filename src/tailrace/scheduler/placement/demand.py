@@ -36,6 +36,8 @@ class Demand:
         """What the jobs of earlier runs still hold, by the number of ranks that it came from."""
         self.backlogs: Sequence[Backlog] = ()
         """The same by pipeline and rank."""
+        self.result_bytes: Mapping[int, int] = {}
+        """By pipeline, even a stopped one: what the workers have found that its results take."""
         known = earlier._kinds if earlier and earlier.run is run else {}
         self._kinds: dict[int, list[int]] = {
             id(spec): known.get(id(spec)) or _kinds_of_rank(spec, run) for _, _, spec, _ in claims
@@ -100,6 +102,11 @@ class Demand:
     ) -> Self:
         other = copy(self)
         other.reserved, other.draining_bytes, other.backlogs = reserved, draining_bytes or {}, backlogs
+        return other
+
+    def with_results(self, result_bytes: Mapping[int, int]) -> Self:
+        other = copy(self)
+        other.result_bytes = result_bytes
         return other
 
     def without_optional_copies(self) -> Self:

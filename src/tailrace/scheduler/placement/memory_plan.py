@@ -145,9 +145,14 @@ def _undivided_bytes(demand: Demand, most_share: float, result_shares: Bytes) ->
     """
     specs = [claim.spec for claim in demand.claims]
     document_bytes = sum(round(documents.inline_bytes(spec), -6) for spec in specs)
-    sizes = sorted((spec.result_bytes for spec in specs), reverse=True)
-    result_bytes = sum(sizes[: ceil(len(sizes) * most_share) + 1])
-    return 2 * document_bytes + np.maximum(0, 2 * result_bytes - result_shares)
+    declared = [2 * spec.result_bytes for spec in specs]
+    return 2 * document_bytes + _results_beyond(result_shares, declared, most_share)
+
+
+def _results_beyond(result_shares: Bytes, by_pipeline: Collection[int], most_share: float) -> Bytes:
+    """By worker: what the results take beyond their share, if it coordinates the largest of them."""
+    largest = sorted(by_pipeline, reverse=True)[: ceil(len(by_pipeline) * most_share) + 1]
+    return np.maximum(0, sum(largest) - result_shares)
 
 
 def backlog_loads(placement: Placement, backlog: Backlog) -> tuple[Bytes, Bytes]:
@@ -261,6 +266,13 @@ class _Loads:
         state += _undivided_bytes(self._demand, self._after_loss[1].max(), self.results)
         return state, tasks + scratch
 
+    def unplanned_results(self) -> Bytes:
+        """What the results have turned out to take, beyond their share and what was declared."""
+        declared = {claim.pipeline: 2 * claim.spec.result_bytes for claim in self._demand.claims}
+        found = declared | {n: max(size, declared.get(n, 0)) for n, size in self._demand.result_bytes.items()}
+        planned = _results_beyond(self.results, declared.values(), self._after_loss[1].max())
+        return _results_beyond(self.results, found.values(), self._after_loss[1].max()) - planned
+
     def data_beside(self, tasks: Bytes) -> Bytes:
         """The share for data, while the executors take this much."""
         return np.minimum(self.data, self.common - np.minimum(tasks, self.tasks))
@@ -329,6 +341,18 @@ def plan(placement: Placement, demand: Demand) -> Budget:
     return replace(_plan(loads, demand), shortfall=covered.shortfall)
 
 
+def plan_beside_results(placement: Placement, demand: Demand, result_bytes: Mapping[int, int]) -> Budget:
+    """Like `plan`, but a long backlog leaves room for what the workers have found that the results take.
+
+    That room is given up again if the steps of a hung pipeline would leave the others none.
+    """
+    usual = plan(placement, demand)
+    tighter = plan(placement, demand.with_results(result_bytes)) if result_bytes else usual
+    return (
+        replace(tighter, without_cover=usual.without_cover or usual) if tighter.room < usual.room else usual
+    )
+
+
 def _crowds_out_second_copies(placement: Placement, demand: Demand) -> bool:
     """Whether a worker is its own standby only because no other has room for the results and documents."""
     members = placement.members
@@ -362,8 +386,11 @@ def _plan(loads: _Loads, demand: Demand, *, is_tight: bool = False) -> Budget:
     rooms = loads.steps_in(data - state - lagged, step)
     if not copy_cost:
         # No plan knows an analysis' temporary values, so a long backlog stays out of the executors' share.
-        beside_tasks = np.minimum(data, loads.common - loads.tasks)
-        rooms = np.minimum(rooms, loads.steps_in(beside_tasks - state - lagged, step).clip(LEAST_SLOTS))
+        left = np.minimum(data, loads.common - loads.tasks) - state - lagged
+        # It also makes way for large results, but not so far that a job might stop, or skip for little gain.
+        kept = np.maximum(loads.results, _ample_steps(demand, slots) * step)
+        left = np.maximum(left - loads.unplanned_results(), np.minimum(left, kept))
+        rooms = np.minimum(rooms, loads.steps_in(left, step).clip(LEAST_SLOTS))
     room, tight = max(0.0, float(rooms.min())), int(rooms.argmin())
     cramped = int(np.where(loads.working, loads.tasks - tasks, np.inf).argmin())
 
@@ -456,6 +483,16 @@ def _sharing_slots(budget: Budget, demand: Demand) -> Budget:
         if own > slots:
             own_slots[priority] = own
     return replace(budget, slots=slots, own_slots=own_slots)
+
+
+def _ample_steps(demand: Demand, slots: int) -> int:
+    """A room in which every priority gets steps, and every time window can fill.
+
+    Each priority above the lowest keeps room back for its offers, which go further ahead with more slots.
+    """
+    higher = len(sorted({claim.priority for claim in demand.claims})[1:])
+    stretch = max((claim.spec.stretch for claim in demand.claims), default=1)
+    return (AMPLE_CREDITS + 2 * slots * higher) * stretch
 
 
 def _least_room(budget: Budget, demand: Demand) -> float:

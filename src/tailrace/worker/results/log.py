@@ -29,6 +29,8 @@ _decode_page = msgpack.Decoder(list[tuple[m.Record, memoryview]]).decode
 class ResultLog:
     def __init__(self, replicas: Replicas, ticks: int) -> None:
         self.size_bytes = 0
+        self.largest_bytes = 0
+        """The size of the largest value that it has had."""
         self.oldest = 0
         """The results of earlier steps have been dropped."""
         self.recorded = 0
@@ -71,6 +73,7 @@ class ResultLog:
             for _ in range(self._place(record.watermark.step) - place):
                 self._drop(place)
         self._items.insert(place, item)
+        self.largest_bytes = max(self.largest_bytes, len(item.payload))
         self.size_bytes += _size_bytes(item)
         self.unrecorded_bytes += self._unrecorded_bytes(item)
 

@@ -34,6 +34,8 @@ LEFT_TO_OTHERS = 1 / 8
 
 So the one with the largest results waits first, and small ones go on for long.
 """
+REPORTED_BYTES = 4 << 20
+"""The scheduler hears of the results' memory in whole units of this size, since each change is a new plan."""
 
 
 class ResultStore:
@@ -103,6 +105,19 @@ class ResultStore:
 
     def watermarks(self) -> dict[int, Watermark]:
         return {pipeline: watermark for pipeline, log in self._logs.items() if (watermark := log.watermark)}
+
+    def needed_bytes(self) -> dict[int, int]:
+        """By pipeline with large results: what they may take here, however little room there is.
+
+        Each keeps its latest result, and a running one's next result arrives beside that.
+        """
+        running = self._view.analyses
+        return {
+            pipeline: units * REPORTED_BYTES
+            for pipeline, log in self._logs.items()
+            if (size_bytes := 2 * log.largest_bytes if pipeline in running else log.latest_bytes)
+            and (units := size_bytes // REPORTED_BYTES)
+        }
 
     def added(self, item: Item) -> None:
         if log := self._logs.get(item.copy.key.pipeline):
