@@ -48,6 +48,7 @@ A model that wrote none of these changes read every test that has lost a line si
 | `test_memory.py`: `without_spare_cover` also takes the backups' room away. | Harder. Its tests of pending steps pass either way. |
 | `test_takeover.py` has a second death of the scheduler, and no longer excuses undelivered steps. `test_crowds.py`, `test_jobs.py` and `test_seeds.py` have more cases. | Stricter. |
 | `test_slurm.py` runs the script at its defaults, on nodes of four cores with their own names. | Stricter. The lists of states have the next link, which now waits in the queue. |
+| `test_waiting_and_backlogs.py`: the test of [1323](bugs/1323-static-arrays-overfill-beside-a-backlog.md) watches for 3 s where it watched for 8, and has a second form. Another model checked this later change. | Stricter: it no longer accepts a refusal, and demands the new job's results. On the code before the fix, both forms failed in 6 of 6 runs on an overloaded machine, three of them on one core. In the 10 failures that were timed, the excess showed within 2 ms. Only arrays that are first sent 3 to 8 s after `submit` would now go unseen. |
 | The tests of a restart's history, and of a scheduler's predecessor. | Moved to `test_lineage.py` and `test_succession.py`. |
 
 Other tests that lost lines have no faults. They follow new formats, answers and sizes, and the bugs' entries give those costs.
