@@ -5,6 +5,7 @@ is no room for more. Only a recorder that ends on purpose says so, and the job t
 """
 
 import asyncio
+import secrets
 from collections import defaultdict
 from collections.abc import Callable
 from contextlib import suppress
@@ -26,6 +27,7 @@ class Confirmer:
     def __init__(self, directory: Directory, positions: Callable[[], dict[int, tuple[int, int]]]) -> None:
         """`positions` gives those of `Recorded`, and is called from another thread."""
         self._directory, self._positions = directory, positions
+        self._name = secrets.token_hex(8)
         self._unknown: Follow | None = None
         """What the scheduler has yet to be told."""
         self._has_news, self._is_stopped = Event(), False
@@ -33,12 +35,14 @@ class Confirmer:
 
     def begin(self, campaign: int, recipes: list[int]) -> None:
         """Returns once the workers know, or the scheduler has failed to say so. `follow` then sees to it."""
-        loops.call(self._tell(SCHEDULER, Follow(campaign, recipes)))
+        loops.call(self._tell(SCHEDULER, Follow(campaign, recipes, self._name)))
         self._thread.start()
 
     def follow(self, campaign: Campaign, recipes: list[int]) -> None:
-        is_known = not campaign.is_active or set(campaign.recorded) >= set(recipes)
-        self._unknown = None if is_known else Follow(campaign.id, recipes)
+        is_known = campaign.recorder == self._name and set(campaign.recorded) >= set(recipes)
+        self._unknown = (
+            None if is_known or not campaign.is_active else Follow(campaign.id, recipes, self._name)
+        )
 
     def wake(self) -> None:
         self._has_news.set()
@@ -51,7 +55,12 @@ class Confirmer:
 
     def end(self, campaign: int) -> None:
         self.stop()
-        loops.call(self._tell(SCHEDULER, Follow(campaign, [])))
+        if not loops.call(self._tell(SCHEDULER, Follow(campaign, []))):
+            loops.call(self._tell_workers(Recorded({}, self._name)))
+
+    async def _tell_workers(self, message: Message) -> None:
+        members = self._directory.placement.members
+        await asyncio.gather(*(self._tell(each.address, message) for each in members))
 
     def _run(self) -> None:
         while not self._is_stopped:
@@ -70,6 +79,9 @@ class Confirmer:
             messages[SCHEDULER] = unknown
         await asyncio.gather(*map(self._tell, messages, messages.values()))
 
-    async def _tell(self, address: str, message: Message) -> None:
+    async def _tell(self, address: str, message: Message) -> bool:
+        """Returns whether it was answered."""
         with suppress(ClusterError):
             await self._directory.caller.ask(address, message, Answer)
+            return True
+        return False

@@ -48,10 +48,17 @@ def test_every_accepted_step_is_recorded_although_the_recorder_was_killed(
         assert list(rows.status.values) == ["ok"] * OVERFLOW
 
 
-def test_a_job_goes_on_without_a_recorder_that_was_stopped_on_purpose(cluster, client, tmp_path):
+@pytest.mark.parametrize("lacks_scheduler", [False, True])
+def test_a_job_goes_on_without_a_recorder_that_was_stopped_on_purpose(
+    cluster, client, tmp_path, lacks_scheduler
+):
     with recorder(cluster, tmp_path) as first:
+        if lacks_scheduler:
+            cluster.scheduler.kill()
         first.process.terminate()
         first.wait()
+    if lacks_scheduler:
+        cluster.restart_scheduler()
     with bridge_at(cluster.address, 0) as bridge:
         put(bridge, range(OVERFLOW))
         results = client.job("edge").results("high", start=OVERFLOW - 1, timeout=PATIENCE_S)
@@ -63,7 +70,7 @@ def test_a_recorder_waits_for_workers_that_a_new_scheduler_does_not_know_of(clus
         with paused([each.pids[0] for each in cluster.workers]):
             cluster.restart_scheduler()
             cluster.add_worker()
-            command.line("The cluster has no jobs")
+            command.line("The cluster lacks job")
         eventually(lambda: run("status", cluster.address)[1].count("edge"))
         simulate(cluster.address, range(2))
         assert command.wait() == 0

@@ -40,8 +40,8 @@ class Worker:
         self.run_state = RunState(
             cursors={pipeline: Cursor(0, Watermark()) for pipeline in pipelines}, complete=True
         )
-        self.placement = SimpleNamespace(jobs=[], recorded_pipelines=lambda: set(followed))
-        self.committed = {}
+        self.placement = SimpleNamespace(jobs=[], recorded_pipelines=lambda ended: self.priorities)
+        self.committed, self.priorities = {}, dict.fromkeys(followed, 0)
         self.subject = ResultStore(self, self, self)
         self.subject.install(self)
 
@@ -121,6 +121,13 @@ def test_a_result_that_is_larger_than_the_room_waits_only_for_the_one_before():
         assert worker.publish_until_held_up(1, bytes(2 * MIB)) == step
         assert not worker.subject.awaits_recorder(worker.pipelines[2], 0, [])
         worker.subject.note_recorded(Recorded({1: (step, 0)}))
+
+
+def test_a_lower_priority_that_waits_for_its_recorder_leaves_a_higher_one_its_room():
+    worker = Worker([1, 2], 20 * MIB, followed=[1, 2])
+    worker.priorities[2] = 5
+    worker.subject.install(worker)
+    assert worker.publish_until_held_up(1, bytes(MIB)) == worker.publish_until_held_up(2, bytes(MIB)) > 6
 
 
 def test_coordinators_that_have_one_standby_share_its_room():

@@ -1,6 +1,6 @@
 """Who does what during one epoch. Every worker holds a copy, so the scheduler can get it back."""
 
-from collections.abc import Sequence
+from collections.abc import Sequence, Set
 from typing import Literal, NamedTuple
 
 from msgspec import Struct
@@ -305,6 +305,8 @@ class Campaign(Struct, frozen=True):
     """Its replacement has yet to start. If that is refused, this recipe is active again."""
     recorded: list[int] = []
     """The recipes whose results wait for its recorder: itself, and those that it has replaced."""
+    recorder: str = ""
+    """Names that recorder's process."""
     saved_run: str = ""
     """The latest run that has been saved in `saved`."""
 
@@ -409,10 +411,11 @@ class Placement(Struct, frozen=True):
     def pipelines(self) -> dict[int, Pipeline]:
         return {pipeline.id: pipeline for job in self.jobs for pipeline in job.pipelines}
 
-    def recorded_pipelines(self) -> set[int]:
-        """The pipelines whose results must stay until a recorder has them on disk."""
-        recipes = {recipe for each in self.campaigns if each.is_active for recipe in each.recorded}
-        return {pipeline.id for job in self.jobs if job.campaign in recipes for pipeline in job.pipelines}
+    def recorded_pipelines(self, ended: Set[str]) -> dict[int, int]:
+        """The priority of each pipeline whose results wait for a recorder that is not among the `ended`."""
+        followed = (each for each in self.campaigns if each.is_active and each.recorder not in ended)
+        recipes = {recipe for each in followed for recipe in each.recorded}
+        return {n.id: job.priority for job in self.jobs if job.campaign in recipes for n in job.pipelines}
 
     def documents(self) -> set[str]:
         named = {self.run, *(name for job in self.jobs for name in (job.run, job.outline))}

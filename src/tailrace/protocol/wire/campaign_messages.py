@@ -53,6 +53,7 @@ class Follow(Message):
     campaign: int
     recipes: list[int]
     """The recipes whose results it records. There are none once it ends on purpose."""
+    recorder: str = ""
 
 
 # A recorder and a coordinator.
@@ -63,6 +64,8 @@ class Recorded(Message):
 
     positions: dict[int, tuple[int, int]]
     """By pipeline: the steps before which its results, and its captures, are on disk."""
+    ended: str = ""
+    """The recorder, if it ends while the scheduler is away. It then tells every worker."""
 
 
 # An analyst and a worker, which passes the order on to a helper process.

@@ -121,7 +121,7 @@ class Campaigns:
             new = replace(new, history=old.history, saved=saved, cluster=old.cluster, is_kept=is_kept)
             if saved == old.saved:
                 recorded = [*old.recorded, new.id][-RETAINED_CAMPAIGNS:] if old.recorded else []
-                new = replace(new, recorded=recorded, saved_run=old.saved_run)
+                new = replace(new, recorded=recorded, recorder=old.recorder, saved_run=old.saved_run)
         if old:
             self._table.retire_campaign(old.name, "replaced")
         self._table.put_campaign(new)
@@ -223,7 +223,7 @@ class Campaigns:
         active = self._table.active_campaign(named.name) if named else None
         if named is None or active is None or active.cluster != named.cluster:
             return 0
-        self._table.put_campaign(replace(active, recorded=request.recipes))
+        self._table.put_campaign(replace(active, recorded=request.recipes, recorder=request.recorder))
         return self._table.campaigns[active.id].revision
 
     def _pin_states(self, campaign: Campaign, ticks: int) -> None:

@@ -44,10 +44,11 @@ class ResultStore:
         self._logs: dict[int, ResultLog] = {}
         self._grown: set[int] = set()
         """The pipelines whose logs have yet to be packed and fitted into the room."""
-        self._followed: set[int] = set()
-        """The pipelines of the logs that a recorder reads, even one that is away."""
-        self._senders: dict[int, set[int]] = {}
-        """By worker: the coordinators of the running pipelines whose results it holds for a recorder."""
+        self._followed: dict[int, int] = {}
+        """The priority of each pipeline that a recorder reads, even one that is away."""
+        self._senders: dict[int, set[tuple[int, int]]] = {}
+        """By worker: the coordinators and priorities of those that run, and whose results it holds."""
+        self._ended_recorders: set[str] = set()
         self._readers = Readers(machine, self._find, self._is_dropped)
 
     def install(self, view: View) -> None:
@@ -61,13 +62,21 @@ class ResultStore:
         for key in sorted(key for key in self._replicas.results if key.pipeline in unlisted):
             if item := self._replicas.get(key):
                 self.added(item)
-        followed = view.placement.recorded_pipelines()
-        self._grown, self._followed, self._senders = kept, kept & followed, {}
-        for coordinators in (view.pipelines[each].coordinators for each in followed if each in view.analyses):
-            for worker in coordinators:
-                self._senders.setdefault(worker, set()).add(coordinators[0])
+        self._grown = kept
+        self._find_followed()
+
+    def _find_followed(self) -> None:
+        view = self._view
+        self._followed, self._senders = view.placement.recorded_pipelines(self._ended_recorders), {}
+        for pipeline in (view.pipelines[each] for each in self._followed if each in view.analyses):
+            for worker in pipeline.coordinators:
+                sender = (pipeline.coordinators[0], self._followed[pipeline.id])
+                self._senders.setdefault(worker, set()).add(sender)
 
     def note_recorded(self, message: Recorded) -> None:
+        if message.ended:
+            self._ended_recorders.add(message.ended)
+            self._find_followed()
         for pipeline, (rows, captures) in message.positions.items():
             if log := self._logs.get(pipeline):
                 # A record of skipped steps may end beyond the last of them that has a row.
@@ -94,7 +103,8 @@ class ResultStore:
             return True
         if not (own_bytes := log.unrecorded_bytes + unsent_bytes):
             return False
-        view, others = self._view, self._followed - {pipeline.id}
+        view, priority = self._view, self._followed[pipeline.id]
+        others = (n for n in self._logs if n != pipeline.id and self._followed.get(n) == priority)
         taken_bytes = own_bytes + sum(
             self._pinned_bytes(other)
             for other in others
@@ -209,7 +219,7 @@ class ResultStore:
         return memory.divide(self._view.workers[worker].memory_limit_bytes).result_bytes
 
     def _unrecorded_room_bytes(self, worker: int) -> float:
-        """What each coordinator may fill on the worker. They do not know what the others have sent there."""
+        """What each priority of each coordinator may fill on the worker, whatever the others have sent."""
         return UNRECORDED_SHARE * self._room_bytes(worker) / len(self._senders[worker])
 
     def _pinned_bytes(self, pipeline: int) -> int:
