@@ -12,7 +12,7 @@ A new scheduler learns the jobs from the workers, and goes on with those that it
 
 ## Fix
 
-While the same cluster lacks the job, the recorder keeps its last placement and waits, for the command's `--timeout` as it does for a silent cluster.
+While the same cluster shows no job at all, the recorder keeps its last placement and waits, for the command's `--timeout` as it does for a silent cluster.
 If the old workers return even later, the recorder has ended with an error. They then keep the results for the next one, as in [326](326-results-never-recorded.md).
 
 ## Test

@@ -201,8 +201,7 @@ class Keeper:
 
     def _may_yet_return(self, placement: Placement) -> bool:
         """A new scheduler that has only new workers lacks the job, until the silent ones bring it back."""
-        is_listed = any(each.id in self._recipes for each in placement.campaigns)
-        if is_listed or placement.cluster != self._placement.cluster:
+        if placement.jobs or placement.campaigns or placement.cluster != self._placement.cluster:
             return False
         self._say(f"The cluster lacks job {self._campaign.name!r}. Waiting for the workers that had it.")
         return time.monotonic() - self._listed_at < self._directory.timeout_s
