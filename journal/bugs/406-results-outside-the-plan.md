@@ -20,7 +20,8 @@ Both coordinators also keep each pipeline's latest result whatever its size.
   An executor that has emitted beyond the plan now maps large blocks one by one, and the store does so for results and values from 8 MiB. Three runs peaked at 406, 420 and 473 MB.
 
 - A long backlog makes way. Five results of 40 MB fitted on workers of 1 GB, and so did a slow job's backlog, at 544 MB, but together they took 1,111 MB.
-  Coordinators now report what each pipeline's results take, also for the job that stopped last, and the scheduler lets in that much less of a backlog. The case then peaked at 979 MB, in one run.
+  Coordinators now report what each pipeline's results take, also for the job that stopped last, and the scheduler lets in that much less of a backlog. Six runs of the case then peaked at 956 to 1,004 MB.
+  In the three that were broken down, the store kept to its share, at 599 to 641 MB. The executors took 310 to 380 MB, of a share of 269 MB, since all five made their results at once.
   The backlog keeps at least 8 steps, and more for each further priority and for a time window. No job is refused or stopped by these figures.
 
 **What remains.** Results of no declared size still take a worker past its limit if they do not fit beside those few steps, or if the backlog was there before they were first made. A lean budget takes no notice of them.
