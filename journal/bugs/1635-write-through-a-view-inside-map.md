@@ -24,12 +24,12 @@ That is Dask's own meaning. But `a[1, 3] = 0` works as in NumPy, and nothing tel
 
 The tracer notes each write to a view, and each operator in place. It refuses the function if the outcome of one is never used, while the array that NumPy would have changed is (`graph/dask/lost_writes.py`).
 
-**What remains:** a function that uses both the written slice and its array gets Dask's meaning, as does `out=`. A function that was written for Dask looks just the same, and the manual promises it Dask's arrays. The manual now says that slices are no views.
+**What remains:** a function that uses both the written slice and its array gets Dask's meaning, as do `out=`, a write through `.real`, and a slice that was taken before its array was written to. A function that was written for Dask looks just the same, and the manual promises it Dask's arrays. The manual now says that slices are no views.
 Outside `map`, `field -= ...` binds the name anew, as it does for any value that cannot be changed.
 
 ## Test
 
-`test_a_write_inside_map_counts_or_is_refused` in `tests/unit/graph/test_writes_and_initials.py` has five spellings. The test of a function that uses both arrays is expected to fail.
+`test_a_write_inside_map_counts_or_is_refused` in `tests/unit/graph/test_writes_and_initials.py` has six spellings. The test of a function that uses both arrays is expected to fail.
 
 ## Cost
 

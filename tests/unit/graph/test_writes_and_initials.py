@@ -30,6 +30,11 @@ def write_to_each_row(a):
     return a.max()
 
 
+def write_to_a_view_of_a_view(a):
+    (a := a.copy())[:, 1:][1:][0] = 0
+    return a.sum()
+
+
 def write_to_the_transpose(a):
     (a := a.copy()).T[0] = 0
     return a.sum()
@@ -40,6 +45,11 @@ def writes_that_dask_honours(a):
     a[:, 1:-1] += a[:, 2:]
     unused[0] = 2
     unused *= 3
+    unused[:, 1:] += a[:, 1:]
+    first, second = np.zeros_like(a), np.zeros_like(a)
+    first += a
+    second += a**2
+    a = a + second
     total = before = a.sum()
     total += 1
     edge = a[0] * 1
@@ -63,6 +73,7 @@ def write_by_another_name(a):
         write_to_the_interior,
         write_by_two_indices,
         write_to_each_row,
+        write_to_a_view_of_a_view,
         write_to_the_transpose,
         write_by_another_name,
     ],

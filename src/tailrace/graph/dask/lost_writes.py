@@ -5,38 +5,42 @@ with the new array. If it never does, and goes on with the old one, it has count
 """
 
 import operator
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from functools import partial
 from typing import Any
 
 import dask.array as da
-from dask.highlevelgraph import HighLevelGraph
-from dask.utils import key_split
 
 from tailrace.executor import nested
 from tailrace.graph.dask import numpy_indexing
 from tailrace.graph.dask.tracing import LAZY
 
 _DASKS_GRAPH: Any = da.Array.__dask_graph__
-_VIEWS = {"getitem", "transpose", "real", "imag", "reshape"}
-"""How Dask's names begin for the arrays that are views in NumPy."""
+_MAKE_VIEWS: dict[str, Any] = {
+    "__getitem__": numpy_indexing.get_item,
+    **{name: getattr(da.Array, name, None) for name in ("transpose", "reshape", "ravel")},
+}
+"""The methods whose results can be views in NumPy."""
 _OPERATORS = ("add", "sub", "mul", "truediv", "floordiv", "mod", "pow", "and", "or", "xor")
 
 
 class Writes:
-    """Those of one call of an analyst's function."""
+    """Those of one call of an analyst's function. Arrays go by their `id`, since equal ones share a name."""
 
     def __init__(self) -> None:
-        self._unread: dict[str, set[str]] = {}
-        """By the name of an array that NumPy would have changed: the names of those writes' outcomes."""
+        self._bases: dict[int, tuple[Any, Any]] = {}
+        """Each view, and the array that it was taken of."""
+        self._unread: dict[int, tuple[Any, set[str]]] = {}
+        """Each array that NumPy would have changed, and the names of those writes' outcomes."""
         self._passed_over: set[str] = set()
         """The outcomes after which the function has used such an array all the same."""
 
     @property
     def methods(self) -> dict[str, Callable[..., Any]]:
-        """What stands in for the methods of `da.Array` that write, and for the one that every use calls."""
+        """What stands in for the methods of `da.Array` that make views or write, or that all uses call."""
+        views = {name: partial(self._view, method) for name, method in _MAKE_VIEWS.items()}
         in_place = {f"__i{name}__": partial(self._in_place, f"__{name}__") for name in _OPERATORS}
-        return {"__setitem__": self._set_item, "__dask_graph__": self._graph_of, **in_place}
+        return {"__setitem__": self._set_item, "__dask_graph__": self._graph_of, **views, **in_place}
 
     def check(self, result: Any) -> None:
         graphs = [each.__dask_graph__() for each in nested.split(result, LAZY)[1]]
@@ -52,27 +56,32 @@ class Writes:
             )
 
     def _graph_of(self, array: Any) -> Any:
-        self._passed_over.update(self._unread.pop(array.name, ()))
+        self._passed_over.update(self._unread.pop(id(array), (None, ()))[1])
         return _DASKS_GRAPH(array)
 
+    def _view(self, method: Callable[..., Any], array: Any, *args: Any, **options: Any) -> Any:
+        view = method(array, *args, **options)
+        if view is not array:
+            self._bases[id(view)] = view, array
+        return view
+
+    def _behind(self, array: Any) -> Iterator[Any]:
+        while id(array) in self._bases:
+            yield (array := self._bases[id(array)][1])
+
     def _set_item(self, array: Any, key: Any, value: Any) -> None:
-        bases = _bases(array)
+        if isinstance(value, da.Array):  # `a[1:] += b` ends by storing its outcome.
+            for each in array, *self._behind(array):
+                self._unread.get(id(each), (None, set()))[1].discard(value.name)
         numpy_indexing.set_item(array, key, value)
-        self._note(array, bases)
+        self._note(array, *self._behind(array))
 
     def _in_place(self, name: str, array: Any, other: Any) -> Any:
         result = getattr(operator, name)(array, other)
         if isinstance(result, da.Array) and array.ndim:  # NumPy's numbers are not changed in place either.
-            self._note(result, {array.name, *_bases(array)})
+            self._note(result, array, *self._behind(array))
         return result
 
-    def _note(self, result: Any, changed: set[str]) -> None:
-        if changed and numpy_indexing.is_called_by_analyst():
-            for name in changed:
-                self._unread.setdefault(name, set()).add(result.name)
-
-
-def _bases(array: Any) -> set[str]:
-    graph = array.dask
-    is_view = key_split(array.name) in _VIEWS and isinstance(graph, HighLevelGraph)
-    return set(graph.dependencies.get(array.name, ())) if is_view else set()
+    def _note(self, outcome: Any, *changed: Any) -> None:
+        for each in changed if numpy_indexing.is_called_by_analyst() else ():
+            self._unread.setdefault(id(each), (each, set()))[1].add(outcome.name)

@@ -15,7 +15,7 @@ from typing import Any
 import dask.array as da
 import numpy as np
 
-from tailrace.graph.dask import lengths, lost_writes, noise, numpy_indexing, reductions
+from tailrace.graph.dask import lengths, lost_writes, noise, reductions
 from tailrace.graph.dask.replacements import REPLACED
 from tailrace.graph.rules.calls import (
     USE_APPLY,
@@ -48,7 +48,6 @@ def with_numpy_meanings(f: Callable[..., Any]) -> Callable[..., Any]:
             "__array_ufunc__": _dispatch_ufunc,
             "__matmul__": _matmul,
             "dot": lambda array, other: REPLACED[np.dot](array, other),
-            "__getitem__": numpy_indexing.get_item,
             **writes.methods,
         }
         before = {name: getattr(array_class, name) for name in own if hasattr(array_class, name)}

@@ -254,7 +254,7 @@ def _looks_at_others(f: Callable[..., Any], sample: Any) -> bool:
         whole, *halves = (
             np.broadcast_to(f(part.copy()), part.shape) for part in (sample, *np.split(sample, 2))
         )
-        return not np.allclose(whole, np.concatenate(halves), equal_nan=True)
+        return not np.allclose(whole, np.concatenate(halves), atol=0, equal_nan=True)
     return False
 
 
