@@ -60,3 +60,6 @@ The review itself changed the judge's rule for [1302](bugs/1302-checker-misjudge
 `test_campaigns.py` no longer looks in its seeds for the planted bug that ignores a partial state's coverage. They had stopped showing it, since it takes a wider slice at the right moment, and every change of the code moves their draws.
 It now has a story that draws neither its blocks nor its edit: a run keeps four elements, and the next needs seven on one larger block. The seeds' own check must pass without the planted bug, and with it must find a wrong `ok`.
 That is stricter, as a lost step no longer counts as a find. The seeds themselves and the other planted bugs are unchanged.
+
+Another model checked those changes in turn, with the frozen objects in the short tests, and found them as strict. `Excuses.awake` frees a skip only if its step was decided while the blamed analysis was awake, which is what promise 6 says.
+The traffic test chooses its stretch by the ranks' pace alone, and never by the traffic. It also checked the story that now shows the planted bug of partial states. That demands a wrong `ok`, where the seeds were content with a lost step.

@@ -24,4 +24,4 @@ The two tests of [1621](1621-empty-chunks-inside-map.md).
 
 ## What did not work
 
-The first design held.
+It missed that an `np.poly1d` among the functions was turned into its coefficients, by the check for masks. A later tester's sweep showed that.

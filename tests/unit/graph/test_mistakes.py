@@ -225,7 +225,7 @@ EDGE = np.arange(16) % 5 == 3
         lambda a: a[None, ..., -17::-1].sum() + a[-3::-2, 1].sum(),
         lambda a: np.linalg.inv(a[:, :12] + np.eye(12)[::-1] + 1e-14 * np.eye(12)).round(9),
         lambda a: np.linalg.solve(a[:, :12] + np.eye(12)[::-1], a[:, 12]),
-        lambda a: np.piecewise(a, [a > 3], [np.sqrt, 1]),
+        lambda a: np.piecewise(a, [a > 3], [np.sqrt, np.poly1d([1, 2])]),
         lambda a: np.delete(a, EDGE, axis=1),
         lambda a: np.insert(a, EDGE, 7, axis=1),
         lambda a: np.apply_along_axis(np.sort, 1, a)[:, -1],

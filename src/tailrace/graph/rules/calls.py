@@ -122,7 +122,8 @@ def _unmasked(leaf: Any) -> Any:
     """A stand-in for an array on disk, such as a netCDF variable, shows its mask once it is read."""
     leaf = dlpack.readable(leaf)
     kind = type(leaf)
-    if hasattr(kind, "__array__") and not hasattr(kind, "__array_ufunc__") and not np.isscalar(leaf):
+    is_stand_in = hasattr(kind, "__array__") and not hasattr(kind, "__array_ufunc__")
+    if is_stand_in and not (np.isscalar(leaf) or isinstance(leaf, np.poly1d)):  # That is meant as a function.
         leaf = np.asanyarray(leaf)
     if np.ma.is_masked(leaf):
         raise TypeError(
