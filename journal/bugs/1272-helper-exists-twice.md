@@ -15,15 +15,15 @@ A module beside the recipe travels as a copy. Those three reach it by its name, 
 A setting at the top of the recipe travels to that second module as in [bug 813](813-changed-module-setting-is-ignored.md).
 One that `analyses` makes is passed on from the copy before each call, by `campaign/recipe_modules.py`.
 
-That now holds for an object that the recipe took by `from config import OPTIONS` too, and a change to the second module is passed back to the copy.
+That now holds for an object that the recipe took by `from config import OPTIONS` too.
 
-What remains: changes are passed on only when a function is handed to `map`, `apply` or `scan`. Code that runs in `analyses` itself may still read the other module's value.
+What remains: a change to the second module does not reach the copy ([1784](1784-twin-overwrites-a-later-setting.md)). And changes are passed on only when a function is handed to `map`, `apply` or `scan`. Code that runs in `analyses` itself may still read the other module's value.
 A class of such a module is two classes as well.
 
 ## Test
 
 The cases `cached`, `late_import`, `second_module` and `shared_dict` in `tests/cluster/own_code`.
-`tests/cluster/campaign/test_subfolder_helpers.py` has both directions, and two expected failures for code in `analyses` itself.
+`tests/cluster/campaign/test_subfolder_helpers.py` has an expected failure for each of the first two remainders.
 
 ## Cost
 

@@ -16,8 +16,8 @@ Those writes are not recognised as the function's own, as in [1364](1364-flag-wi
 A setter that any helper calls counts as set-up, which mends the first form. Writes through an argument or a local name are now followed to their objects, as in [1454](1454-trial-call-still-resets-a-state.md).
 
 Such a write may also fill in an option that the analyst has set, as in `if options["dx"] is None`. So it is the function's own only with a sign of a set-up:
-its function always stores a constant there, or something that nothing reads; every call adds to it; the same setter stores a table by name; or anything that the functions have stored cannot be pickled.
-In that last case an option that they could have filled in stays behind too.
+its function always stores a constant there, or something that nothing reads; every call adds to it; it is a flag ([1786](1786-flag-arrives-without-its-table.md)); or its function has stored something that cannot be pickled.
+In that last case an option that this function could have filled in stays behind too.
 The tester's cases `lu_alias`, `lu_dict` and `lu_2mod` pass.
 
 What remains is a set-up with none of those signs, such as `state.handle = library.create()` with a number for a handle. It is sent, and means nothing on a worker. So is a flag that `setattr` stores under a computed name.

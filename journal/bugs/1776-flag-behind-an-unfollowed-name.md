@@ -12,7 +12,7 @@ The write was not followed to its object, so the flag was sent. The factorisatio
 
 ## Fix
 
-If anything that the functions have stored cannot be pickled, a constant that they store under some name stays behind in every holder. Private names are spelt as Python does. Four of the five cases pass. `setattr` with a computed name remains, as part of [1453](1453-set-up-through-another-name.md).
+If a function has stored something that cannot be pickled, a flag that it tests and sets to True stays behind in every holder. Private names are spelt as Python does. Four of the five cases pass. `setattr` with a computed name remains, as part of [1453](1453-set-up-through-another-name.md).
 
 ## Test
 

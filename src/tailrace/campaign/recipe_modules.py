@@ -10,7 +10,6 @@ from types import ModuleType
 from typing import Any
 
 from tailrace.executor import bytecode, namespaces, scopes
-from tailrace.executor.kernels.elementwise import same
 from tailrace.executor.variables import UNSET, Variable, fingerprint, fingerprints_of, variables_of
 from tailrace.graph.rules import foreign
 from tailrace.graph.rules.own_code import settings
@@ -84,8 +83,6 @@ class OpenRecipe:
         """
         if not self._copies or not (functions := list(functions)):
             return
-        for name in self._copies.keys() & sys.modules.keys():
-            self._copies[name].take_changes()
         reach = Reach(functions)
         while missing := (reach.imports & self._copies.keys()) - sys.modules.keys():
             try:
@@ -108,24 +105,9 @@ class _Copy:
     def __init__(self, module: ModuleType) -> None:
         self._module = module
         self._fingerprints = {key: each.parts for key, each in fingerprints_of(module).items()}
-        self._seen = dict(self._fingerprints)
-        """The twin's variables when they were last looked at."""
         self._first_values = {each: each.get(module) for each in self._fingerprints}
         self._in_twin: dict[int, tuple[Variable, Any]] = {}
         """By `id`: the objects that the twin was imported with."""
-
-    def take_changes(self) -> None:
-        """Those that the recipe has made in the twin, as by a setter in a subfolder's helper."""
-        if (twin := sys.modules[self._module.__name__]) is self._module:
-            return
-        now = {each: fingerprint(each.get()).parts for each in self._first_values if not each.owner}
-        new = {each for each in now if now[each] != self._seen[each] and each.get() is not UNSET}
-        self._seen |= now
-        if new := {each for each in new if each.get() is not each.get(self._module)}:
-            # What the twin's import or its functions have made is its own.
-            found = settings.Settings(Reach([twin, *(each.name for each in now)]), same).found
-            for variable in new.intersection(variable for each in found for variable in each.variables):
-                setattr(self._module, variable.name, variable.get())
 
     def note_twin(self) -> None:
         if not self._in_twin:
@@ -144,4 +126,3 @@ class _Copy:
             if value is not UNSET and fingerprint(value).parts != self._fingerprints.get(source):
                 self._fingerprints.pop(source, None)  # So a later change back is passed on too.
                 target.set(value)
-                self._seen[source] = fingerprint(source.get()).parts

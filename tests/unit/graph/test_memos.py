@@ -70,8 +70,6 @@ TRIALS = {
     "solver_by_method": "class A:\n    n = lock = None\n"
     "    def prepare(self, n): self.n, self.lock = n, threading.Lock()\nONE = A()\n"
     "def f(x):\n    if ONE.n != x: ONE.prepare(x)\n    return ONE.lock and x",
-    "flag_beside_a_table": "P = S(n=0)\nT = None\ndef prepare(p, n):\n    global T\n    p.n, T = n, [n]\n"
-    "def f(x):\n    if P.n != x: prepare(P, x)\n    return T[0]",
     "timer": "class T:\n    n = 0\n    def __enter__(self): pass\n"
     "    def __exit__(self, *error): self.n += 1\n"
     "ONE = T()\ndef f(x):\n    with ONE: return x",
@@ -81,6 +79,8 @@ TRIALS = {
     "        if not s.ready: LOCKS[k], s.ready = threading.Lock(), True\n    return x",
     "private_flag": "class A:\n    def run(self, x):\n        self.__ready = True\n        return x\n"
     "ONE = A()\ndef f(x): return ONE.run(x)",
+    "flag_by_local_name": "P = S(ready=False)\ndef f(x):\n    p = P\n    if not p.ready: p.ready = True\n"
+    "    return x",
     "flag_by_argument": "P = S(ready=False)\ndef start(p): p.ready = True\ndef f(x): return start(P) or x",
     "default": "G = None\ndef use(g):\n    global G\n    G = g\ndef f(x):\n"
     "    if G is None: use(5)\n    return G * x",
@@ -198,6 +198,25 @@ SETTINGS = {
     "replaced_beside_its_default": (
         "W = DEFAULT = np.ones(1)\nP = W.ctypes.data\ndef f(x): return W[0] / DEFAULT[0] * x",
         "W = 2 * W",
+    ),
+    "flag_with_its_table": (
+        "P, T = dict(ready=False), np.zeros(1)\ndef f(x):\n    p = P\n"
+        "    if not p['ready']: T[:], p['ready'] = 5, True\n    return T[0] * x",
+        "",
+    ),
+    "size_with_its_table": (
+        "P, T = S(n=0), None\ndef prepare(p, n):\n    global T\n    p.n, T = n, [5]\n"
+        "def f(x):\n    if P.n != 1: prepare(P, abs(1))\n    return T[0] * x",
+        "",
+    ),
+    "after_an_early_return": (
+        "W = np.zeros(1)\ndef g(w, x):\n    if x: return\n    w[:] = x\ndef f(x): return g(W, x) or W[0] * x",
+        "W[0] = 3",
+    ),
+    "normalised_in_two_lines": (
+        "W = np.ones(2)\ndef unit(w):\n    new = w / w.sum()\n    w[:] = new\n"
+        "def f(x): return unit(W) or W[0] * x",
+        "W[0] = 3",
     ),
     "in_a_singleton": (TRIALS["singleton"], "C.get().g = 2"),
     "beside_a_solver": (

@@ -7,7 +7,7 @@ functions can have made it. In doubt it is a setting, since one too many still g
 
 import ast
 from collections import defaultdict
-from collections.abc import Callable, Iterable, Mapping, Sized
+from collections.abc import Callable, Iterable, Mapping
 from functools import cached_property
 from types import FunctionType
 from typing import Any
@@ -35,16 +35,17 @@ _IMPLICIT = "__call__", "__getitem__", "__missing__", "__enter__", "__exit__"
 
 
 class Memos:
-    def __init__(self, reach: Reach) -> None:
+    def __init__(self, reach: Reach, are_sent: bool = False) -> None:
+        """With `are_sent`, nothing counts as a memo."""
         self._functions = reach.functions if reach.variables else set()
         self._called = _called(self._functions, reach.bound)
-        writes = _writes_of(self._called, reach) if reach.variables else []
+        writes = _writes_of(self._called, reach) if reach.variables and not are_sent else []
         self._arrays: dict[int, list[Write]] = defaultdict(list)
         """By the `id` of the array that owns the memory."""
         self._values: dict[tuple[int, str], list[Any]] = {}
         """By a holder's `id` and a step: what the functions may store there."""
-        self._flags: dict[str | None, list[Any]] = {}
-        """By a step: the constants that they may store there, in any holder."""
+        self._flags: set[str | None] = set()
+        """The steps under which True is a memo, whatever holds it."""
         self._note(writes)
         # A function that has stored another argument than the helper gives it was called by the analyst.
         analysts = {
@@ -57,12 +58,17 @@ class Memos:
             and not self._may_store(each.holder, each.step, part_of(each.holder, each.step))
         }
         writes = [each for each in writes if each.function not in analysts]
-        stored = (part_of(each.holder, each.step) if each.step else each.holder for each in writes)
-        if all(map(sharing.can_be_sent, {id(each): each for each in stored}.values())):
-            writes = _without_options(writes, self.is_read)
-        else:  # A set-up stays behind, and so must all that may be its flag.
-            self._flags = _constants_stored(self._called)
-        self._note(writes)
+        stored = [part_of(each.holder, each.step) if each.step else each.holder for each in writes]
+        stuck = {
+            key for key, each in {id(each): each for each in stored}.items() if not sharing.can_be_sent(each)
+        }
+        # What cannot be pickled stays behind, and so must all that its function may use as a flag.
+        set_ups = {each.function for each, value in zip(writes, stored, strict=True) if id(value) in stuck}
+        self.can_be_sent = not stuck
+        self._flags = {
+            _step_of(flag) for each in set_ups for text in definitions_of(each) for flag in text.flags
+        }
+        self._note(_without_options(writes, set_ups, self.is_read))
         for item in reach.objects:
             members = (pair for kind in type(item).__mro__ for pair in vars(kind).items())
             for name in (name for name, member in members if type(member) is cached_property):
@@ -135,8 +141,8 @@ class Memos:
 
     def _may_store(self, holder: Any, step: str, value: Any) -> bool:
         keys = {_key(holder, step), (id(holder), ANY_STEP)}
-        stored = [*self._flags.get(step, ()), *(each for key in keys for each in self._values.get(key, ()))]
-        return any(self._may_be(each, value) for each in stored)
+        stored = (each for key in keys for each in self._values.get(key, ()))
+        return (value is True and step in self._flags) or any(self._may_be(each, value) for each in stored)
 
     def _may_be(self, stored: Any, value: Any) -> bool:
         if type(stored) is Constant:
@@ -204,7 +210,7 @@ def _key(holder: Any, step: str) -> tuple[int, str]:
     return (id(cell), ".") if (cell := cell_of(holder, step)) else (id(holder), step)
 
 
-def _step_of(node: ast.expr) -> str | None:
+def _step_of(node: ast.AST) -> str | None:
     """The last one, as in a `Path`."""
     match node:
         case ast.Attribute(_, name):
@@ -214,28 +220,16 @@ def _step_of(node: ast.expr) -> str | None:
     return None
 
 
-def _constants_stored(functions: set[FunctionType]) -> dict[str | None, list[Any]]:
-    found = defaultdict(list)
-    for change in (change for each in functions for text in definitions_of(each) for change in text.changes):
-        if isinstance(change.value, ast.Constant):
-            found[_step_of(change.target)].append(Constant(change.value.value))
-    return found
-
-
-def _without_options(writes: list[Write], is_read: Callable[[str], bool]) -> list[Write]:
+def _without_options(
+    writes: list[Write], set_ups: set[FunctionType], is_read: Callable[[str], bool]
+) -> list[Write]:
     """Leaves out those that may fill in an option which the analyst has set, as `complete(OPTIONS)` does."""
-    set_ups = {  # A setter that stores a table by name may store its flag through an argument.
-        each.function
-        for each in writes
-        if each.is_by_name and each.step and isinstance(part_of(each.holder, each.step), Sized)
-        if all(text.is_setter for text in definitions_of(each.function))
-    }
 
     def is_own(write: Write) -> bool:
         if write.is_by_name or issubclass(type(write.holder), np.ndarray) or write.function in set_ups:
             return True
         is_plain = all(type(each) is Constant for each in write.values) or not is_read(write.step)
-        return (write.is_unconditional and is_plain) or (write.is_sure and write.adds_up)
+        return write.is_flag or (write.is_unconditional and is_plain) or (write.is_sure and write.adds_up)
 
     return [*filter(is_own, writes)]
 

@@ -61,7 +61,27 @@ class Definition:
             each for node in self.nodes for branch in _branches_of(node) for each in ast.walk(branch)
         }
         """The nodes that a call may never come to."""
+        exits = [
+            each.lineno
+            for each in self.conditional
+            if isinstance(each, ast.Return | ast.Continue | ast.Break)
+        ]
+        self.conditional |= {each for each in self.nodes if exits and getattr(each, "lineno", 0) > min(exits)}
         self.in_targets = {each for change in self.changes for each in ast.walk(change.target)}
+
+    @cached_property
+    def flags(self) -> set[ast.expr]:
+        """The targets that are set to True under a test of themselves, as in `if not state.ready`."""
+        found = set()
+        for branch in (each for each in self.nodes if isinstance(each, ast.If)):
+            tested, inside = {*map(ast.unparse, ast.walk(branch.test))}, {*ast.walk(branch)}
+            found |= {
+                each.target
+                for each in self.changes
+                if each.target in inside and isinstance(each.value, ast.Constant) and each.value.value is True
+                if ast.unparse(each.target) in tested
+            }
+        return found
 
     @property
     def is_setter(self) -> bool:

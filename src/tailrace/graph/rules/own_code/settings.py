@@ -63,9 +63,16 @@ def staying_here() -> Iterator[None]:
 class Settings:
     def __init__(self, reach: Reach, copy: Callable[[Any], Any]) -> None:
         """`copy` takes a value as it is now."""
-        self._memos, self._copy = Memos(reach), copy
+        self._copy = copy
+        self._find(reach, memos := Memos(reach))
+        # A flag that arrived without its table would make the workers skip filling that.
+        if self._may_have_flag and memos.can_be_sent:
+            self._find(reach, Memos(reach, are_sent=True))
+
+    def _find(self, reach: Reach, memos: Memos) -> None:
+        self._memos, self._may_have_flag = memos, False
         self.found = [
-            Setting(variable, fingerprint(value), partial(same, copy(value)))
+            Setting(variable, fingerprint(value), partial(same, self._copy(value)))
             for variable, value in installed_settings(reach).items()
         ]
         self.unread: list[Variable] = []
@@ -113,6 +120,8 @@ class Settings:
         # What differs between two imports is nobody's setting: a start time, or a generator without a seed.
         if changed and (steady := changed - _differences(fresh.parts, (_fresh(variable, 1) or fresh).parts)):
             self._send(variable, (), steady, different, met)
+            steps = {path[-1] if path else f".{variable.name}" for path in steady}
+            self._may_have_flag |= any(map(self._memos.is_stored, steps))
             written = {path[:length] for path in memos for length in range(1, len(path) + 1)} - touched
             self.unread += [
                 variable.below(path)

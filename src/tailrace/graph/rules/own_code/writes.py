@@ -61,13 +61,14 @@ class Write(NamedTuple):
     is_exact: bool
     """For an array, whether all of that view is written."""
     is_unconditional: bool
+    is_flag: bool
     is_sure: bool
     """Whether the calls on the way to it are under no condition either."""
     is_in_loop: bool
-    """Whether its index runs through a range, as in a kernel."""
+    """Whether it stores a result at an index that runs through a range, as a kernel does."""
     is_argument: bool
     """Whether it stores one of the function's arguments."""
-    function: FunctionType
+    function: Any
 
 
 class Writes:
@@ -154,9 +155,10 @@ class _Call:
         is_by_name = isinstance(root, ast.Name) and (
             root.id in {*self._own_names, *self._closure} or root.id not in self._definition.bindings
         )
-        read = {each.id for each in (ast.walk(value) if value else ()) if isinstance(each, ast.Name)}
-        builds_on_old |= not is_by_name and getattr(root, "id", None) in read
+        builds_on_old |= not is_by_name and self._is_read_first(root, value)
         is_argument = isinstance(self._definition.bindings.get(getattr(value, "id", ""), [None])[0], ast.arg)
+        names = (getattr(each, "id", "") for each in (ast.walk(value) if value else ()))
+        is_computed = any(name in self._definition.bindings for name in names)
         is_unconditional = self._definition.conditional.isdisjoint([target, root])
         self._writes.found += [
             Write(
@@ -168,8 +170,10 @@ class _Call:
                 is_by_name,
                 is_exact=type(holder) is not _Within,
                 is_unconditional=is_unconditional,
+                is_flag=target in self._definition.flags,
                 is_sure=is_unconditional and self._is_sure,
-                is_in_loop=isinstance(target, ast.Subscript)
+                is_in_loop=is_computed
+                and isinstance(target, ast.Subscript)
                 and any(map(self._is_counter, ast.walk(target.slice))),
                 is_argument=is_argument,
                 function=self._function,
@@ -177,6 +181,18 @@ class _Call:
             for holder, step in places
             if _is_real(holder)
         ]
+
+    def _is_read_first(self, root: ast.expr, value: ast.expr | None) -> bool:
+        """Whether more than the size of what a local name holds is used before the write."""
+        line = max(getattr(root, "lineno", 0), getattr(value, "end_lineno", None) or 0)
+        uses, sizes = set[ast.AST](), set[ast.AST]()
+        for node in self._definition.nodes:
+            match node:
+                case ast.Call(ast.Name("len"), [whole]) | ast.Attribute(whole, "shape" | "size" | "dtype"):
+                    sizes.add(whole)
+                case ast.Name(name) if name == getattr(root, "id", None) != "self" and node.lineno <= line:
+                    uses.add(node)
+        return bool(uses - sizes - self._definition.in_targets)
 
     def _is_counter(self, node: ast.AST) -> bool:
         match self._definition.bindings.get(getattr(node, "id", ""), [None])[0]:
