@@ -81,6 +81,8 @@ class Store(Machine):
         self._relay: Relay | None = None
         self._epoch_check: EpochCheck | None = None
         self._incoming: dict[Link, blobs.Incoming] = defaultdict(blobs.Incoming)
+        self._hears_ranks_until = 0
+        """The tick from which it counts as hearing no rank, unless it hears one before."""
         self._dirty = False
         """Whether a message outside `_ROUTINE` has come since the last progress report, which is costly."""
 
@@ -173,6 +175,8 @@ class Store(Machine):
         for link in self._peers.watch(heard):
             self.hangup(link)
             self.closed(link, Ending.UNKNOWN)
+        if any(map(self._ranks.owns, heard)):
+            self._hears_ranks_until = self.ticks + TIMEOUTS.uneasy
         self._ranks.watch(heard, self._stale)
         self._replicas.watch()
         self._helpers.watch()
@@ -273,6 +277,7 @@ class Store(Machine):
             closed,
             in_touch,
             self._reconnection.is_cut_off,
+            self.ticks < self._hears_ranks_until,
         )
 
     def _find_download(self, name: str) -> tuple[Message, Payload] | None:

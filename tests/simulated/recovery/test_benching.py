@@ -269,3 +269,20 @@ def test_two_machines_go_on_without_a_larger_one_that_is_cut_off(workers):
     story.world.run(5)
     assert {member.machine for member in story.scheduler.placement.members} == {"b", "c"}
     assert story.finish() == []
+
+
+@pytest.mark.parametrize("workers", [1, 2, 3])
+@pytest.mark.parametrize("is_larger_cut_off", [True, False])
+def test_the_side_of_a_cut_that_the_ranks_reach_goes_on(workers, is_larger_cut_off):
+    story = Story(workers=workers, machines=1)
+    story.cluster.add_worker(machine="b")
+    story.world.run(3)
+    cut_off = story.cluster.workers[:-1] if is_larger_cut_off else story.cluster.workers[-1:]
+    cut_from_peers(story, cut_off)
+    story.world.cuts |= both_ways(cut_off, story.simulation.nodes)
+    story.world.run(5)
+    position = story.simulation.position
+    assert story.world.run(
+        5, lambda: any(got.status == "ok" and got.step > position for got in story.results)
+    )
+    assert story.finish() == []

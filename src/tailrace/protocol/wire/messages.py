@@ -476,6 +476,8 @@ class Report(Message):
     """Some of the workers that it still heard, which shows the sides of a cut."""
     is_cut_off: bool = False
     """Whether it has sent `CutOff`, to this scheduler or an earlier one, and no `Healed` since."""
+    hears_ranks: bool = False
+    """Whether it has lately heard from any rank."""
 
 
 class CheckEpoch(Message):

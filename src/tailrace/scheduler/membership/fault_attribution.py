@@ -24,10 +24,12 @@ class Blame:
         newcomers: Set[str],
         pairs: Iterable[tuple[str, str]] = (),
         contacts: Iterable[tuple[str, str]] = (),
+        fed: Set[str] = frozenset(),
     ) -> None:
         """`history` has the recent disputes, these among them. `machines` has every worker that answered.
 
         `pairs` has the two holders of any data, and `contacts` each worker with a peer that it hears.
+        `fed` has the workers that hear ranks.
         """
         self._disputes, self._machines = disputes, machines
         self._opponents: dict[str, set[str]] = defaultdict(set)
@@ -43,6 +45,7 @@ class Blame:
             """Returns a sort key by which the smallest side's worker with the most opponents comes last.
 
             Nothing goes on without the only copies, so their holder, its machine and its side come first.
+            Of two sides with as many machines, one that hears ranks comes first, whatever its workers.
             Ties go to the one whose machine is in dispute with the most, then to one with a benched
             neighbour, and then to a newcomer, which holds the least data.
             """
@@ -50,9 +53,9 @@ class Blame:
             shared = set().union(*(self._opponents[other] for other in beside))
             tainted = not beside - {name} <= serving
             dispensable = [not any(each <= some for each in holders) for some in ({name}, beside, side)]
-            smallness = -len({machines[other] for other in side}), -len(side)
+            weakness = -len({machines[other] for other in side}), fed.isdisjoint(side), -len(side)
             ties = len(shared), tainted, name in newcomers, name in accused
-            return *dispensable, *smallness, len(self._opponents[name]), *ties
+            return *dispensable, *weakness, len(self._opponents[name]), *ties
 
         self._parties = sorted(
             sorted({party for pair in disputes for party in pair}), key=guilt, reverse=True

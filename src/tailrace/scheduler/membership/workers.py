@@ -224,7 +224,8 @@ class Membership:
         machines = {name: worker.member.machine for name, worker in here.items()}
         contacts = [(name, peer) for name, report in self.reports().items() for peer in report.in_touch]
         serving = set(self._serving)
-        blame = Blame(disputes, self._history, machines, serving, self._newcomers, pairs, contacts)
+        fed = {name for name, report in self.reports().items() if report.hears_ranks}
+        blame = Blame(disputes, self._history, machines, serving, self._newcomers, pairs, contacts, fed)
         if blame.culprit not in self._newcomers:  # Nobody can have been benched in a newcomer's place.
             for name in filter(blame.clears, sorted(self.blocklist.avoided(ticks))):
                 self.blocklist.release(name, ticks)
