@@ -23,7 +23,8 @@ in four runs of 70 s, two of them before the fix of 1522. With 8 workers on 12 M
 ## Test
 
 `test_results_go_on_beside_workers_that_reach_no_peer` in `tests/simulated/recovery/test_benching.py`, which was expected to fail with three.
-For full links, `python -m benchmarks.slow_links --queue-ms 2000` is the nearest case. It needs minutes, and the evictions come by chance.
+For what remains, `test_links_that_are_too_full_for_the_heartbeats_evict_nobody` in that file is expected to fail. It delays all that workers send each other by 2.5 s.
+On real processes, `python -m benchmarks.slow_links --queue-ms 2000` is the nearest case. It needs minutes, and the evictions come by chance.
 
 ## Cost
 

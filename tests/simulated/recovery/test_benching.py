@@ -5,7 +5,7 @@ import pytest
 from tailrace.client.cluster_status import _tells_all
 from tailrace.worker.cluster.reconnection import Reconnection
 from tests.simulated.story import SIZE, Story
-from tests.simulated.world import both_ways
+from tests.simulated.world import World, both_ways
 
 
 def add_unfit(story, count, pipeline):
@@ -286,3 +286,31 @@ def test_the_side_of_a_cut_that_the_ranks_reach_goes_on(workers, is_larger_cut_o
         5, lambda: any(got.status == "ok" and got.step > position for got in story.results)
     )
     assert story.finish() == []
+
+
+def test_a_benched_worker_returns_though_its_cut_heals_and_comes_back_before_the_next_epoch():
+    story = Story(workers=4)
+    world, flapping = story.world, story.cluster.workers[-1]
+    cut_from_peers(story, [flapping])
+    assert world.run(5, lambda: flapping.machine._reconnection.is_cut_off)
+    world.heal(set(world.cuts))
+    assert world.run(2, lambda: flapping.machine._reconnection.has_healed)
+    cut_from_peers(story, [flapping])
+    story.scheduler.seal()
+    world.run(5)
+    assert story.scheduler.placement.benched
+    world.heal(set(world.cuts))
+    assert world.run(15, story.cluster.is_repaired)
+
+
+@pytest.mark.xfail(strict=True, reason="bug 129")
+def test_links_that_are_too_full_for_the_heartbeats_evict_nobody(monkeypatch):
+    story, post = Story(workers=4), World._post
+
+    def behind_a_queue(world, end, item):
+        if {end.node, end.other.node} <= set(story.cluster.workers):
+            end.due = max(end.due, world.now + 2.5)
+        post(world, end, item)
+
+    monkeypatch.setattr(World, "_post", behind_a_queue)
+    assert not story.world.run(10, lambda: story.scheduler.membership.evictions)

@@ -15,18 +15,22 @@ class Reconnection:
     def __init__(self, machine: Machine) -> None:
         self.links: set[Link] = set()
         """The probes that are under way. An old one stays beside the next, in case the path is slow."""
-        self.has_healed = False
         self._machine = machine
         self._address = ""
         """The serving worker that is being probed, if one is."""
         self._suspects: list[str] = []
         """The members that this worker had lost touch with when it last served."""
         self._dialled_at = 0
-        self._was_cut = False
+        self._was_cut = self._is_answered = False
 
     @property
     def is_cut_off(self) -> bool:
-        return self._was_cut and not self.has_healed
+        return self._was_cut and not self._is_answered
+
+    @property
+    def has_healed(self) -> bool:
+        """It takes an answer in this epoch, since the scheduler is told only once in each."""
+        return self._was_cut and not self._address
 
     def seal(self, suspects: list[str]) -> None:
         self._suspects = self._suspects or suspects
@@ -38,17 +42,17 @@ class Reconnection:
         others = lost or [each for each in members if each.machine != machine] or members
         self._address = "" if view.serving else others[view.me % len(others)].address
         if view.serving:
-            self._was_cut, self.has_healed, self._suspects = False, False, []
+            self._was_cut, self._is_answered, self._suspects = False, False, []
         self._probe()
 
     def watch(self) -> None:
         if self._address and self._machine.ticks - self._dialled_at >= TIMEOUTS.report:
-            self._was_cut, self.has_healed = True, False
+            self._was_cut, self._is_answered = True, False
             self._probe()
 
     def answered(self) -> None:
         self._hang_up()
-        self.has_healed, self._address = self._was_cut, ""
+        self._is_answered, self._address = True, ""
 
     def _probe(self) -> None:
         if self._address:
