@@ -24,6 +24,7 @@ ELEMENTWISE = {"astype", "labelled", "lag", "clip", "where", "nan_to_num", "roun
 """The calls that need just the same elements of their inputs as are needed of them. Most ufuncs do too."""
 GATHERING = {"alert", "apply"}
 """The calls that need every element of their inputs for any part of their result."""
+LOOKING_BACK = {"lag", "window", "derivative"}
 READ_WHOLE = {
     "__array_ufunc__",
     "map_blocks",
@@ -65,8 +66,12 @@ class Definition:
     """Whether any part of it needs all of `reach`."""
     fed_by: str = ""
     """The exact digest of the virtual arrays that its call was given."""
-    order: Mapping[int, tuple[str, str]] = field(default_factory=dict)
-    """As `states`, but with those that a `version=` hides, and with just their `exact` and `fed_by`."""
+    order: Mapping[int, tuple[str, ...]] = field(default_factory=dict)
+    """As `states`, with those that a `version=` hides: their `exact`, `fed_by` and a digest of the rest."""
+    wiring: str = ""
+    """A digest of where it uses which of several scans that are alike."""
+    pasts: frozenset[str] = frozenset()
+    """Digests that decide what it needs of lags: of its operands without state, and of its own lags."""
 
 
 class _Arguments(Digests):
@@ -99,6 +104,8 @@ class Definitions:
         """By `id`: each result, which is kept alive so that no other takes its id, and its definition."""
         self._alike = Counter[str]()
         """How many calls with a `version=` there have been that differ only in what feeds them."""
+        self._twins = Counter[str]()
+        """How many calls with state there have been, by their exact digest."""
         unknown = digest("unknown", submission)
         doubt = "it makes an array by other means than Tailrace's public functions"
         self._unknown = Definition(unknown, unknown, doubt, {-1: Definition(unknown, unknown, doubt)})
@@ -128,17 +135,21 @@ class Definitions:
     def add_source(self, x: VirtualArray, layout: Layout) -> None:
         facts = layout.name, layout.shape, x.dtype, layout.static, layout.every, layout.labels
         own = Digests({}).of(facts)
-        self._made[id(x)] = x, Definition(own, own)
+        self._made[id(x)] = x, Definition(own, own, pasts=frozenset([own]))
 
     def __call__(self, name: str, arguments: BoundArguments, call: Callable[[], Any]) -> Any:
         given = _given(name, arguments)
         version = given.pop("version", None) if name in WITH_STATE else None
         made = self._define(name, given, version)
-        states, order = dict(made.states), dict(made.order)
+        states, order, wiring = dict(made.states), dict(made.order), made.wiring
         if name in WITH_STATE:
             own = {key: value for key, value in given.items() if key not in WITH_STATE[name]}
             states[len(self._made)] = made if len(own) == len(given) else self._define(name, own, version)
-            order[len(self._made)] = states[len(self._made)].exact, made.fed_by
+            exact = states[len(self._made)].exact
+            unfed = _Arguments(self._texts, self._as_before, lambda _: Definition("", ""), is_exact=True)
+            order[len(self._made)] = exact, made.fed_by, self._digest(unfed, name, own)
+            self._twins[exact] += 1
+            wiring = digest(wiring, self._twins[exact])
         result = call()
         for number, x in enumerate(result if isinstance(result, tuple | list) else [result]):
             if isinstance(x, VirtualArray | Reaction):
@@ -150,6 +161,8 @@ class Definitions:
                     declared=digest(made.declared, number),
                     states=states,
                     order=order,
+                    wiring=wiring,
+                    pasts=made.pasts if states else frozenset([exact]),
                     is_versioned=False,
                     reach=made.reach or frozenset([places] if states else []),
                     places=places,
@@ -166,6 +179,8 @@ class Definitions:
         stateful = [each for each in exact.inputs if each.states]
         fed_by = digest(*(each.exact for each in exact.inputs))
         order = {number: call for each in exact.inputs for number, call in each.order.items()}
+        wiring = digest(*(each.wiring for each in exact.inputs))
+        pasts = frozenset([exact_digest] * (name in LOOKING_BACK)).union(*(x.pasts for x in exact.inputs))
         if version is not None:
             return Definition(
                 exact_digest,
@@ -175,6 +190,8 @@ class Definitions:
                 places=self._places_of_state(name, given),
                 fed_by=fed_by,
                 order=order,
+                wiring=wiring,
+                pasts=pasts,
             )
         if any(each.exact != each.declared for each in exact.inputs):
             declared = _Arguments(self._texts, self._as_before, self._at_call, is_exact=False)
@@ -199,6 +216,8 @@ class Definitions:
             is_gathered=is_gathered,
             fed_by=fed_by,
             order=order,
+            wiring=wiring,
+            pasts=pasts,
         )
 
     def _places_of_state(self, name: str, given: Mapping[Any, Any]) -> str:

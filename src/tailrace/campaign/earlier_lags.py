@@ -42,7 +42,10 @@ def matches(old: StateMap, new: StateMap, is_unchanged: bool) -> list[Match] | N
         targets = [slot for slot in new.history if slot.role != NO_ROLE]
         name = partial(_role, _outlines(old) & _outlines(new))
     # Such an analysis needs no element that the old state lacks, though it may compute whole chunks.
-    may_pad = is_unchanged and (new.sheds_blanks or not old.is_complete)
+    # Blanks that may be saved need the mark that a partial state gets when it is cut into other chunks.
+    may_pad = is_unchanged and (new.sheds_blanks or old.coverage not in ("", new.coverage))
+    # A lag that an edit has added may hold fewer steps than the scans' own, unless one step fills it.
+    are_all_full = not has_roles or (is_unchanged and new.sheds_blanks)
     by_name = {
         (name(slot), _precision(slot), slot.length): slot
         for slot in old.history
@@ -50,7 +53,7 @@ def matches(old: StateMap, new: StateMap, is_unchanged: bool) -> list[Match] | N
     }
     found = []
     for target, near in overlaps.overlapping(old.history, targets, name):
-        sources = [slot for slot in near if slot.feeds] if target.feeds and has_roles else near
+        sources = [slot for slot in near if slot.feeds] if target.feeds and not are_all_full else near
         if may_pad and not near and (alike := by_name.get((name(target), _precision(target), target.length))):
             sources = [alike]  # It shares no element, and tells only which steps there were.
         if match := _match(target, sources, near if may_pad else None):

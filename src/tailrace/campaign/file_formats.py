@@ -58,7 +58,7 @@ class _Identity(Struct):
     reach: str = ""
     blocks: str = ""
     is_by_block: bool = False
-    order: tuple[tuple[str, str], ...] = ()
+    order: tuple[tuple[str, ...], ...] = ()
 
 
 class _State(Struct):

@@ -14,7 +14,7 @@ from msgspec.structs import replace
 
 from tailrace import storage
 from tailrace.campaign import files, stored_values
-from tailrace.campaign.rechunk import Rechunk, check_overlap
+from tailrace.campaign.rechunk import Rechunk, check_elements, check_overlap
 from tailrace.campaign.recipes import compile_recipe, with_present_digests
 from tailrace.executor import failures, packing
 from tailrace.protocol.control.jobs import OBJECT, JobSpec, StateMap
@@ -122,8 +122,10 @@ def _resume(order: e.Resume) -> _Work:
     old = parts.map if parts else (yield from _state_map(origin.job, origin.pipeline))
     new = yield from _state_map(order.job, order.pipeline)
     is_unchanged = new.signature is not None and new.signature.whole == origin.signature.whole
-    if not is_unchanged or (parts and parts.is_format_1):
+    if parts and parts.is_format_1:
         check_overlap(old, new)
+    else:
+        check_elements(old, new, origin.signature)
     rechunk = Rechunk(old, new, order.partitions, order.with_history, is_unchanged)
     _classes_of(new)
     for partition, numbers in rechunk.needs.items():

@@ -10,7 +10,8 @@ from msgspec.structs import replace
 from tailrace.campaign import earlier_lags, overlaps, stored_values
 from tailrace.campaign.earlier_lags import Match, SingleSteps
 from tailrace.executor.program import REMARK
-from tailrace.protocol.control.jobs import COORDINATOR, StateMap, StateSlot
+from tailrace.protocol.control.jobs import COORDINATOR, StateMap, StateSlot, in_double
+from tailrace.protocol.state.snapshots import TWINS, Signature
 
 WITHOUT_LAGS = (
     "leaves out this step and the others of this warm-up, since its earlier state lacks the lags or windows "
@@ -86,10 +87,21 @@ class Rechunk:
             yield partition, stored_values.to_carried(stored, self._new)
 
 
+def check_elements(old: StateMap, new: StateMap, saved: Signature) -> None:
+    """Raises a LookupError if the old state, which has the signature `saved`, lacks what is needed now."""
+    now = new.signature
+    may_be_swapped = now and now.reach.startswith(TWINS) and now.reach != saved.reach
+    if not now or now.whole != saved.whole or may_be_swapped:
+        check_overlap(old, new)
+
+
 def check_overlap(old: StateMap, new: StateMap) -> None:
     """For a state that may have served an analysis which needed other elements of it."""
-    for target, sources in overlaps.overlapping(old.slots, new.slots):
-        if target.array in old.arrays and all(target.shape) and not sources:
+    ordered = _in_order_of(new, old)
+    for target, sources in overlaps.overlapping(ordered.slots, new.slots):
+        # The scheduler compares chunks by their arrays' numbers, which says nothing if those have changed.
+        is_held = sources if ordered is old else overlaps.covers(sources, target)
+        if target.array in old.arrays and all(target.shape) and not is_held:
             raise LookupError("only a part of it was kept, and other parts are needed now")
 
 
@@ -99,9 +111,12 @@ def _in_order_of(new: StateMap, old: StateMap) -> StateMap:
     names = {name: by_key[key] for name, key in old.keys.items() if key in by_key}
     # Under a version= a key may be renamed, and then that scan's arrays go by their order.
     renamed = {name.partition(".")[0] for name in old.keys.keys() - names.keys()}
-    names = {name: now for name, now in names.items() if name.partition(".")[0] not in renamed}
-    if len(by_key) < len(new.keys) or all(name == now for name, now in names.items()):
+    moved = {name: now for name, now in names.items() if name != now}
+    if len(by_key) < len(new.keys) or not moved:
         return old
+    for name, now in moved.items():
+        if name.partition(".")[0] in renamed or in_double(old.arrays[name]) != in_double(new.arrays[now]):
+            raise LookupError("its items have changed places, and some were also renamed or reshaped")
     return replace(
         old,
         arrays={names.get(name, name): kind for name, kind in old.arrays.items()},

@@ -22,7 +22,7 @@ from tailrace.graph.ir.expressions import Expression
 from tailrace.graph.ir.fields import Source
 from tailrace.graph.ir.tasks import Graph
 from tailrace.protocol.arrays.declaration import check_name
-from tailrace.protocol.control.jobs import FOREVER, AnalysisSpec, JobSpec
+from tailrace.protocol.control.jobs import FOREVER, AnalysisSpec, JobSpec, StateMap
 from tailrace.protocol.state.public_calls import observed_by
 from tailrace.protocol.state.snapshots import KEPT_CHECKPOINTS, TWINS, Signature, Snapshot
 from tailrace.protocol.state_machine import Payload
@@ -217,11 +217,12 @@ def _can_be_sent(kind: type) -> bool:
     return False
 
 
-def _reach_of(whole: Definition) -> str:
+def _reach_of(whole: Definition, states: StateMap) -> str:
     """Two scans that are alike have states by the order of their calls, which no digest of theirs shows."""
-    if len({exact for exact, _ in whole.order.values()}) == len(whole.order):
-        return digest(*sorted(whole.reach))
-    return TWINS + digest(whole.exact, [sorted(whole.order).index(number) for number in whole.order])
+    if len({call[0] for call in whole.order.values()}) < len(whole.order):
+        return TWINS + digest(whole.exact, whole.wiring)
+    may_save_blank_lags = states.lags_feed_scans and not states.sheds_blanks
+    return digest(*sorted(whole.reach | whole.pasts if may_save_blank_lags else whole.reach))
 
 
 def _signature(written: Analysis, analysis: AnalysisSpec, whole: Definition) -> Signature:
@@ -247,7 +248,7 @@ def _signature(written: Analysis, analysis: AnalysisSpec, whole: Definition) -> 
         inputs=digest(*sorted({line for each in own for line in each.inputs})),
         packages=tuple(sorted({package for each in own for package in each.packages})),
         blocks=ANY_BLOCKS if all(each.is_versioned for each in own) else "",
-        reach=_reach_of(whole),
+        reach=_reach_of(whole, states),
         order=tuple(
             call for _, call in sorted(whole.order.items()) if any(each.is_versioned for each in own)
         ),

@@ -165,7 +165,9 @@ def trace_scan(f: Callable[[Any, Any], Any], initial: Any, value: Any) -> Any:
 def _keys(state: Any, path: str = "") -> Iterator[str]:
     if (items := nested.children(state)) is None:
         yield path
-    for key, item in (items or {}).items():
+        return
+    keys = getattr(state, "_fields", items) if isinstance(state, tuple) else items
+    for key, item in zip(keys, items.values(), strict=True):
         yield from _keys(item, f"{path}[{key!r}]")
 
 

@@ -42,8 +42,8 @@ class Signature(Struct, frozen=True):
     """A digest of the decomposition. Format 2 lacks it."""
     is_by_block: bool = False
     """Whether its state has values for each block. That is found out only if the blocks have changed."""
-    order: tuple[tuple[str, str], ...] = ()
-    """For each scan that has a `version=`: digests of its call and of its input. Format 2 lacks it."""
+    order: tuple[tuple[str, ...], ...] = ()
+    """For each scan that has a `version=`: digests of its call, its input and the rest. Format 2 lacks it."""
 
 
 REVISED = "revised because "

@@ -204,8 +204,8 @@ def _completed(state: Snapshot, later: Signature | None) -> Snapshot:
     return replace(state, signature=signature)
 
 
-def _have_changed_places(old: Sequence[tuple[str, str]], new: Sequence[tuple[str, str]]) -> bool:
-    """Whether some scan's call or input has left its place in `Signature.order` for another."""
+def _have_changed_places(old: Sequence[tuple[str, ...]], new: Sequence[tuple[str, ...]]) -> bool:
+    """Whether some scan's call, input or function has left its place in `Signature.order` for another."""
     for before, now in zip(zip(*old, strict=True), zip(*new, strict=True), strict=False):
         changed = [(was, each) for was, each in zip(before, now, strict=False) if was != each]
         if {was for was, _ in changed} & {each for _, each in changed}:
