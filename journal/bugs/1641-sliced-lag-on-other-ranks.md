@@ -14,7 +14,7 @@ Only the lag's chunks under the slice are carried, and they did not cover the la
 
 The lag of an unchanged analysis is padded with zeros, by the rule of [1651](1651-halo-of-a-partial-state.md). That needs every old chunk that touches the new one, or a result beside the scan would read a zero. The tester's four analyses go on.
 
-That holds for an analysis that looks back by one step ([1778](1778-padded-lag-is-saved.md)), and whose other results need no other part of the new chunk. Otherwise steps are still left out, and the `reason` says so.
+That holds for an analysis that looks back by one step ([1778](1778-padded-lag-is-saved.md)), even if it is sliced elsewhere too ([1783](1783-lag-sliced-beside-its-scan.md)). Otherwise steps are still left out, and the `reason` says so.
 
 What also remains is a lag that passes through the analyst's own function of whole blocks before the slice. That step is still left out, and the `reason` says so.
 Nothing tells `lambda b: b**3` from `lambda b: b - b.mean()`. The second needs all of the new block at the step before the restart, which no worker ever had, and zeros would put a wrong value into the state.

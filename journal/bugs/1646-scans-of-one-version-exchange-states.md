@@ -17,7 +17,7 @@ The signature also has digests of each such call and of its input. If one of the
 That includes the scans without a version behind one that has it. Two lags of one shape and type that feed a scan are known by a rough digest of how they are computed, and each keeps its own past.
 Two that differ only inside a function of `map` or `apply` still go by their order.
 
-States of 0.5.0 lack those digests. Nor can it be seen if the functions and the inputs of both scans change in the same edit.
+States of 0.5.0 lack those digests. Nor can it be seen if the same edit changes all that tells the two apart ([1779](1779-functions-swapped-with-an-edited-input.md)).
 
 ## Test
 

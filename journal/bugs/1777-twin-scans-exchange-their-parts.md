@@ -12,7 +12,7 @@ The two calls have one digest, so the analysis counted as unchanged. But states 
 
 ## Fix
 
-The reach of such an analysis has the order in which it uses its scans, and must be equal for a partial state to serve. A state of 0.5.0 lacks that.
+The reach of such an analysis has the order in which it uses its scans, and must be equal for a partial state to serve. A state of 0.5.0 lacks that. [1801](1801-twin-scans-swapped-in-one-use.md) has the rest.
 
 ## Test
 

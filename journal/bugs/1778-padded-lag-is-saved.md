@@ -12,7 +12,7 @@ Nothing marks a padded lag if the scan's own state is complete.
 
 ## Fix
 
-Beside a complete state, lags are padded only if the analysis looks back by one step. The blanks are then gone before any state is saved.
+Beside a complete state, lags are padded only if the analysis looks back by one step. The blanks are then gone before any state is saved. [1802](1802-padded-lag-beside-a-partial-state.md) is the same beside a partial one.
 
 ## Test
 

@@ -1,0 +1,29 @@
+# 1802: An edit reads the blanks of a lag beside a partial state
+
+State: fixed. Harm: wrong. Found by the developer of partial states, who read the fix of [1778](1778-padded-lag-is-saved.md).
+
+## How it showed
+
+`total(d)[:, 1]`, where `d` has a lag of 7 steps, went from 6 ranks to 2 and was saved five steps later. An edit added `d[:, 9]`, which gave 3.63 for 0.108 on two steps, as `ok`.
+
+## Cause
+
+Beside a partial state, a lag of any length is padded. That state is marked, and then serves only the same reach. But the reach told only what is needed of the scans, and `d[:, 9]` needs nothing of them.
+There was also no mark if the state's own chunks stayed the same.
+
+## Fix
+
+If lags feed a scan and may keep blanks for over a step, the reach also has the operands without state, and the later lags and windows. Such lags are padded only where the state gets the mark.
+The case no longer gives a value from blanks, and a threshold can still be changed.
+
+## Test
+
+`test_an_edit_reads_no_new_part_of_a_long_lag_that_was_padded` and `test_a_long_lag_is_not_padded_beside_a_partial_state_whose_chunks_stay_the_same` in `tests/unit/campaign/test_blanks_after_an_edit.py`.
+
+## Cost
+
+More edits start such a state afresh once it has been on other ranks, as in [1647](1647-padded-state-reset-by-an-edit.md).
+
+## What did not work
+
+Never padding a long lag was rejected on paper. An unchanged `time_average(derivative(u, order=2))[:, 1]` would lose steps at a restart on larger blocks.
