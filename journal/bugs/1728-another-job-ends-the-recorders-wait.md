@@ -16,7 +16,7 @@ None. It would have to be the scheduler's, which would merge two clusters' jobs.
 
 ## Test
 
-None. The tester's script shows it.
+`test_another_job_does_not_end_the_recorders_wait_for_its_workers` in `tests/cluster/campaign/test_absent_recorder.py` is expected to fail.
 
 ## Cost
 

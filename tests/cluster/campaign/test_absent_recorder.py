@@ -1,5 +1,6 @@
 """A recorder and its job that are apart for a while."""
 
+import time
 from contextlib import contextmanager
 
 import pytest
@@ -75,3 +76,18 @@ def test_a_recorder_waits_for_workers_that_a_new_scheduler_does_not_know_of(clus
         simulate(cluster.address, range(2))
         assert command.wait() == 0
     assert list(tailrace.open_results(tmp_path / "kept")["sum"].value) == [0, 1]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1728")
+def test_another_job_does_not_end_the_recorders_wait_for_its_workers(cluster, tmp_path):
+    with recorder(cluster, tmp_path) as command:
+        with paused([each.pids[0] for each in cluster.workers]):
+            cluster.restart_scheduler()
+            cluster.add_worker()
+            command.line("The cluster lacks job")
+            run("submit", cluster.address, tmp_path / "edge.py", "--name", "other")
+            time.sleep(3)
+            assert command.process.poll() is None
+        eventually(lambda: run("status", cluster.address)[1].count("edge"))
+        simulate(cluster.address, range(2))
+        assert command.wait() == 0
