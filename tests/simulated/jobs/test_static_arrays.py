@@ -30,3 +30,19 @@ def test_its_wait_costs_an_alert_no_step(monkeypatch, priority):
         story.world.hung.clear()
         assert story.world.run(5, lambda: "ok" in statuses(newcomer))
         assert statuses(alert) == {"ok"}
+
+
+@pytest.mark.xfail(strict=True, reason="bug 1744")
+def test_an_equal_job_that_needs_elements_costs_an_alert_no_step_either(monkeypatch):
+    monkeypatch.setattr(memory_plan, "LIGHT_STATE_BYTES", 1000)
+    with users.rows_by_rank(STEP_BYTES // SIZE // 8), users.in_floats(), data_room(2.5 * STEP_BYTES):
+        story = Story(buffer_bytes=STEP_BYTES)
+        story.world.hung.add(100)
+        story.world.run(2)
+        alert = story.submit(200, "peak", priority=1)
+        layouts = users.declaration.assemble(users.declarations(SIZE))
+        x, mesh = (users.source("", layouts[name]) for name in ("x", "mesh"))
+        spec = users.compile_job("", {"first": x[:, 0] + 0 * mesh.sum()}, None)
+        story.world.start("newcomer", users.Submitter(story.world, 300, spec, 1))
+        story.world.run(10)
+        assert statuses(alert) == {"ok"}
