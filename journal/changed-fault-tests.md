@@ -63,3 +63,12 @@ That is stricter, as a lost step no longer counts as a find. The seeds themselve
 
 Another model checked those changes in turn, with the frozen objects in the short tests, and found them as strict. `Excuses.awake` frees a skip only if its step was decided while the blamed analysis was awake, which is what promise 6 says.
 The traffic test chooses its stretch by the ranks' pace alone, and never by the traffic. It also checked the story that now shows the planted bug of partial states. That demands a wrong `ok`, where the seeds were content with a lost step.
+
+A further model checked the tests that changed with the last fixes of the campaigns.
+
+| Change | Verdict |
+|---|---|
+| `test_rates.py` lost the expected failure of [874](bugs/874-derivative-after-a-stray-time.md), in which an executor got the leased step alone. | The old test was wrong: without being told, no executor can tell that step from a run's first. But its replacement checked only what the store tells, and no longer the result. `test_stray_times.py` now demands the result again, after every worker has been replaced. With a wrong time in the watermark, that story gives a wrong `ok`. |
+| `test_pipeline.py`: `test_a_new_executor_is_told_the_times_from_before_its_lease` became `test_a_new_executor_is_told_the_time_before_a_stray_one`. | As strict about the promise. It demands only the earlier times that can fail a slope, but exactly those, and of a worker that has never seen them. Another test still demands the leased steps' times. |
+| `test_slurm.py` kills the scheduler too, between the recorder and the script. | Stricter: every old kill, wait and assertion is still there. It passed in 103 s on two cores of an overloaded machine, and once reached pytest's 300 s on one. It now has 900 s in all, and each of its waits still has 60 s. |
+| `test_slurm.py`: the test of a forgotten link has a form with `sacct`, which must pass. | Stricter. The form without it is the old test, and is still expected to fail. The other uses a stand-in, so no test meets a real accounting database. |

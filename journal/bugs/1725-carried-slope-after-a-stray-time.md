@@ -18,7 +18,7 @@ A carried lag gets the time before its interval from the executor's own list of 
 
 ## Test
 
-`test_nor_is_a_carried_slope_taken_against_a_stray_time_that_fell_on_a_warmup` in `tests/unit/graph/test_rates.py`. What remains has no test.
+`test_nor_is_a_carried_slope_taken_against_a_stray_time_that_fell_on_a_warmup` in `tests/unit/graph/test_rates.py`. What remains is an expected failure in `tests/simulated/jobs/test_stray_times.py`, for a restart.
 
 ## Cost
 

@@ -16,7 +16,7 @@ None yet. Run the command without `--replace` first, which is exact.
 
 ## Test
 
-None. The tester's script shows it.
+`test_a_replacement_counts_the_steps_that_waited_for_the_recorder` in `tests/simulated/jobs/test_recorders.py` is expected to fail.
 
 ## Cost
 

@@ -35,6 +35,7 @@ A capture that is displaced while it still lacks later steps cannot be waited fo
 `tests/cluster/campaign/test_absent_recorder.py` kills the recorder, with and without the coordinator. `tests/simulated/jobs/test_recorders.py` has the skips and the suspension, and `test_results_stay_until_they_are_recorded_and_the_largest_wait_first` in `tests/unit/worker/test_results.py` the room.
 In `tests/cluster/campaign/test_batch_jobs.py` are `test_no_capture_is_dropped_while_the_recorder_is_away` and, for the message, `test_a_backup_leaves_out_a_lost_folder_and_does_not_take_the_directorys_place`.
 `test_a_value_that_changes_its_shape_type_or_coordinates_gets_another_variable` in `tests/unit/campaign/test_recording.py` has the shapes.
+Of what remains, `test_a_job_whose_results_are_not_recorded_outlasts_any_number_of_runs` in `test_recorders.py` is expected to fail.
 
 The tester's case `b` demands that all 60 steps be accepted as well as recorded. That is 240 MB of results with nobody to write them, so it now stops at its check of the receipts.
 

@@ -156,6 +156,7 @@ def test_of_two_jobs_that_start_together_one_carries_the_campaign_on(slurm, fold
     assert sorted(slurm.jobs().values()) == ["FAILED", "PENDING", "RUNNING"]
 
 
+@pytest.mark.timeout(900)  # It starts many processes, which takes minutes on a busy core.
 def test_a_chain_goes_on_after_its_recorder_its_scheduler_and_then_its_script_have_been_killed(slurm, folder):
     first = start_chain(slurm, folder)
     wait_for_recorded_steps(folder)

@@ -5,7 +5,8 @@ import pytest
 from tailrace.protocol.control import memory
 from tailrace.protocol.control.jobs import FOREVER
 from tailrace.protocol.wire.campaign_messages import Follow, Recorded
-from tests.simulated.campaign import Campaign, HeadReader, Run
+from tailrace.scheduler.jobs import registry
+from tests.simulated.campaign import Campaign, Edition, HeadReader, Run, expected
 from tests.simulated.users import Operator
 
 
@@ -29,23 +30,30 @@ def confirm(campaign, pipelines):
         tell(campaign, Recorder(campaign.world, member.address, request))
 
 
-@pytest.mark.parametrize("ending", ["returns", "is stopped"])
-def test_an_analysis_waits_for_its_recorder_and_then_costs_the_others_no_step(monkeypatch, ending):
+def await_suspension(monkeypatch, seed=0):
+    """Runs a campaign until its analysis "chunked", which alone is not recorded, is suspended."""
     divide = memory.divide
     monkeypatch.setattr(memory, "divide", lambda limit: divide(limit)._replace(result_bytes=50_000))
-    campaign = Campaign(0)
+    campaign = Campaign(seed)
     world, campaign.world.task_s = campaign.world, 0.001
-    campaign.propose()
+    campaign.propose(Edition())
     run = Run(world, "first", 0, 0.2)
     assert world.run(20, run.is_admitted)
     (job,) = campaign.placement.jobs
-    waiting, other = job.by_name()["chunked"], job.by_name()["total"]
     tell(campaign, Operator(world, Follow(job.campaign, [job.campaign])))
-    confirm(campaign, [each for each in job.pipelines if each.id != waiting.id])
+    confirm(campaign, [each for each in job.pipelines if each.name != "chunked"])
     admission = campaign.cluster.scheduler.machine.registry.admission
     run.put()
     assert world.run(120, lambda: "waits for its recorder" in admission.run_state.bottleneck)
     assert world.run(60, lambda: admission.run_state.bottleneck.startswith("suspended: its results wait"))
+    return campaign, run, job
+
+
+@pytest.mark.parametrize("ending", ["returns", "is stopped"])
+def test_an_analysis_waits_for_its_recorder_and_then_costs_the_others_no_step(monkeypatch, ending):
+    campaign, run, job = await_suspension(monkeypatch)
+    world, admission = campaign.world, campaign.cluster.scheduler.machine.registry.admission
+    waiting, other = job.by_name()["chunked"], job.by_name()["total"]
     world.run(5)
     cursors = admission.run_state.cursors
     assert cursors[other.id].watermark.state_version >= run.position - 2
@@ -58,3 +66,42 @@ def test_an_analysis_waits_for_its_recorder_and_then_costs_the_others_no_step(mo
         tell(campaign, Operator(world, Follow(job.campaign, [])))
     resumed = run.position
     assert world.run(30, lambda: admission.run_state.cursors[waiting.id].watermark.state_version > resumed)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1726")
+def test_a_replacement_counts_the_steps_that_waited_for_the_recorder(monkeypatch):
+    campaign, run, old = await_suspension(monkeypatch)
+    world, admission = campaign.world, campaign.cluster.scheduler.machine.registry.admission
+    cursor = admission.run_state.cursors[old.by_name()["chunked"].id]
+    accepted = [*range(cursor.watermark.step), *cursor.uncommitted()]
+    campaign.propose(Edition())
+    world.run(3)
+    new = campaign.placement.jobs[-1]
+    reader = world.start("reader", HeadReader(world, new.by_name()["chunked"].id, "chunked")).machine
+    world.run(1)
+    confirm(campaign, [*old.pipelines, *new.pipelines])
+    world.run(5)
+    run.end(killed=False)
+    assert world.run(20, lambda: reader.done)
+    used = [got for got in reader.reading.results if got.status == "ok"]
+    weights = [run.weights[step] for step in (*accepted, *(got.step for got in used))]
+    assert used[-1].value == expected("chunked", weights, Edition())
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 326")
+def test_a_job_whose_results_are_not_recorded_outlasts_any_number_of_runs(monkeypatch):
+    monkeypatch.setattr(registry, "RETAINED_JOBS", 2)
+    campaign = Campaign(0)
+    world, campaign.world.task_s, jobs = campaign.world, 0.001, set()
+    campaign.propose(Edition())
+    (recipe,) = campaign.editions
+    tell(campaign, Operator(world, Follow(recipe, [recipe])))
+    for number in range(4):
+        run = Run(world, f"run{number}", 4 * number, 0.2)
+        world.run(20, run.is_admitted)
+        jobs.add(campaign.placement.jobs[-1].id)
+        run.stop = run.position + 4
+        run.put()
+        world.run(2)
+        run.end(killed=False)
+    assert {job.id for job in campaign.placement.jobs} == jobs
