@@ -34,6 +34,15 @@ What remains is a write that no Python text shows: compiled code fills the work 
 The values cannot tell this from a setting. After `kernel(TABLE)` has filled a table of zeros, and after the analyst has filled it for `kernel(TABLE)` to read, the process is the same but for the machine code of `kernel`.
 In the second case the state must start afresh, or it would mix two definitions.
 
+The three testers' 170 cases of a helper and a script, on real clusters against the analyst's own process:
+
+| | Right | Failed or refused | Wrong as `ok` |
+|---|---|---|---|
+| Before the fixes of 1452 to 1454 | 128 | 19 | 23 |
+| With them, and those of 1773 to 1789 | 165 | 3 | 2 |
+
+All five that remain did the same before. The two wrong ones take a value from the analyst's environment at import. Each of the third tester's three rounds found new bugs in these rules, so these cases are no proof.
+
 ## Test
 
 `test_a_trial_call_adds_nothing_to_a_job` and `test_a_recipe_takes_a_setting_along_without_the_timings_beside_it` in `tests/unit/graph/test_memos.py`.
@@ -41,7 +50,7 @@ In the second case the state must start afresh, or it would mix two definitions.
 
 ## Cost
 
-A helper with a work array is now imported in a second process, which it was spared if it had nothing else but constants. The code grew by some 850 lines.
+A helper with a work array is now imported in a second process, which it was spared if it had nothing else but constants. The code grew by some 900 lines.
 
 ## What did not work
 

@@ -17,6 +17,7 @@ If a function has stored something that cannot be pickled, a flag that it tests 
 ## Test
 
 The cases `flag_of_an_item` and `private_flag` in `tests/unit/graph/test_memos.py`.
+`test_a_flag_stays_behind_that_is_stored_under_a_computed_name` in `tests/unit/graph/test_ties.py` is expected to fail.
 
 ## Cost
 

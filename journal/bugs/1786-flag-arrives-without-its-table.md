@@ -12,7 +12,7 @@ The flag was sent as a setting, and the table stayed behind as a memo.
 
 ## Fix
 
-A flag that is set to True under a test of itself stays behind. And if any setting has a name that the functions store under, all memos go along with it, so the workers have what the analyst's process has.
+A flag that is set to True under a test of itself stays behind. And if any setting has a name that the functions store under, all memos go along with it, except [constant flags](1789-flag-goes-along-with-the-memos.md), so the workers have what the analyst's process has.
 
 ## Test
 

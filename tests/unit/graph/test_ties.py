@@ -75,3 +75,25 @@ def test_a_librarys_handle_stays_behind_that_was_stored_through_an_argument(modu
     )
     own.f()
     assert sent(own.f) == bytecode.dumps(own.f)
+
+
+def test_a_flag_stays_behind_though_a_setting_has_the_name_of_a_result(module):
+    own = module(
+        "READY, OPTIONS = False, dict(gain=5)\ndef f():\n    global READY\n"
+        "    out = dict(sets_up=not READY)\n"
+        "    READY, out['gain'] = True, OPTIONS['gain']\n    return out"
+    )
+    own.OPTIONS["gain"] = 2
+    own.f()
+    assert on_a_worker(sent(own.f))() == {"sets_up": True, "gain": 2}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1776")
+def test_a_flag_stays_behind_that_is_stored_under_a_computed_name(module):
+    own = module(
+        "import threading, types\nS = types.SimpleNamespace(n=0, lock=None)\ndef f():\n    if not S.n:\n"
+        "        for key, value in dict(n=1, lock=threading.Lock()).items(): setattr(S, key, value)\n"
+        "    return S.lock is not None"
+    )
+    own.f()
+    assert on_a_worker(sent(own.f))()

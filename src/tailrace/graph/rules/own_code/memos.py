@@ -36,10 +36,11 @@ _IMPLICIT = "__call__", "__getitem__", "__missing__", "__enter__", "__exit__"
 
 class Memos:
     def __init__(self, reach: Reach, are_sent: bool = False) -> None:
-        """With `are_sent`, nothing counts as a memo."""
+        """With `are_sent`, only flags count. A set-up that runs again does no harm."""
         self._functions = reach.functions if reach.variables else set()
         self._called = _called(self._functions, reach.bound)
-        writes = _writes_of(self._called, reach) if reach.variables and not are_sent else []
+        writes = _writes_of(self._called, reach) if reach.variables else []
+        writes = [each for each in writes if not are_sent or _is_named_flag(each)]
         self._arrays: dict[int, list[Write]] = defaultdict(list)
         """By the `id` of the array that owns the memory."""
         self._values: dict[tuple[int, str], list[Any]] = {}
@@ -218,6 +219,11 @@ def _step_of(node: ast.AST) -> str | None:
         case ast.Subscript(_, ast.Constant(str(key))):
             return f"[{key}"
     return None
+
+
+def _is_named_flag(write: Write) -> bool:
+    is_constant = all(type(each) is Constant for each in write.values)
+    return write.is_by_name and bool(write.step) and is_constant
 
 
 def _without_options(
