@@ -12,7 +12,7 @@ The reach had only the order in which the scans were first used, and that stayed
 
 ## Fix
 
-Scans that are alike are numbered, and the reach has a digest of which one each call uses. The case now starts afresh, and says why.
+Calls that are alike are numbered, and the reach has a digest of which one each later call uses. The case now starts afresh, and says why.
 
 A state of 0.5.0 has no reach. If it has such scans, it goes on only if each new chunk shares elements with what its own scan kept. That sees any swap on the same blocks, but may miss one that comes with larger blocks.
 
@@ -22,4 +22,8 @@ A state of 0.5.0 has no reach. If it has such scans, it goes on only if each new
 
 ## Cost
 
-The numbers count through the whole recipe. So once such a state has been on other ranks, it starts afresh if an earlier analysis gains or loses the same call.
+None that was measured.
+
+## What did not work
+
+The first fix numbered only scans, and through the whole recipe. An edit to another analysis could change those numbers, and lags had the same bug: [1804](1804-twin-lags-swapped-in-one-use.md).

@@ -68,10 +68,22 @@ class Definition:
     """The exact digest of the virtual arrays that its call was given."""
     order: Mapping[int, tuple[str, ...]] = field(default_factory=dict)
     """As `states`, with those that a `version=` hides: their `exact`, `fed_by` and a digest of the rest."""
-    wiring: str = ""
-    """A digest of where it uses which of several scans that are alike."""
+    uses: tuple["Definition", ...] = field(default=(), repr=False, compare=False)
+    """For a call, the virtual arrays that it was given, and for an array, the call that made it."""
     pasts: frozenset[str] = frozenset()
     """Digests that decide what it needs of lags: of its operands without state, and of its own lags."""
+
+    def wiring(self) -> str:
+        """A digest of where it uses which of several calls that are alike, which `exact` does not show."""
+        numbers: dict[int, int] = {}
+        alike, uses, stack = Counter[str](), [], [self]
+        while stack:
+            if id(each := stack.pop()) not in numbers:
+                numbers[id(each)] = alike[each.exact]
+                alike[each.exact] += 1
+                stack += each.uses
+            uses.append((each.exact, numbers[id(each)]))
+        return digest([use for use in uses if alike[use[0]] > 1])
 
 
 class _Arguments(Digests):
@@ -104,8 +116,6 @@ class Definitions:
         """By `id`: each result, which is kept alive so that no other takes its id, and its definition."""
         self._alike = Counter[str]()
         """How many calls with a `version=` there have been that differ only in what feeds them."""
-        self._twins = Counter[str]()
-        """How many calls with state there have been, by their exact digest."""
         unknown = digest("unknown", submission)
         doubt = "it makes an array by other means than Tailrace's public functions"
         self._unknown = Definition(unknown, unknown, doubt, {-1: Definition(unknown, unknown, doubt)})
@@ -141,15 +151,16 @@ class Definitions:
         given = _given(name, arguments)
         version = given.pop("version", None) if name in WITH_STATE else None
         made = self._define(name, given, version)
-        states, order, wiring = dict(made.states), dict(made.order), made.wiring
+        states, order = dict(made.states), dict(made.order)
         if name in WITH_STATE:
             own = {key: value for key, value in given.items() if key not in WITH_STATE[name]}
             states[len(self._made)] = made if len(own) == len(given) else self._define(name, own, version)
-            exact = states[len(self._made)].exact
             unfed = _Arguments(self._texts, self._as_before, lambda _: Definition("", ""), is_exact=True)
-            order[len(self._made)] = exact, made.fed_by, self._digest(unfed, name, own)
-            self._twins[exact] += 1
-            wiring = digest(wiring, self._twins[exact])
+            order[len(self._made)] = (
+                states[len(self._made)].exact,
+                made.fed_by,
+                self._digest(unfed, name, own),
+            )
         result = call()
         for number, x in enumerate(result if isinstance(result, tuple | list) else [result]):
             if isinstance(x, VirtualArray | Reaction):
@@ -161,7 +172,7 @@ class Definitions:
                     declared=digest(made.declared, number),
                     states=states,
                     order=order,
-                    wiring=wiring,
+                    uses=(made,),
                     pasts=made.pasts if states else frozenset([exact]),
                     is_versioned=False,
                     reach=made.reach or frozenset([places] if states else []),
@@ -179,7 +190,6 @@ class Definitions:
         stateful = [each for each in exact.inputs if each.states]
         fed_by = digest(*(each.exact for each in exact.inputs))
         order = {number: call for each in exact.inputs for number, call in each.order.items()}
-        wiring = digest(*(each.wiring for each in exact.inputs))
         pasts = frozenset([exact_digest] * (name in LOOKING_BACK)).union(*(x.pasts for x in exact.inputs))
         if version is not None:
             return Definition(
@@ -190,7 +200,7 @@ class Definitions:
                 places=self._places_of_state(name, given),
                 fed_by=fed_by,
                 order=order,
-                wiring=wiring,
+                uses=tuple(exact.inputs),
                 pasts=pasts,
             )
         if any(each.exact != each.declared for each in exact.inputs):
@@ -216,7 +226,7 @@ class Definitions:
             is_gathered=is_gathered,
             fed_by=fed_by,
             order=order,
-            wiring=wiring,
+            uses=tuple(exact.inputs),
             pasts=pasts,
         )
 

@@ -59,6 +59,7 @@ class _Identity(Struct):
     blocks: str = ""
     is_by_block: bool = False
     order: tuple[tuple[str, ...], ...] = ()
+    wiring: str = ""
 
 
 class _State(Struct):

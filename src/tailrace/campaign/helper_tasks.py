@@ -121,7 +121,7 @@ def _resume(order: e.Resume) -> _Work:
     parts = _patiently(partial(files.read_parts, folder)) if origin.folder and not origin.held else None
     old = parts.map if parts else (yield from _state_map(origin.job, origin.pipeline))
     new = yield from _state_map(order.job, order.pipeline)
-    is_unchanged = new.signature is not None and new.signature.whole == origin.signature.whole
+    is_unchanged = new.signature is not None and new.signature.is_unchanged_since(origin.signature)
     if parts and parts.is_format_1:
         check_overlap(old, new)
     else:

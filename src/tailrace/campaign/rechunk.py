@@ -91,7 +91,7 @@ def check_elements(old: StateMap, new: StateMap, saved: Signature) -> None:
     """Raises a LookupError if the old state, which has the signature `saved`, lacks what is needed now."""
     now = new.signature
     may_be_swapped = now and now.reach.startswith(TWINS) and now.reach != saved.reach
-    if not now or now.whole != saved.whole or may_be_swapped:
+    if not now or not now.is_unchanged_since(saved) or may_be_swapped:
         check_overlap(old, new)
 
 

@@ -220,9 +220,12 @@ def _can_be_sent(kind: type) -> bool:
 def _reach_of(whole: Definition, states: StateMap) -> str:
     """Two scans that are alike have states by the order of their calls, which no digest of theirs shows."""
     if len({call[0] for call in whole.order.values()}) < len(whole.order):
-        return TWINS + digest(whole.exact, whole.wiring)
+        ranks = [sorted(whole.order).index(number) for number in whole.order]
+        return TWINS + digest(whole.exact, whole.wiring(), ranks)
     may_save_blank_lags = states.lags_feed_scans and not states.sheds_blanks
-    return digest(*sorted(whole.reach | whole.pasts if may_save_blank_lags else whole.reach))
+    return digest(
+        *sorted({*whole.reach, *whole.pasts, whole.wiring()} if may_save_blank_lags else whole.reach)
+    )
 
 
 def _signature(written: Analysis, analysis: AnalysisSpec, whole: Definition) -> Signature:
@@ -249,6 +252,7 @@ def _signature(written: Analysis, analysis: AnalysisSpec, whole: Definition) -> 
         packages=tuple(sorted({package for each in own for package in each.packages})),
         blocks=ANY_BLOCKS if all(each.is_versioned for each in own) else "",
         reach=_reach_of(whole, states),
+        wiring=whole.wiring(),
         order=tuple(
             call for _, call in sorted(whole.order.items()) if any(each.is_versioned for each in own)
         ),

@@ -54,6 +54,19 @@ def test_twins_of_0_5_0_go_on_unless_they_lack_a_chunk():
         check_elements(old, spec(twins, 1).states, saved)
 
 
+def test_a_lag_is_not_padded_for_a_use_that_its_twin_had():
+    def analysis(x, edit):
+        a, b = (x.map(np.abs).lag(1) for _ in range(2))
+        return summed(a[:, 1] + b[:, 9] + (b if edit else a)[:, 30])
+
+    def goes_on(old, new):
+        is_unchanged = new.signature.is_unchanged_since(old.signature)
+        return earlier_lags.matches(old, new, is_unchanged) is not None
+
+    assert goes_on(spec(analysis, 0).states, spec(analysis, 0, (4, 1)).states)
+    assert not goes_on(spec(analysis, 0).states, spec(analysis, 1).states)
+
+
 def long_change(x):
     return (x - x.lag(7)).map(lambda step: step * 2)
 

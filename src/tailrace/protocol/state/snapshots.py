@@ -44,6 +44,11 @@ class Signature(Struct, frozen=True):
     """Whether its state has values for each block. That is found out only if the blocks have changed."""
     order: tuple[tuple[str, ...], ...] = ()
     """For each scan that has a `version=`: digests of its call, its input and the rest. Format 2 lacks it."""
+    wiring: str = ""
+    """A digest of where the analysis uses which of several calls that are alike. Format 2 lacks it."""
+
+    def is_unchanged_since(self, old: "Signature") -> bool:
+        return self.whole == old.whole and old.wiring in ("", self.wiring)
 
 
 REVISED = "revised because "

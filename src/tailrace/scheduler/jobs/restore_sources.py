@@ -239,7 +239,7 @@ def _change(old: Signature, new: Signature) -> str:
         return f"its state had the shape {old.shapes}, and now has {new.shapes}"
     # An analysis that needs the same elements reads nothing that a partial state lacks, however that is cut.
     # Format 1 does not say which analysis it served, so there `Rechunk` looks for what is lacking.
-    is_the_same = old.whole in ("", new.whole) and not old.reach.startswith(TWINS)
+    is_the_same = (not old.whole or new.is_unchanged_since(old)) and not old.reach.startswith(TWINS)
     needs_the_same = is_the_same or (old.reach and old.reach == new.reach)
     if old.coverage not in ("", new.coverage) and not needs_the_same:
         return "only a part of its state was kept, and it may now need other parts"
