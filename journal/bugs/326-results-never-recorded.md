@@ -48,7 +48,7 @@ Skips take the place of missed rows, and they reach every analysis of that prior
 | Alive, and slower than the simulation | 200 | 182, 72 | 37, 37 |
 | Killed, and back after the run | 60 | 60, 5 | 13, 13 |
 
-A suspended analysis' state leaves out the steps that it skips, where only its rows were missing before. If its recipe is replaced meanwhile, so it does the steps that wait. The recorder sends each coordinator a small message after each write, and twice a second.
+A suspended analysis' state leaves out the steps that it skips, where only its rows were missing before. The recorder sends each coordinator a small message after each write, and twice a second.
 A recipe with small captures reserves up to 32 MiB for each such analysis.
 
 ## What did not work

@@ -68,24 +68,50 @@ def test_an_analysis_waits_for_its_recorder_and_then_costs_the_others_no_step(mo
     assert world.run(30, lambda: admission.run_state.cursors[waiting.id].watermark.state_version > resumed)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1726")
-def test_a_replacement_counts_the_steps_that_waited_for_the_recorder(monkeypatch):
+@pytest.mark.parametrize("when", ["in the run", "twice", "between runs"])
+def test_a_replacement_counts_the_steps_that_waited_for_the_recorder(monkeypatch, when):
     campaign, run, old = await_suspension(monkeypatch)
-    world, admission = campaign.world, campaign.cluster.scheduler.machine.registry.admission
-    cursor = admission.run_state.cursors[old.by_name()["chunked"].id]
-    accepted = [*range(cursor.watermark.step), *cursor.uncommitted()]
-    campaign.propose(Edition())
-    world.run(3)
-    new = campaign.placement.jobs[-1]
-    reader = world.start("reader", HeadReader(world, new.by_name()["chunked"].id, "chunked")).machine
-    world.run(1)
-    confirm(campaign, [*old.pipelines, *new.pipelines])
+    world, jobs = campaign.world, campaign.cluster.scheduler.machine.registry
+    cursor = jobs.admission.run_state.cursors[old.by_name()["chunked"].id]
+    weights = [run.weights[step] for step in (*range(cursor.watermark.step), *cursor.uncommitted())]
+    readers = []
+    if when == "between runs":
+        run.end(killed=False)
+    for _ in range(2 if when == "twice" else 1):
+        campaign.propose(Edition())
+        if when == "between runs":
+            run = Run(world, "second", run.position, 0.2)
+            assert world.run(20, run.is_admitted)
+            run.put()
+        world.run(2)
+        (new,) = (job for job in campaign.placement.jobs if job.campaign == max(campaign.editions))
+        confirm(campaign, [each for each in new.pipelines if each.name != "chunked"])
+        reader = HeadReader(world, new.by_name()["chunked"].id, "chunked")
+        readers.append(world.start(f"reader{new.id}", reader).machine)
     world.run(5)
+    other = jobs.admission.run_state.cursors[new.by_name()["total"].id]
+    assert other.watermark.state_version >= run.position - 2
+    confirm(campaign, campaign.placement.pipelines().values())
+    world.run(3)
     run.end(killed=False)
-    assert world.run(20, lambda: reader.done)
-    used = [got for got in reader.reading.results if got.status == "ok"]
-    weights = [run.weights[step] for step in (*accepted, *(got.step for got in used))]
-    assert used[-1].value == expected("chunked", weights, Edition())
+    assert world.run(20, lambda: all(each.done for each in readers))
+    used = [got for each in readers for got in each.reading.results if got.status == "ok"]
+    weights += [run.weights[got.step] for got in used]
+    assert (used[-1].step, used[-1].value) == (run.position - 1, expected("chunked", weights, Edition()))
+
+
+def test_a_replacement_that_waits_for_the_recorder_does_not_hold_up_the_next_run(monkeypatch):
+    campaign, run, _ = await_suspension(monkeypatch)
+    world, admission = campaign.world, campaign.cluster.scheduler.machine.registry.admission
+    campaign.propose(Edition())
+    assert world.run(20, lambda: len(campaign.placement.fed()) == 2)
+    (new,) = (job for job in campaign.placement.jobs if job.campaign == max(campaign.editions))
+    confirm(campaign, [each for each in new.pipelines if each.name != "chunked"])
+    waiting = new.by_name()["chunked"].id
+    assert world.run(20, lambda: (own := admission.run_state.cursors.get(waiting)) and own.first < run.position)
+    run.end(killed=False)
+    assert not admission.run_state.cursors[waiting].suspended
+    assert world.run(20, Run(world, "second", run.position, 0.2).is_admitted)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 326")

@@ -61,7 +61,7 @@ class Cursor(Struct, frozen=True, array_like=True):
     single: list[int] = []
     """Once its ranks are leaving: the leased steps that the workers have no room to hold twice for now."""
     is_held_up: bool = False
-    """Its next result waits until a recorder has written earlier ones."""
+    """Its next result waits until a recorder has written earlier ones. Only a commit or a hang ends that."""
 
     def uncommitted(self, watermark: Watermark | None = None) -> list[int]:
         """The leased steps from the cursor's watermark on, or from a newer `watermark`."""

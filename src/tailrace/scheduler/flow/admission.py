@@ -150,7 +150,14 @@ class Admission:
         """The pipelines that are stuck or still suspended, and those that wait for such a one's state."""
         hung = {pipeline for pipeline, cursor in self.run_state.cursors.items() if cursor.suspended}
         hung.update(self.progress.pipelines.stuck if self.progress else (), self._late)
+        if hung & (held_up := self.held_up):  # Replacements wait for those, and maybe for each other.
+            hung |= held_up & {n.id for job in self._jobs for n in job.pipelines if n.past and n.past.awaits}
         return hung | {each.id for job in self._running for each in job.pipelines if each.lender in hung}
+
+    @property
+    def held_up(self) -> Set[int]:
+        """The pipelines that only wait for a recorder. They go on with it, even if they count as hung."""
+        return {pipeline for pipeline, cursor in self.run_state.cursors.items() if cursor.is_held_up}
 
     def has_loaded(self, job: JobEntry) -> bool:
         progress = self.progress

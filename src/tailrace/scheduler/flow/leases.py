@@ -77,7 +77,9 @@ def renew(
     run_state: RunState, jobs: Sequence[JobEntry], progress: ProgressReport, won: Sequence[int]
 ) -> RunState:
     """Moves the watermarks on, leases the newly admitted steps, and ends the leases that are over."""
-    cursors = {}
+    cursors, held_up = {}, progress.pipelines.held_up
+    # One that waits for the state of such a pipeline waits for the recorder too.
+    causes = held_up | {pipeline for pipeline, cursor in run_state.cursors.items() if cursor.is_held_up}
     for job in jobs:
         for pipeline in job.pipelines:
             # The cursor stays until every worker knows that the job is over, or it would look unstarted.
@@ -95,13 +97,16 @@ def renew(
             over = job.is_over or watermark.step >= run_state.end_of(pipeline)
             # A failover starts a hung task afresh, so only a commit shows that the hang is over.
             is_waiting = watermark.step == cursor.watermark.step and bool(cursor.uncommitted())
+            is_stuck = pipeline.id in progress.pipelines.stuck
             cursors[pipeline.id] = replace(
                 cursor,
                 watermark=watermark,
                 leased=[] if over else cursor.leased[max(0, committed - pipeline.depth) :],
                 skips=[skip for skip in cursor.skips if skip.stop > watermark.step],
-                suspended=cursor.suspended and (is_waiting or pipeline.id in progress.pipelines.stuck),
-                is_held_up=pipeline.id in progress.pipelines.held_up,
+                suspended=cursor.suspended and (is_waiting or is_stuck),
+                is_held_up=pipeline.id in held_up
+                or not causes.isdisjoint([pipeline.lender, pipeline.past and pipeline.past.awaits])
+                or (cursor.is_held_up and is_waiting and not is_stuck),
             )
     return replace(run_state, cursors=cursors)
 

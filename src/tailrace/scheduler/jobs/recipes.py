@@ -462,7 +462,7 @@ class Campaigns:
         run_state = admission.run_state
         assert pipeline.past
         hangs = watermark.step < run_state.end_of(old)
-        if (old.past and old.past.awaits) or (hangs and old.id not in admission.hung):
+        if (old.past and old.past.awaits) or (hangs and old.id not in admission.hung - admission.held_up):
             return None
         if (first := run_state.first_of(pipeline)) is None:
             return None
@@ -604,7 +604,7 @@ class Campaigns:
             if job.state == "running"
             and self._registry.has_started(job)
             and not pipeline.draining
-            and pipeline.id not in admission.hung
+            and pipeline.id not in admission.hung - admission.held_up
         }
         schedule, first_step = admission.run_state.schedule, self._first_step() or segment.first_step
         if any(map(self._registry.has_started, self._registry.running(campaign.name))):
@@ -616,8 +616,9 @@ class Campaigns:
         late = {
             pipeline.name: pipeline
             for job in self._registry.jobs.values()
-            if job.holds_states and job.campaign == campaign.id and job.run in stops
+            if job.holds_states and self._is_inherited(job, campaign) and job.run in stops
             for pipeline in job.pipelines
+            if job.campaign == campaign.id or pipeline.id in admission.held_up
             if self._owes_state(job, pipeline, min(first_step, stops[job.run]))
         }
         pasts = [
