@@ -85,6 +85,11 @@ def sync(path: Path) -> None:
         os.close(descriptor)
 
 
+def is_passing_fault(error: BaseException) -> bool:
+    """Whether it says that the disk is full or fails, which may change without a new command."""
+    return isinstance(error, OSError) and error.errno in PASSING_FAULTS
+
+
 def despite_disk_faults(action: Callable[[], T], meanwhile: str, patience_s: float = math.inf) -> T:
     """Calls `action` again while the disk is full or fails, up to `patience_s`. It logs `meanwhile` once."""
     has_warned, give_up_at = False, time.monotonic() + patience_s
@@ -92,7 +97,7 @@ def despite_disk_faults(action: Callable[[], T], meanwhile: str, patience_s: flo
         try:
             return action()
         except OSError as error:
-            if error.errno not in PASSING_FAULTS or time.monotonic() >= give_up_at:
+            if not is_passing_fault(error) or time.monotonic() >= give_up_at:
                 raise
             if not has_warned:
                 logger.warning("%s: %s. It is tried again every %g s.", meanwhile, error, RETRY_S)

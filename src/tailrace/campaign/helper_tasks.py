@@ -71,7 +71,7 @@ def _carry_out(order: e.Order) -> _Work:
                 place = origin.folder or "the workers' memory"
                 yield e.Done(f"the state of {origin.analysis!r} cannot be read from {place}: {reason}"), b""
             case e.Dump():
-                yield e.Done(reason), b""
+                yield e.Done(reason, storage.is_passing_fault(error)), b""
 
 
 def _compile(order: e.Compile) -> _Work:

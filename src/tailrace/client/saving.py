@@ -34,6 +34,10 @@ class _DisturbedError(ClusterError):
     """The cluster changed during a save, so that another try may succeed."""
 
 
+class DiskError(ClusterError):
+    """A worker found the disk full or failing."""
+
+
 def take_directory(path: Path) -> WriterLock:
     """Waits to be the only writer of a directory of states, which it makes if need be."""
     try:
@@ -68,7 +72,8 @@ async def save(
                 if time.monotonic() >= deadline:
                     raise ClusterError(f"job {name!r} cannot be saved: {error}") from None
             except ClusterError as error:
-                raise ClusterError(f"job {name!r} cannot be saved: {error}") from None
+                kind = DiskError if isinstance(error, DiskError) else ClusterError
+                raise kind(f"job {name!r} cannot be saved: {error}") from None
             finally:
                 await asyncio.to_thread(files.remove_unnamed_folders, lock)
             await asyncio.sleep(2 * TICK_S)
@@ -161,7 +166,7 @@ async def _write(directory: Directory, states: list[Snapshot], misses: Counter[t
         if isinstance(answer, BaseException):
             raise _DisturbedError(f"worker {worker.name} does not answer: {answer}")
         if answer.error:
-            raise ClusterError(
+            raise (DiskError if answer.is_disk_fault else ClusterError)(
                 f"worker {worker.name} cannot write: {answer.error}. The directory must have room, and be on "
                 "a file system that all workers share. What was saved there before is still whole."
             )

@@ -462,16 +462,19 @@ class _Saver:
             self._begun, self._task = occasion, _Task(save)
 
     def has_finished(self, occasion: _Occasion) -> bool:
-        """For the command's end. It raises once that has waited a minute for a save that keeps failing."""
+        """For the command's end. A save that fails for a minute raises, unless the disk is at fault."""
         if self._task is None and self._saved == occasion:
             return True
+        error = self._error
+        if error and (isinstance(error, saving.DiskError) or storage.is_passing_fault(error)):
+            error = self._give_up_at = None
         self._give_up_at = self._give_up_at or time.monotonic() + LONGEST_RETRY_S
         self._pause_s, self._retry_at = (
             storage.RETRY_S,
             min(self._retry_at, time.monotonic() + storage.RETRY_S),
         )
-        if self._task is None and self._error and time.monotonic() >= self._give_up_at:
-            raise self._error
+        if self._task is None and error and time.monotonic() >= self._give_up_at:
+            raise error
         return False
 
     def _finish(self, occasion: _Occasion, error: Exception | None) -> None:

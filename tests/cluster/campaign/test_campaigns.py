@@ -9,6 +9,7 @@ import pytest
 
 import tailrace
 from tailrace.campaign import files
+from tailrace.client import saving
 from tests.cluster import campaigns
 from tests.cluster.campaigns import STATEFUL, Simulation, check, killed_at, recipe
 from tests.system import eventually
@@ -264,7 +265,7 @@ def test_a_save_that_fails_leaves_the_one_before_and_one_that_loses_a_worker_goe
             writers = cluster.workers[0].pids[1:]
             for pid in writers:  # For a writer, a limit on the size of files is a full disk.
                 resource.prlimit(pid, resource.RLIMIT_FSIZE, (1000, resource.RLIM_INFINITY))
-            with pytest.raises(tailrace.ClusterError, match=r"cannot write: .*File too large"):
+            with pytest.raises(saving.DiskError, match=r"cannot write: .*File too large"):
                 job.save(tmp_path)
             assert contents() == before
             cluster.workers[0].kill()

@@ -108,7 +108,9 @@ def test_a_replacement_that_waits_for_the_recorder_does_not_hold_up_the_next_run
     (new,) = (job for job in campaign.placement.jobs if job.campaign == max(campaign.editions))
     confirm(campaign, [each for each in new.pipelines if each.name != "chunked"])
     waiting = new.by_name()["chunked"].id
-    assert world.run(20, lambda: (own := admission.run_state.cursors.get(waiting)) and own.first < run.position)
+    assert world.run(
+        20, lambda: (own := admission.run_state.cursors.get(waiting)) and own.first < run.position
+    )
     run.end(killed=False)
     assert not admission.run_state.cursors[waiting].suspended
     assert world.run(20, Run(world, "second", run.position, 0.2).is_admitted)

@@ -86,6 +86,8 @@ class Written(Message):
     error: str = ""
     complete_in: int = 0
     """The epoch in which it looked for the states, if every copy was in its place then."""
+    is_disk_fault: bool = False
+    """Whether the error is that of a disk that is full or fails."""
 
 
 # A store and its helper process, which gets one order. The store answers each of its questions.
@@ -172,6 +174,7 @@ class Seed(Message):
 
 class Done(Message):
     error: str = ""
+    is_disk_fault: bool = False
 
 
 Order: TypeAlias = Compile | Resume | Dump

@@ -222,9 +222,13 @@ class HelperManager:
         for link, attempt in list(self._askers.items()):
             if (save := self._saves.get(attempt)) and save.outcome:
                 del self._askers[link]
-                order, error = save.order, save.outcome[0].error
+                order, done = save.order, save.outcome[0]
+                is_disk_fault = isinstance(done, cm.Done) and done.is_disk_fault
                 self._machine.send(
-                    link, cm.Written(True, order.partitions, order.file, error, save.complete_in)
+                    link,
+                    cm.Written(
+                        True, order.partitions, order.file, done.error, save.complete_in, is_disk_fault
+                    ),
                 )
 
     def _unstarted_job(self, helper: _Compiling) -> JobEntry | None:
