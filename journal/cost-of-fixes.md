@@ -30,3 +30,30 @@ The same comparison with `d331acc4`, and the steps and periods of [the manual's 
 | `d331acc4` | 4.63, 0.86, 0.62 | 36.0, 34.1, 32.7 | 36.4, 13.9, 10.8 | 7.3, 8.1, 8.4 |
 
 The stalls' ranges still overlap. The alert on S was later in every pair, and in the warm-up too (10.1 against 8.6), so it has probably become 1.5 to 2 ms slower. The cause was not looked for. Workers held 1% more memory on S, and the same on L.
+
+## Near the end
+
+The same comparison with `a480c78b`, which also ran `python -m tests.promises.recovery` with four workers. The host was busy in four of the six runs. Every answer was right, and no step was skipped.
+
+| | Stall on S | Stall on L | Alert on S | Alert on L | Last result on S | Last result on L |
+|---|---|---|---|---|---|---|
+| 0.5.0 | 0.60, 0.59, 0.52 | 35.4, 33.8, 30.7 | 9.2, 8.3, 8.7 | 9.1, 7.1, 6.7 | 32.6, 29.9, 31.2 | 392, 315, 360 |
+| `a480c78b` | 0.69, 0.62, 0.59 | 31.5, 34.8, 33.3 | 9.3, 8.6, 9.5 | 7.1, 6.6, 7.0 | 33.3, 31.6, 34.1 | 416, 316, 354 |
+
+The ranges overlap in every column. On S the new code was slower in every pair: the stall by 0.03 to 0.09 ms, and the alert by 0.2 to 0.8 ms. So the 1.5 to 2 ms above were partly the busy host.
+
+These are the medians of the longest wait between two results, in seconds. The last column is from earlier runs, with `3ec02960` as the new code.
+
+| | A worker is killed | It is paused | It is cut from one peer |
+|---|---|---|---|
+| 0.5.0 | 0.09, 0.11, 0.10 | 2.34, 2.18, 2.11 | 1.79, 1.70, 1.76 |
+| New | 0.16, 0.14, 0.10 | 2.09, 2.08, 2.05 | 1.70, 1.78, 1.72 |
+
+## Halden's memory
+
+These are the limits in MB that the memory plan asks of each of 256 workers on 64 machines, for 4,096 ranks of 48 MB. They are computed from the compiled job, and no such cluster was run. The manual's 6.5 GB still gives four credits.
+
+| | The least for the main job | For four credits | The least with the POD | For four credits |
+|---|---|---|---|---|
+| 0.5.0 | 3,180 | 6,260 | 3,260 | 6,330 |
+| `0a0ce8a5` | 3,230 | 6,330 | 3,320 | 6,430 |

@@ -1,6 +1,6 @@
 # 1608: Beside an alert, a recipe omits the first steps of every run
 
-State: fixed. Harm: lost. Found by the third core tester.
+State: partly fixed. Harm: lost. Found by the third core tester.
 
 ## How it showed
 
@@ -19,7 +19,8 @@ The state is chosen after the job has been planned, and judged against the step 
 
 ## Test
 
-`test_a_late_recipe_says_which_steps_were_promised_without_it` in `tests/cluster/campaign/test_two_priorities.py`, and `test_the_first_step_waits_for_no_recipe_of_a_lower_priority` in `tests/unit/scheduler/test_admission.py`. That one expected two offers at once, and now expects the second after the wait.
+`test_a_late_recipe_says_which_steps_were_promised_without_it` in `tests/cluster/campaign/test_two_priorities.py`, and `test_the_first_step_waits_for_no_recipe_of_a_lower_priority` in `tests/unit/scheduler/test_admission.py`. That one expected two offers at once, which is now [1662](1662-lower-recipe-costs-the-second-step.md)'s expected failure.
+The test that the late recipe has a row for each step is expected to fail.
 
 ## Cost
 

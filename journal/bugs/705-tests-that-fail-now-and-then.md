@@ -26,6 +26,7 @@ Then CI refused this round's first hand-in, for a test of the dashboard that had
 Those in the table. After them, all 494 real-process tests passed once with the sleeps, at loads of up to 120. The failure of 0.5.0 never came again, not even in 14 runs on a third of a busy core, so its cause is still unknown.
 
 **What remains.** Two tests need more than half of one busy core for their whole cluster. That of the traffic, with 128 ranks, failed one of three runs there. That of 64 ranks failed its one.
+The Slurm test of a requeued link failed once at a load of up to 100, in a run whose log has three stalls of 8 s or more. The ranks' last line did not come within Slurm's 20 s, where it takes 3 s. Three reruns passed.
 
 ## Test
 

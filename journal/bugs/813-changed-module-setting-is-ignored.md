@@ -35,6 +35,8 @@ Both processes hold a number that no import repeats, and a refusal would stop th
 
 A value that an import takes from the environment is each worker's own too, as a scratch folder must be.
 
+Two more forms are missed, as they were before: a bare `object()` that the analyst puts in another's place, and a function's new `__defaults__`. No fix was tried.
+
 ## Test
 
 `tests/cluster/own_code` compares 60 ways to use a helper, on real executors, with plain NumPy in the analyst's process. `tests/unit/graph/test_memos.py` has some 70 more without a cluster. `tests/unit/graph/test_settings.py` has what must not be sent, and two expected failures for what remains.

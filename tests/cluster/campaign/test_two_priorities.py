@@ -4,6 +4,7 @@ import time
 from functools import partial
 
 import numpy as np
+import pytest
 
 import tailrace
 from tests.system import eventually
@@ -21,8 +22,10 @@ def counter(gate, arrays):
     return {"count": tailrace.scan(lambda n, x: (n + x,) * 2, 0.0, arrays["u"].mean(axis=1))}
 
 
-def test_a_late_recipe_says_which_steps_were_promised_without_it(tmp_path):
-    gate, field = tmp_path / "gate", np.ones(LENGTH)
+@pytest.fixture(scope="module")
+def restart(tmp_path_factory):
+    """The first step of a second run, and the recipe's results in it."""
+    gate, field = tmp_path_factory.mktemp("late") / "gate", np.ones(LENGTH)
     blocks = {name: tailrace.Block((n,), (0,), (n,), "f8") for name, n in {"u": LENGTH, "probe": 8}.items()}
     with tailrace.LocalCluster(2, memory_limit="2GB") as cluster, tailrace.Client(cluster.address) as client:
         client.submit(alarm, name="alarm", priority=1)
@@ -37,6 +40,18 @@ def test_a_late_recipe_says_which_steps_were_promised_without_it(tmp_path):
                 for _ in range(12):
                     assert bridge.wait_for_analysis(60)
                     step = bridge.put({"u": field, "probe": field[:8]}).step + 1
-            results = [each for each in job.runs()[-1].results("count", timeout=60) if each.status == "ok"]
+            results = list(job.runs()[-1].results("count", timeout=60))
             gate.unlink()
-        assert results[0].step == first or "left out" in results[0].reason
+    return first, results
+
+
+def test_a_late_recipe_says_which_steps_were_promised_without_it(restart):
+    first, results = restart
+    value = next(each for each in results if each.status == "ok")
+    assert results[0].step == first or "left out" in value.reason
+
+
+@pytest.mark.xfail(strict=False, reason="bug 1608")  # How many steps are promised by then is a race.
+def test_a_late_recipe_has_a_row_for_each_step(restart):
+    first, results = restart
+    assert results[0].step == first

@@ -726,3 +726,9 @@ def test_two_scans_that_are_alike_never_take_up_each_others_parts():
 
     assert restart(twins((1, 30)), twins((1, 30), (3, 1))).origin
     assert "only a part" in restart(twins((1, 30)), twins((30, 1))).note
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1646")
+def test_scans_of_one_version_never_exchange_their_states_if_all_else_changes_too():
+    old, new = (analysis_of(recipes.pack(partial(two_scans, *each))) for each in [((1, 2), 1), ((20, 10), 3)])
+    assert not restart(old, new).origin
