@@ -12,11 +12,11 @@ The client took the first running job of a name, which is the old one. And the p
 
 ## Fix
 
-Only the latest job of a name lends. A peek's step fails if it lies at or past the lender's end, as when the job is replaced while the peek waits.
+A peek's step fails if it lies at or past the lender's end, and the client then asks the next job.
 
 ## Test
 
-`test_a_peek_never_starts_from_the_state_of_a_job_whose_steps_have_ended` in `tests/unit/worker/test_peek_driver.py`. The client's half is shown by the tester's case alone.
+`test_a_peek_never_starts_from_the_state_of_a_job_whose_steps_have_ended` in `tests/unit/worker/test_peek_driver.py`. The client's half has the test of 1841.
 
 ## Cost
 
@@ -24,4 +24,4 @@ None that was measured.
 
 ## What did not work
 
-The first design held.
+At first only the latest job of a name lent, which made peeks late ([1841](1841-peek-waits-for-the-replacement.md)).

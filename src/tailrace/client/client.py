@@ -119,13 +119,13 @@ class Client:
         if not x.opaque:
             require_memory(x.expression.nbytes, "one step of this", "peek at a slice, such as x[:, ::4, ::4]")
         compiled = partial(compile_job, f"peek-{secrets.token_hex(4)}", {"peek": reactions.one_look(x)}, None)
-        if reactions.has_scan(x):
-            lender = job.name if isinstance(job, Job) else job
+        lender, ended = job.name if isinstance(job, Job) else job, set[int]()
+
+        def with_state() -> JobSpec:
             with deadlines.within(timeout):
-                spec = peeks.with_state_of_job(self._directory, self._placement(), compiled, lender)
-        else:
-            spec = compiled()
-        began = None
+                return peeks.with_state_of_job(self._directory, self._placement(), compiled, lender, ended)
+
+        spec, began = with_state() if reactions.has_scan(x) else compiled(), None
         while True:  # The scheduler drops a peek whose client it has not heard for a while.
             with peeks.holding(self._directory, job_id := _new_id()):
                 with deadlines.within(timeout):
@@ -133,6 +133,9 @@ class Client:
                 began = began or time.monotonic()
                 try:
                     value = peeks.first_value(peek, timeout, began)
+                except peeks.LenderEndedError:
+                    ended.update(each.loan.pipeline for each in spec.analyses if each.loan)
+                    spec = with_state()
                 except ClusterError:
                     if not peeks.was_dropped(self._placement(), peek):
                         raise

@@ -2,7 +2,7 @@
 
 import asyncio
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Container, Iterator
 from contextlib import contextmanager, suppress
 from functools import cache
 from typing import Any
@@ -16,7 +16,7 @@ from tailrace.client.items import ItemLostError, ItemReader
 from tailrace.client.job import Job
 from tailrace.errors import ClusterError, JobRefused
 from tailrace.net import loops
-from tailrace.protocol.control.jobs import COORDINATOR, AnalysisSpec, JobSpec
+from tailrace.protocol.control.jobs import COORDINATOR, LENDER_ENDED, AnalysisSpec, JobSpec
 from tailrace.protocol.control.placement import Pipeline, Placement
 from tailrace.protocol.state.snapshots import PADDED
 from tailrace.protocol.state_machine import SCHEDULER
@@ -26,19 +26,28 @@ from tailrace.protocol.wire import messages as m
 RENEW_S = 1.0
 
 
+class LenderEndedError(ClusterError):
+    """The analysis whose state a peek borrows takes no more steps. Another may have taken its place."""
+
+
 def with_state_of_job(
-    directory: Directory, placement: Placement, compiled: Callable[..., JobSpec], name: str | None
+    directory: Directory,
+    placement: Placement,
+    compiled: Callable[..., JobSpec],
+    name: str | None,
+    ended: Container[int],
 ) -> JobSpec:
     """The peek as it runs on the state of the one running job that has its scans.
 
     `compiled` compiles the peek. It has to carry its lags in the way that the job does.
+    A job that is being replaced still takes the steps that were promised, so it lends until it is known to
+    have `ended`. That has the ids of such pipelines.
     """
     from tailrace.graph.compile.borrowing import borrow
 
     as_job, found = cache(compiled), {}
-    # A job that is being replaced comes before its successor, and takes no further step.
-    for job in {each.name: each for each in placement.fed() if not each.is_peek}.values():
-        if name not in (None, job.name):
+    for job in placement.fed():
+        if job.is_peek or name not in (None, job.name):
             continue
         analyses = loops.call(directory.fetch(job.document, JobSpec)).analyses
         for pipeline, other in zip(job.pipelines, analyses, strict=True):
@@ -46,6 +55,7 @@ def with_state_of_job(
             (own,) = spec.analyses
             if (
                 job.name in found
+                or pipeline.id in ended
                 or (pipeline.past and pipeline.past.signature.coverage == PADDED)
                 or other.steps != own.steps
                 or not own.state_bytes.keys() <= other.state_bytes.keys()
@@ -130,7 +140,8 @@ def first_value(job: Job, timeout_s: float | None, began: float) -> Any:
     with suppress(TimeoutError):
         for result in job.results(job.analyses[0], timeout=left_s):
             if result.status == "failed":
-                raise ClusterError(f"the peek failed on step {result.step}: {result.reason}")
+                kind = LenderEndedError if result.reason == LENDER_ENDED else ClusterError
+                raise kind(f"the peek failed on step {result.step}: {result.reason}")
             if result.status == "ok":
                 return result.value
             reason = f"step {result.step} was {result.status}{': ' * bool(result.reason)}{result.reason}"

@@ -2,7 +2,9 @@
 
 import os
 import signal
+import time
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 
 import numpy as np
 import pytest
@@ -98,3 +100,48 @@ def test_a_client_waits_for_a_new_scheduler_to_learn_the_jobs_and_never_goes_by_
             for pid in stores:
                 os.kill(pid, signal.SIGCONT)
         assert idle.job("edge").name == "edge"
+
+
+def stall(gate, value):
+    while not gate.exists():
+        time.sleep(0.01)
+    return value
+
+
+def count_of(phi):
+    return tailrace.scan(lambda n, x: (n + x,) * 2, 0.0, phi[:, 0, 0])
+
+
+def counting(gate, arrays):
+    phi = arrays["phi"]
+    held = phi[:, 0, 1].apply(partial(stall, gate), shape=(), dtype=float)
+    return {"count": count_of(phi), "held": held}
+
+
+def test_a_peek_borrows_from_a_replaced_job_for_its_last_steps_and_then_from_the_next(
+    cluster, client, tmp_path
+):
+    def peek():
+        """Returns the pipeline that it asks first, once its value has been checked."""
+        value = thread.submit(client.peek, np.stack([phi.time, count_of(phi)], axis=1), 60)
+        (job,) = eventually(lambda: [each for each in client._placement().running() if each.is_peek])
+        eventually(lambda: steps.append(put(1)) or value.done())
+        step, count = value.result()
+        assert count == steps.index(step) + 1
+        return job.pipelines[0].lender
+
+    gate = tmp_path / "gate"
+    with one_rank(cluster.address) as put, ThreadPoolExecutor(1) as thread:
+        client.submit(partial(counting, gate), name="count")
+        phi, steps = client.array("phi"), [put(1)]
+        (old,) = (each.by_name()["count"].id for each in client._placement().fed() if each.name == "count")
+        new = client.submit(lambda arrays: {"count": count_of(arrays["phi"])}, name="count", replace=True)
+        try:
+            assert peek() == old
+            gate.touch()
+            first = client.status().jobs[-1].first_step
+            eventually(lambda: steps.append(put(1)) or steps[-1] > first)
+            peek()
+        finally:
+            gate.touch()
+            new.cancel()

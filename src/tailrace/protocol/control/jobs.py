@@ -194,6 +194,10 @@ class StateMap(Struct, frozen=True):
         return hashlib.sha256(repr(chunks).encode()).hexdigest()[:32]
 
 
+LENDER_ENDED = "the job whose state it needs has ended"
+"""Why a peek's step fails if it comes after the last step of the analysis whose state it borrows."""
+
+
 class Loan(Struct, frozen=True, array_like=True):
     """The state of a running analysis, which a peek starts each step from."""
 

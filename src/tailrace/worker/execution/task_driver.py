@@ -11,7 +11,7 @@ from itertools import zip_longest
 from typing import NamedTuple
 
 from tailrace.protocol.control import clocks, memory
-from tailrace.protocol.control.jobs import COORDINATOR, ResultStatus, Timestamp
+from tailrace.protocol.control.jobs import COORDINATOR, LENDER_ENDED, ResultStatus, Timestamp
 from tailrace.protocol.control.placement import Watermark
 from tailrace.protocol.control.run_state import RunState
 from tailrace.protocol.control.steering import Numbers
@@ -423,7 +423,7 @@ class PeekDriver(TaskDriver):
             if self._carried is not None and step <= self._carried:
                 continue
             if lender not in self._view.analyses or (cursor and step >= cursor.end):
-                self._end(step, "failed", "the job whose state it needs has ended")
+                self._end(step, "failed", LENDER_ENDED)
             elif step < self._starts_from.step:
                 self._give_up(step, "the job whose state it needs had moved on")
             elif not cursor or any(other < step for other in cursor.uncommitted(self._starts_from)):
