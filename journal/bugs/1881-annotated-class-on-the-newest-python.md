@@ -24,4 +24,4 @@ None that was measured.
 
 ## What did not work
 
-The first design held.
+The first change passed over that cell only where a module's variables are listed, and the tests still failed.

@@ -264,8 +264,7 @@ def variables_of(module: ModuleType) -> Iterator[Variable]:
     while holders:
         owner, holder = holders.popitem()
         if isinstance(holder, FunctionType):
-            # From Python 3.14 on, the function behind a class' annotations has that class' own dictionary.
-            names = (*DEFAULTS, *(f"<{name}>" for name in closure_of(holder) if name != "__classdict__"))
+            names = (*DEFAULTS, *(f"<{name}>" for name in closure_of(holder)))
             yield from (Variable(module.__name__, owner, name) for name in names)
         for name, value in list(vars(holder).items()):
             if not is_special(name):

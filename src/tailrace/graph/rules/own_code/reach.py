@@ -102,6 +102,8 @@ class Reach:
         for name in DEFAULTS:
             self._look_up(function, name, is_imported)
         closure = namespaces.closure_of(function)
+        # From Python 3.14 on, the function behind a class' annotations has that class' own dictionary.
+        closure.pop("__classdict__", None)
         chains, imports, names = _uses_of(function.__code__)
         self.names |= names
         for name, *attributes in chains:
