@@ -1,6 +1,6 @@
 # 1682: A dying machine's last placement forfeits what the other still holds
 
-State: open. Harm: lost. Found by the lead, in the simulator. It has not been shown on real processes.
+State: fixed. Harm: lost. Found by the lead, in the simulator. Neither the bug nor the fix has been shown on real processes.
 
 ## How it showed
 
@@ -10,18 +10,33 @@ Its `Install` still reached the leaving worker, which was benched in it. The nex
 ## Cause
 
 A new scheduler builds on the newest placement that any worker reports (`newest_of`). Both coordinators of that one are dead, so `resumed` finds nobody who knows what was published.
-A benched worker passes the placement on, but its results count for nothing. If that epoch never begins, nothing is lost.
+A benched worker passes the placement on, but its results count for nothing.
+
+An attack on the first fix showed a second cause (1821). If the leaving worker heard the cut-off scheduler for some seconds more, that scheduler let it go, since all copies were in their places. Those were all on the cut-off machine.
 
 ## Fix
 
-None. It was found in the last half hour, and no fix was tried. Do not stop workers while the scheduler's machine is in trouble.
+An epoch that begins in doubt publishes nothing until a rank comes to it. So if no serving worker reports such a placement, the new scheduler asks the ranks whether they are still with an earlier one.
+If all are, they also promise never to follow it, and each pipeline goes on from that placement's own `resume` (`Takeover.never_began`). A silent rank is awaited, or given up by an operator.
+The doubt also ends if the missed workers are dead, so one of those must have reported.
 
-A fix would go back to the placement before, once the ranks have shown that none of them came to the newer one. The benched worker would have to keep and report that older placement, with its watermarks.
+A worker whose handover has stalled is no longer let go while the epoch is in doubt.
 
 ## Test
 
-`test_the_last_placement_of_a_machine_that_is_cut_off_and_dies_forfeits_nothing` in `tests/simulated/recovery/test_lost_workers.py` is expected to fail if that machine goes on to a new placement, and passes if it dies before.
+`tests/simulated/recovery/test_lost_workers.py` has the machine die at once or after 5 s, and with a paused rank. Those three fail without the fix. A fourth shows that the state is still forfeited if a rank came.
+
+A throwaway sweep of 90 such stories varied the workers, the leaver, the timing, silent deaths, paused ranks and a second restart of the scheduler.
+In 61 of them no rank could reach the cut-off machine. Of those, 32 failed before, 13 with the first rule alone, and none with both.
+
+## Cost
+
+A leaving worker that reaches only the scheduler stays until a rank has come to the new epoch, or the missed workers are dead or back.
+
+The state is still forfeited if a rank went over to the cut-off machine, which then served alone. It is also forfeited if a rank has ended and so cannot answer, or if no other worker of the leaver's machine reports. In each case the dead machine may have published.
 
 ## What did not work
 
 Simply ignoring a placement that only benched workers report was rejected on paper. Its machine may really have gone on with the ranks, and published.
+So was taking one rank's word: another may have come, and the epoch could then commit the steps that it already held.
+Going back to the placement before proved needless, as the newer one says where each pipeline resumed.

@@ -398,7 +398,9 @@ class Scheduler(Machine):
             self.absences.settle(self.placement)
             if not awaited:
                 admission.declare_complete()
-        while phase.stalled and (admission.run_state.complete or not registry.run):
+        # Workers that may be cut off are no safe place for the only copies.
+        is_safe = admission.run_state.complete and not admission.run_state.is_in_doubt
+        while phase.stalled and (is_safe or not registry.run):
             self.send(phase.stalled.pop(), m.Drained(self._epoch))
         if admission.progress and admission.progress.present:
             self._is_run_forming = False
@@ -511,6 +513,7 @@ class Scheduler(Machine):
     def _install(self, reports: dict[str, m.Report]) -> None:
         """Ends a seal: chooses the serving workers, places ranks and pipelines, and tells every worker."""
         before, registry = self._balance.apply(self.placement, self.ticks), self.registry
+        never_began = self._takeover.never_began(before)
         self._takeover.conclude(before, reports)
         self.absences.regroup(before, reports.keys())
         priorities = priorities_of(registry.jobs.values())
@@ -525,6 +528,7 @@ class Scheduler(Machine):
             members,
             reports,
             self.membership.blocklist.apply_detours(members[0], self.ticks),
+            never_began=never_began,
         )
         self.membership.shorten_terms_beside(placement, self.ticks)
         self.placement = replace(

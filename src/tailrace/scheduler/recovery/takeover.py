@@ -4,6 +4,9 @@ The latest placement that the workers report need not be the latest that there i
 have gone on with the earlier scheduler. A majority of workers rules that out, and so do the ranks if they are
 all still with this placement. Otherwise the scheduler waits until the missing workers return or are dead.
 It then keeps the analyses' states, unless the ranks show that they had moved on.
+
+If only benched workers report that placement, nobody knows what its coordinators have published. But an epoch
+that begins in doubt publishes nothing until a rank comes, so the ranks are asked whether any has.
 """
 
 from collections.abc import Mapping, Set
@@ -97,8 +100,9 @@ class Takeover:
         return not stayed or len(stayed) < len(placement.primaries)
 
     def check_ranks(self, placement: Placement, epoch: int) -> None:
-        """Has the workers ask their ranks whether those are still with this placement."""
-        if (check := CheckEpoch(epoch, placement.epoch)) != self._check:
+        """Has the workers ask their ranks whether those are still with this placement, or an earlier one."""
+        latest = placement.epoch - 1 if self._is_last_seen_in_doubt(placement) else placement.epoch
+        if (check := CheckEpoch(epoch, latest)) != self._check:
             self._check, self._checked = check, {}
         for link, worker in self._membership.workers.items():
             if link not in self._checked and worker.report and worker.report.placement.run == placement.run:
@@ -113,15 +117,29 @@ class Takeover:
         """Whether a rank may yet say if steps were admitted under a later placement.
 
         That takes every rank's vote, so one that has stayed settles it. Ranks that have yet to dial any of
-        these workers show nothing either way.
+        these workers show nothing either way. To show that none came to this placement takes them all.
         """
-        if not self.may_be_outdated(placement) or self._has_any_stayed(placement):
+        if not self.may_be_outdated(placement):
             return False
+        if self._has_any_stayed(placement):
+            return self._is_last_seen_in_doubt(placement) and self._is_any_silent()
         is_open = placement.run and not self._registry.admission.run_state.vacated
         if is_open and not (self._ranks().closed or self._has_any_moved_on(placement)):
             return True
-        answers = (answer for link, answer in self._checked.items() if link in self._membership.workers)
-        return any(answer is None or answer.silent for answer in answers)
+        return self._is_any_silent()
+
+    def never_began(self, placement: Placement) -> bool:
+        """Whether the ranks have shown that nothing was published under this placement.
+
+        Its doubt would also have ended with the death of the workers that it missed, so one must be alive.
+        """
+        reported, serving = self._membership.reports(), {member.machine for member in placement.members}
+        return (
+            self._is_last_seen_in_doubt(placement)
+            and self._check.latest_known < placement.epoch
+            and not self.may_be_outdated(placement)
+            and any(member.id in reported and member.machine not in serving for member in placement.absent)
+        )
 
     def conclude(self, placement: Placement, reports: Mapping[str, Report]) -> None:
         """Tells admission what the earlier scheduler may have decided with the workers that are missing."""
@@ -140,6 +158,17 @@ class Takeover:
             admission.inherit_offers({step for report in theirs for step in report.delivered})
             admission.inherit_copies({step for report in theirs for step in report.copied})
         self.inherited, self._checked = False, {}
+
+    def _is_last_seen_in_doubt(self, placement: Placement) -> bool:
+        """Whether no serving worker reports, and all that is known is that their epoch began in doubt."""
+        is_in_doubt = self.inherited and self._registry.admission.run_state.is_in_doubt
+        return is_in_doubt and self._membership.reports().keys().isdisjoint(
+            member.id for member in placement.members
+        )
+
+    def _is_any_silent(self) -> bool:
+        answers = (answer for link, answer in self._checked.items() if link in self._membership.workers)
+        return any(answer is None or answer.silent for answer in answers)
 
     def _has_any_stayed(self, placement: Placement) -> bool:
         """A rank that hears none of its holders comes to the scheduler, and so can say it there."""
