@@ -74,3 +74,12 @@ def test_nothing_is_built_on_such_a_placement_if_a_rank_came_to_it():
     assert story.world.run(20, lambda: not story.scheduler.registry.admission.run_state.is_in_doubt)
     take_over_from(story, dying)
     assert story.cluster.scheduler.machine.placement.pipelines()[100].forfeited
+
+
+@pytest.mark.xfail(strict=True, reason="bug 1682")
+def test_such_a_placement_forfeits_nothing_although_a_rank_has_died():
+    story = Story(workers=4, machines=2)
+    dying = cut_off_amid_a_leave(story, story.cluster.workers[0])
+    await_placement(story)
+    take_over_from(story, [*dying, story.simulation.nodes[1]])
+    assert not story.cluster.scheduler.machine.placement.pipelines()[100].forfeited
