@@ -79,7 +79,7 @@ def submit_and_keep(client: Client, wanted: Submission, keep: Keep) -> None:
         earlier = _jobs_of_recording(client, before, states)
         for job in list(earlier):
             campaign = job.campaign()
-            was_restored = campaign.saved == str(states) and campaign.is_older_copy([s.run for s in segments])
+            was_restored = campaign.saved == str(states) and job.has_older_copy([s.run for s in segments])
             if was_restored or _has_gone_on_elsewhere(campaign, states, before):
                 earlier.remove(job)
                 is_idle = campaign.is_active and _state(client, campaign.name) == "waiting"

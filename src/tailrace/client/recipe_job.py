@@ -151,6 +151,10 @@ class RecipeJob(Job):
         """Returns its entry as the scheduler gave it last. It asks only if that did not list it."""
         return self._entry_in(self._directory.placement) or self.campaign()
 
+    def has_older_copy(self, runs: list[str]) -> bool:
+        """As `Campaign.is_older_copy`, from what the scheduler said last."""
+        return self.known_campaign().is_older_copy(runs, self._directory.placement.jobs)
+
     def refresh(self) -> None:
         """Asks the scheduler once. While that is away, the workers still serve the runs that are known."""
         with suppress(ClusterError):

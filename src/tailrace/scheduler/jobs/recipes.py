@@ -51,14 +51,14 @@ class _Offer(NamedTuple):
         return (self.compiled.run, self.epoch) == (run, epoch)
 
 
-def _carries_on(old: Campaign, request: Propose, is_mid_run: bool) -> bool:
+def _carries_on(old: Campaign, request: Propose, is_mid_run: bool, jobs: Iterable[JobEntry]) -> bool:
     """Whether a replacement belongs to the campaign of the recipe that it replaces, and so gets its history.
 
     It does not if it names the directory of another campaign, or leaves a recorder's for an empty one between
     two runs, which is how a user starts over. Nor does it if an older copy has taken the directory's place.
     """
     if request.resume in ("", old.saved):
-        return not old.is_older_copy(request.resumed_runs)
+        return not old.is_older_copy(request.resumed_runs, jobs)
     if not request.resumed_runs:
         return is_mid_run or not old.is_kept
     return (latest := request.resumed_runs[-1]) in [segment.run for segment in old.history.segments[-1:]] or (
@@ -115,7 +115,7 @@ class Campaigns:
         )
         if registry.run and registry.admission.run_state.schedule.reached > registry.run.first_step:
             new = replace(new, joined=registry.run.id)
-        if old and _carries_on(old, request, bool(new.joined)):
+        if old and _carries_on(old, request, bool(new.joined), self._table.jobs.values()):
             saved = new.saved or old.saved
             is_kept = old.is_kept and saved == old.saved
             new = replace(new, history=old.history, saved=saved, cluster=old.cluster, is_kept=is_kept)
