@@ -209,6 +209,11 @@ SETTINGS = {
         "def f(x):\n    if P.n != 1: prepare(P, abs(1))\n    return T[0] * x",
         "",
     ),
+    "size_by_way_of_a_new_dict": (
+        "P, T = dict(n=0), np.zeros(1)\ndef f(x):\n    p, n = P, abs(1)\n    new = {}\n    new['n'] = n\n"
+        "    if p['n'] != n:\n        T[:] = 5\n        p.update(new)\n    return T[0] * x",
+        "",
+    ),
     "after_an_early_return": (
         "W = np.zeros(1)\ndef g(w, x):\n    if x: return\n    w[:] = x\ndef f(x): return g(W, x) or W[0] * x",
         "W[0] = 3",
@@ -317,3 +322,19 @@ def test_a_recipe_takes_a_setting_along_without_the_timings_beside_it(module):
     del sys.modules["own"]
     OpenRecipe(packed)
     assert vars(sys.modules["own"].ONE) == {"g": 2, "spent": 0.0, "log": []}
+
+
+@pytest.mark.parametrize(
+    "result",
+    ["out['g']", pytest.param("sum(out.values())", marks=pytest.mark.xfail(strict=True, reason="bug 1864"))],
+)
+def test_a_work_array_stays_behind_though_a_setting_has_the_name_of_a_result(module, result):
+    own = module(
+        f"{HEAD}C, W = dict(g=5), np.zeros(2)\ndef f(x):\n    out = {{}}\n    W[:] = x\n"
+        f"    out['g'] = W[0] * C['g']\n    return {result}"
+    )
+    own.C["g"] = 2
+    untried = sent(own.f)
+    own.f(7)
+    assert sent(own.f) == untried
+    assert on_a_worker(untried)(3) == 6

@@ -124,9 +124,10 @@ class Memos:
         return step[:1] in (ANY_STEP, "#") or step[1:] in self._read_names
 
     def is_stored(self, step: str) -> bool:
-        """Whether any function stores something under this name, in whichever object."""
+        """Whether any function stores something under this name, in an object that may outlive the call."""
         texts = (text for each in self._called for text in definitions_of(each))
-        return any(_step_of(change.target) == step for text in texts for change in text.changes)
+        targets = (each.target for text in texts for each in text.changes if each.target not in text.scratch)
+        return step in map(_step_of, targets)
 
     @cached_property
     def _read_names(self) -> set[Any]:

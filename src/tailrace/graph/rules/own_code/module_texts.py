@@ -83,6 +83,24 @@ class Definition:
             }
         return found
 
+    @cached_property
+    def scratch(self) -> set[ast.expr]:
+        """The items of the dicts that a call makes and hands to nobody, so that none of them outlives it."""
+        made, items = set[ast.AST](), dict[ast.AST, ast.expr]()
+        for node in self.nodes:
+            match node:
+                case ast.Assign([ast.Name() as name], ast.Dict() | ast.Call(ast.Name("dict"))):
+                    made.add(name)
+                case ast.Subscript(ast.Name() as name):
+                    items[name] = node
+        names = [each for each in self.nodes if isinstance(each, ast.Name)]
+        private = {each.id for each in names if each in made} & self.bindings.keys()
+        private -= {each.id for each in names if each not in made and each not in items}
+        private -= {each.arg for each in self.nodes if isinstance(each, ast.arg)}
+        if any(isinstance(each, _Function | ast.ClassDef | ast.Nonlocal) for each in self.nodes[1:]):
+            return set()  # A closure may keep them.
+        return {items[each] for each in names if each in items and each.id in private}
+
     @property
     def is_setter(self) -> bool:
         """Whether it only stores what it is given, and so is there for the analyst to call."""

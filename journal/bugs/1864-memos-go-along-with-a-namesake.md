@@ -1,0 +1,35 @@
+# 1864: A setting with the name of a result takes all memos along
+
+State: partly fixed. Harm: lost. Found by the tester of the late fixes to saved states. The fix of [1786](1786-flag-arrives-without-its-table.md) caused it.
+
+## How it showed
+
+A recipe set `helper.O["gain"] = 3` and tried the helper, which did `out = {}; out["gain"] = ...` and kept a timer or a work array. The unedited recipe's state started afresh at every restart, with a reason. The counter of an unrelated helper in that recipe reset a state of 0.5.0.
+
+## Cause
+
+A setting counts as a possible flag if any function stores under its name, in whichever object. Then the memos of all the recipe's helpers go along, and enter the definitions.
+
+## Fix
+
+A store does not count if it goes into a dict that the call makes and only indexes (`Definition.scratch`), since no setting can have come from there. The tester's recipe resumes as it did before the fix of 1786, from states of this release and of 0.5.0. The 31 cases of the third tester of analysts' code that were rerun still pass.
+
+## What remains
+
+The memos still go along if the result is handed on whole or is another kind of object, and if the setting really may be a flag. The state then starts afresh and says so. The tester's copies of these helpers beside the recipe still reset after a trial call, as they did before the fix of 1786 ([1454](1454-trial-call-still-resets-a-state.md)).
+
+## Test
+
+`test_a_work_array_stays_behind_though_a_setting_has_the_name_of_a_result` in `tests/unit/graph/test_memos.py`. Its second case is expected to fail. The case `size_by_way_of_a_new_dict` guards the other side.
+
+## Cost
+
+None was measured.
+
+## What did not work
+
+Three wider rules were rejected on paper, since each can send a flag without its table, and so give a wrong `ok`:
+
+- Leaving out every new dict. It may reach a module's variable by `state.update(new)`.
+- Sending only the memos of the flag's own module. The table may be in another.
+- Keeping back the memos whose names no function reads. They may be read by `values()` or `**`.
