@@ -1,6 +1,6 @@
 # 1843: A replacement without a step reports steps as left out
 
-State: open. Harm: wrong. Found by the tester of the scheduler's late fixes. The fix of [1602](1602-replacement-after-a-cancelled-backlog.md) caused it, and 0.5.0 does not have it.
+State: fixed. Harm: wrong. Found by the tester of the scheduler's late fixes. The fix of [1602](1602-replacement-after-a-cancelled-backlog.md) caused it, and 0.5.0 does not have it.
 
 ## How it showed
 
@@ -9,13 +9,21 @@ That happened after two of five such runs, in each of three tries, and never wit
 
 ## Cause
 
-This is from reading the code. A replacement begins after the promised steps, which may lie beyond the run's end. It then finishes without a step, and its end is its first step.
+A replacement begins after the promised steps, which may lie beyond the run's end. It then finishes without a step, and its end is its first step.
 `Campaigns._taken_over` looks for a gap up to that end, and so counts steps that never came.
 
 ## Fix
 
-None yet. The gap should also stop at the run's end.
+The gap also stops at the run's end.
 
 ## Test
 
-`tests/simulated/jobs/test_late_replacement.py`, which is expected to fail.
+`tests/simulated/jobs/test_late_replacement.py`.
+
+## Cost
+
+None that was measured.
+
+## What did not work
+
+Reporting no gap for any replacement without a step was rejected on paper. If the old job was cancelled with a backlog, the gap is real.

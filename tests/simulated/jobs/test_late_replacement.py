@@ -1,11 +1,8 @@
 """A replacement that comes too late to get a step of its run."""
 
-import pytest
-
 from tests.simulated.campaign import Campaign, Run
 
 
-@pytest.mark.xfail(strict=True, reason="bug 1843")
 def test_a_replacement_whose_run_ends_before_its_first_step_leaves_no_step_out():
     campaign = Campaign(0)
     world, campaign.world.task_s = campaign.world, 0.001

@@ -357,13 +357,18 @@ class Campaigns:
 
     def _states_of(self, job: JobEntry, pipeline: Pipeline, watermark: Watermark) -> Iterator[Snapshot]:
         """A replacement may have been due to begin past its run's end, and its state says nothing of that."""
-        run, run_state = self._registry.run, self._registry.admission.run_state
-        end = run_state.end if run and run.id == job.run else FOREVER
-        if (run is None or run.id != job.run) and watermark.state_version == RESUMED:
-            campaign = self._table.active_campaign(job.name)
-            segments = campaign.history.segments if campaign else []
-            end = next((each.end for each in segments if each.run == job.run), end)
+        run = self._registry.run
+        is_bounded = (run and run.id == job.run) or watermark.state_version == RESUMED
+        end = self._end_of_run(job) if is_bounded else FOREVER
         return restore_sources.states_of(job, pipeline, replace(watermark, step=min(watermark.step, end)))
+
+    def _end_of_run(self, job: JobEntry) -> int:
+        """The step at which the job's run has ended, as far as that is known."""
+        if (run := self._registry.run) and run.id == job.run:
+            return self._registry.admission.run_state.end
+        campaign = self._table.active_campaign(job.name)
+        segments = campaign.history.segments if campaign else []
+        return next((each.end for each in segments if each.run == job.run), FOREVER)
 
     def _with_live_states(self, campaign: Campaign, reached: int) -> History:
         """The campaign's history with its running pipelines' states, as if the run were at step `reached`."""
@@ -467,7 +472,7 @@ class Campaigns:
         if (first := run_state.first_of(pipeline)) is None:
             return None
         # The old one may have been cancelled, or its steps may have ended long before.
-        stop = min(max(first, pipeline.steps.start), run_state.end_of(pipeline))
+        stop = min(max(first, pipeline.steps.start), run_state.end_of(pipeline), self._end_of_run(job))
         has_gap = hangs or self._analysis(job, pipeline).steps.between(watermark.step, stop)
         fate = "hangs" if hangs else "has ended" if has_gap else ""
         return restore_sources.taking_over(pipeline.past, earlier, old, watermark, fate)
