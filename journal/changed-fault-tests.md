@@ -72,3 +72,4 @@ A further model checked the tests that changed with the last fixes of the campai
 | `test_pipeline.py`: `test_a_new_executor_is_told_the_times_from_before_its_lease` became `test_a_new_executor_is_told_the_time_before_a_stray_one`. | As strict about the promise. It demands only the earlier times that can fail a slope, but exactly those, and of a worker that has never seen them. Another test still demands the leased steps' times. |
 | `test_slurm.py` kills the scheduler too, between the recorder and the script. | Stricter: every old kill, wait and assertion is still there. It passed in 103 s on two cores of an overloaded machine, and once reached pytest's 300 s on one. It now has 900 s in all, and each of its waits still has 60 s. |
 | `test_slurm.py`: the test of a forgotten link has a form with `sacct`, which must pass. | Stricter. The form without it is the old test, and is still expected to fail. The other uses a stand-in, so no test meets a real accounting database. |
+It read the later changes to `test_benching.py`, `test_lost_workers.py`, `test_membership.py` and the test of a save that fails. They drop an expected failure, add cases or demand a narrower error, and keep their assertions.
