@@ -23,10 +23,12 @@ Both coordinators also keep each pipeline's latest result whatever its size.
   Coordinators now report what each pipeline's results take, also for the job that stopped last, and the scheduler lets in that much less of a backlog. Six runs of the case then peaked at 956 to 1,004 MB.
   In the three that were broken down, the store kept to its share, at 599 to 641 MB. The executors took 310 to 380 MB, of a share of 269 MB, since all five made their results at once.
   The backlog keeps at least 8 steps, and more for each further priority and for a time window. No job is refused or stopped by these figures.
+  Those peaks were measured before the fix of [1842](1842-shrinking-backlog-starves-the-top.md), since which each priority's backlog makes way by itself.
 
 **What remains.** Results of no declared size still take a worker past its limit if they do not fit beside those few steps, or if the backlog was there before they were first made. A lean budget takes no notice of them.
 No plan can prevent the first two. Before its first step, a function that returns 60 MB looks just like one that returns a number. Once a dozen have returned, their steps are accepted, and each result must be on two workers.
 A worker can then only hold the results or lose them, and the same goes for the backlog's accepted steps. Twelve results of 18 MB peaked at 936 MiB on workers of 500 MB, with twelve executors at 62 MiB each.
+The backlogs of several slow or hung jobs may also leave the results too little room between them.
 
 ## Test
 
@@ -55,5 +57,6 @@ Beside large results, a slow job skips steps sooner: 33 of 47 in the case, again
 - Counting results alone changed nothing: 2,373 MB. The function ran on a rank's worker, and its value piled up on the way to the coordinator.
 - Fitting the number of steps under way to the sizes seen so far was not built. One large result after small ones would defeat it.
 - Shrinking the backlog to the usual least of 4 steps starved the lower priorities. Even 8 steps for each priority left the third with 4 steps of 19 in the simulator, where ranks had many slots.
+- Taking the results out of the room that all priorities share starved the top one beside a lower backlog: see [1842](1842-shrinking-backlog-starves-the-top.md).
 - Charging the sizes seen as if they had been declared was not built. A job that had been running would then get no step for good, while its latest results stayed.
 - Failing a step whose result of unknown size had no room brought the six delayed functions down to 681 MB. It lost accepted steps after a crash, and was undone: see [1101](1101-crash-fails-large-results.md).

@@ -87,3 +87,26 @@ def test_the_steps_that_a_hung_analysis_had_before_the_results_came_starve_no_ot
     since = story.simulation.position
     story.world.run(5)
     assert used(submitted, since)
+
+
+@pytest.mark.parametrize("story", [4 * STEP_BYTES // SIZE + 100], indirect=True)
+def test_a_lower_backlog_that_has_to_shrink_costs_no_higher_priority_a_step(story, monkeypatch):
+    shares = memory.divide(None)._replace(data_bytes=2 * DATA_BYTES, common_bytes=1 << 31)
+    monkeypatch.setattr(memory, "divide", lambda limit: shares)
+    middle = story.submit(300, "total", priority=-1)
+    story.world.pipeline_task_s[400] = 1
+    story.submit(400, "total", priority=-2)
+    assert story.world.run(30, lambda: len(story.cursors[400].leased) > 30)
+    since = story.simulation.position
+    submit_pictures(story, 40)
+    story.world.run(10)
+    assert [statuses(each, since) for each in (story.reader, middle)] == [{"ok"}] * 2
+
+
+@pytest.mark.parametrize("story", [4 * STEP_BYTES // SIZE + 100], indirect=True)
+def test_the_backlog_of_a_lower_priority_leaves_room_for_results_too(story):
+    submit_pictures(story, 10)
+    story.world.pipeline_task_s[400] = 1
+    story.submit(400, "total", priority=-1)
+    story.world.run(10)
+    assert 8 < len(story.cursors[400].leased) <= 40 - 2 * 10

@@ -168,6 +168,10 @@ class Credit:
             limit = min(MAX_CREDITS, most_steps)
             if pipelines[0].id in self._top:
                 limit = min(limit, self._top_window(priority))
+            if budget.result_room and (cost := self._step_cost(pipelines)):
+                # Large results shorten each level's own window, so no level waits for another's to shrink.
+                left = room - budget.result_room
+                limit = min(limit, max(LEAST_SLOTS, int((left - _spare_steps(left, pipelines)) / cost)))
             if (stretch := max(pipeline.stretch for pipeline in pipelines)) > 1:
                 limit = max(limit, stretch + budget.ahead)
             window = set().union(*(self._held[pipeline.id] for pipeline in pipelines))

@@ -65,6 +65,8 @@ class Budget:
     """How many future steps may be offered at once."""
     room: float = float(MAX_CREDITS)
     """The workers' room for steps, in units of one whole step."""
+    result_room: float = 0.0
+    """The part of `room` that large results turn out to need. No priority's backlog may grow into it."""
     costs: dict[int, float] = field(default_factory=dict)
     """By pipeline: what a step takes while that pipeline alone leases it, in the same units."""
     shortfall: str = ""
@@ -344,13 +346,11 @@ def plan(placement: Placement, demand: Demand) -> Budget:
 def plan_beside_results(placement: Placement, demand: Demand, result_bytes: Mapping[int, int]) -> Budget:
     """Like `plan`, but a long backlog leaves room for what the workers have found that the results take.
 
-    That room is given up again if the steps of a hung pipeline would leave the others none.
+    `room` itself stays, since one priority's backlog may already fill it, and the others must go on.
     """
     usual = plan(placement, demand)
     tighter = plan(placement, demand.with_results(result_bytes)) if result_bytes else usual
-    return (
-        replace(tighter, without_cover=usual.without_cover or usual) if tighter.room < usual.room else usual
-    )
+    return replace(usual, result_room=max(0.0, usual.room - tighter.room))
 
 
 def _crowds_out_second_copies(placement: Placement, demand: Demand) -> bool:
