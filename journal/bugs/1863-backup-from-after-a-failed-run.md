@@ -1,6 +1,6 @@
 # 1863: A backup from just after a failed run is taken for an undone rollback
 
-State: fixed. Harm: lost. Found by the tester of the late fixes to saved states. The fix of [1644](1644-restored-copy-does-not-undo-a-rollback.md) caused it, and that of [1721](1721-backup-taken-for-an-undone-rollback.md) missed it, so no release has it.
+State: partly fixed. Harm: lost. Found by the tester of the late fixes to saved states. The fix of [1644](1644-restored-copy-does-not-undo-a-rollback.md) caused it, and that of [1721](1721-backup-taken-for-an-undone-rollback.md) missed it, so no release has it.
 
 ## How it showed
 
@@ -16,7 +16,7 @@ A run is passed over if it put no step, or was aborted without a checkpoint. The
 
 ## Test
 
-`tests/unit/campaign/test_backups.py`. Its five backups fail without the fix.
+`tests/unit/campaign/test_backups.py`. Its five backups fail without the fix. That of a run which closed cleanly without a checkpoint is expected to fail.
 
 ## Cost
 

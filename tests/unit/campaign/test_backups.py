@@ -41,3 +41,9 @@ def test_the_retry_of_a_failed_run_is_no_rollback(name):
 @pytest.mark.parametrize("name", UNDOINGS)
 def test_a_copy_undoes_the_runs_that_superseded_its_restart(name):
     assert undoes(*UNDOINGS[name])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1863")
+def test_the_retry_of_a_run_that_closed_without_a_checkpoint_is_no_rollback():
+    """The cluster sees the same as in the first of the undoings, where the analyst meant the opposite."""
+    assert not undoes([FIRST, SHORT, Segment("c", 20, 40, "a")], "")
