@@ -1,6 +1,6 @@
 # 1636: A scan of uint64 from a plain 0 is rounded
 
-State: open. Harm: wrong. Found by the third tester of the clients. 0.5.0 has it too.
+State: partly fixed. Harm: wrong. Found by the third tester of the clients. 0.5.0 has it too.
 
 ## How it showed
 
@@ -12,8 +12,21 @@ A running maximum of the uint64 values `2**60 + 1` and `2**60 + 2`, with `initia
 
 ## Fix
 
-None yet.
+A plain `0` is ambiguous here, so the step fails once the choice matters. If a scan has uint64 input and starts from a plain int, it is traced once more from `np.uint64`.
+A part of the state that would then stay uint64, but is float64, fails its step from `2**53` on. The reason names both ways out.
+
+**What remains** is an output that is rounded while the state stays small, as in `count + now`. That is also NumPy's answer for an int64 `count`.
 
 ## Test
 
-`test_a_scan_from_a_plain_zero_keeps_uint64` in `tests/unit/graph/test_writes_and_initials.py` is expected to fail.
+`test_a_scan_from_a_plain_zero_never_rounds_its_uint64_state` in `tests/unit/graph/test_writes_and_initials.py` fails without the fix. The two tests after it guard against the attempts below. That of a rounded output is expected to fail.
+
+## Cost
+
+Such a scan's function is called once or twice more at `submit`.
+
+## What did not work
+
+Starting from uint64, as NumPy would, breaks programs that work. The sum of any unsigned array is uint64, and `now - before` for the sums 5 and 3 then gave 18446744073709551614 where it gives -2. Their saved states, which are float64, would also start afresh.
+
+The first guard looked at the input instead of the state. It would have failed a sum of floats over particles that are picked by large uint64 ids.

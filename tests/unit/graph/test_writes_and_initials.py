@@ -84,11 +84,38 @@ def test_a_write_inside_map_counts_or_is_refused(f):
         np.testing.assert_allclose(sim.values(sim["x"].map(f)), [f(DATA[0])])
 
 
+def running_maximum(sim, initial):
+    return scan(lambda top, now: (np.maximum(top, now),) * 2, initial, sim["x"].max(axis=1))
+
+
+def test_a_scan_from_a_plain_zero_never_rounds_its_uint64_state():
+    sim = Simulation({"x": np.array([[2**53 - 1], [2**60 + 1]], np.uint64)})
+    small, large = sim.run(running_maximum(sim, 0))
+    assert (small.status, small.value, large.status) == ("ok", 2**53 - 1, "failed")
+    assert "np.uint64(0)" in large.reason
+    assert list(map(int, sim.values(running_maximum(sim, np.uint64(0))))) == [2**53 - 1, 2**60 + 1]
+    assert sim.values(running_maximum(sim, 0.0)) == [2.0**53 - 1, 2.0**60]
+
+
+def test_large_ids_beside_a_state_of_floats_are_not_refused():
+    def add_the_tracked(total, step):
+        ids, density = step
+        return (total + np.where(ids == 2**60 + 1, density, 0).sum(),) * 2
+
+    sim = Simulation({"id": np.array([[2**60, 2**60 + 1]], np.uint64), "n": np.array([[3e19, 1e19]])})
+    assert sim.values(scan(add_the_tracked, 0, (sim["id"], sim["n"]))) == [1e19]
+
+
+def test_a_difference_of_unsigned_sums_from_a_plain_zero_does_not_wrap():
+    sim = Simulation({"x": np.array([[5], [3]], np.uint32)})
+    assert sim.values(scan(lambda before, now: (now, now - before), 0, sim["x"].sum(axis=1))) == [5, -2]
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1636")
-def test_a_scan_from_a_plain_zero_keeps_uint64():
-    sim = Simulation({"x": np.array([[2**60 + 1], [2**60 + 2]], np.uint64)})
-    highest = scan(lambda top, now: (np.maximum(top, now),) * 2, 0, sim["x"].max(axis=1))
-    assert [int(each) for each in sim.values(highest)] == [2**60 + 1, 2**60 + 2]
+def test_a_small_count_from_a_plain_zero_does_not_round_a_uint64_output():
+    sim = Simulation({"x": np.array([[2**60 + 1]], np.uint64)})
+    (result,) = sim.run(scan(lambda count, now: (count + 1, count + now), 0, sim["x"].max(axis=1)))
+    assert result.status == "failed" or int(result.value) == 2**60 + 1
 
 
 def test_a_scan_can_keep_its_last_four_steps_from_plain_zeros():

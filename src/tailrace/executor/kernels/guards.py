@@ -45,6 +45,16 @@ def _cast(block: Any, dtype: np.dtype[Any], way_out: str) -> Any:
     return cast
 
 
+def exact_integers(block: Any) -> Any:
+    """Checks a scan's state that holds uint64 values as float64, because it started from a plain int."""
+    if np.any(np.abs(block) >= 2**53):
+        raise OverflowError(
+            "a scan that starts from a plain int would round uint64 values from 2**53 on: "
+            "start it from np.uint64(0) to keep them exact, or from 0.0 to have them rounded"
+        )
+    return block
+
+
 def _private(value: Any) -> Any:
     try:
         return deepcopy(value)

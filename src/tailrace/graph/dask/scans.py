@@ -1,6 +1,7 @@
 """State that is carried from step to step, one slot for each chunk."""
 
 from collections.abc import Callable, Iterator, Sequence
+from contextlib import suppress
 from dataclasses import dataclass, field, replace
 from itertools import count, product
 from operator import itemgetter
@@ -11,6 +12,7 @@ import numpy as np
 from dask.delayed import Delayed, delayed
 
 from tailrace.executor import nested
+from tailrace.executor.kernels import guards
 from tailrace.executor.program import ABSENT, ALWAYS, APPLY, CALL, INPUT, LITERAL, RECALL, Formula
 from tailrace.graph.dask.chunks import map_chunks
 from tailrace.graph.dask.tracing import LAZY, Shaped, Trace, Traced, is_sized, lazy_leaves, stand_in, tracing
@@ -129,37 +131,62 @@ class Scanned(Traced):
 
 
 def trace_scan(f: Callable[[Any, Any], Any], initial: Any, value: Any) -> Any:
-    """Traces a scan's function, and returns its outputs as expressions.
-
-    It traces again while the state widens, as it does from `0` to an array of floats.
-    """
+    """Traces a scan's function, and returns its outputs as expressions."""
     _, arguments = nested.split(value, Expression)
     ticks = Ticks(arguments)
     with tracing(arguments):
         if callable(initial) and not isinstance(initial, Delayed):
             initial = initial(stand_in(value))
-        start = nested.apply(_lazy, initial)
-        for _ in range(SPARE_TRACES + len(nested.split(start, LAZY)[1])):
-            skeleton, firsts = nested.split(start, LAZY)
-            initials = Trace(firsts)
-            states = [State(initials, number, ticks.warmup) for number in range(len(firsts))]
-            before = nested.fill(skeleton, *(state.view() for state in states))
-            returned = f(stand_in(before), stand_in(value))
-            if not isinstance(returned, tuple) or len(returned) != 2:
-                raise TypeError("the function given to scan must return a pair: (new_state, output)")
-            updates: list[Any] = []
-            start = _reconcile(start, returned[0], updates)
-            if list(map(id, nested.split(start, LAZY)[1])) == list(map(id, firsts)):
-                break
-        else:
-            raise ValueError("the state of a scan must keep its shape and type, but changes on every step")
-    skeleton, outputs = lazy_leaves(returned[1], "scan")
+        start, states, updates, output = _settle(f, initial, value, ticks.warmup)
+        exact = _unsigned_parts(f, initial, value, ticks.warmup)
+        for number, (key, update) in enumerate(zip(_keys(start), updates, strict=True)):
+            if key in exact and is_sized(update) and update.dtype == np.float64:
+                updates[number] = update.map_blocks(guards.exact_integers, dtype=update.dtype)
+    skeleton, outputs = lazy_leaves(output, "scan")
     trace = Trace([*updates, *outputs])
     for state in states:
         state.updates = trace
     numbers = range(len(updates), len(trace.collections))
     scan = Scan(arguments, states, follows_clock=clocks.is_following(f), keys=[*_keys(start)])
     return nested.fill(skeleton, *(Scanned(scan, ticks, trace, number).view() for number in numbers))
+
+
+def _settle(
+    f: Callable[[Any, Any], Any], initial: Any, value: Any, warmup: Warmup
+) -> tuple[Any, list[State], list[Any], Any]:
+    """Calls a scan's function again while its state widens, as it does from `0` to an array of floats.
+
+    Returns the widened initial value, its arrays as states, their new values, and the function's output.
+    """
+    start = nested.apply(_lazy, initial)
+    for _ in range(SPARE_TRACES + len(nested.split(start, LAZY)[1])):
+        skeleton, firsts = nested.split(start, LAZY)
+        initials = Trace(firsts)
+        states = [State(initials, number, warmup) for number in range(len(firsts))]
+        before = nested.fill(skeleton, *(state.view() for state in states))
+        returned = f(stand_in(before), stand_in(value))
+        if not isinstance(returned, tuple) or len(returned) != 2:
+            raise TypeError("the function given to scan must return a pair: (new_state, output)")
+        updates: list[Any] = []
+        start = _reconcile(start, returned[0], updates)
+        if list(map(id, nested.split(start, LAZY)[1])) == list(map(id, firsts)):
+            return start, states, updates, returned[1]
+    raise ValueError("the state of a scan must keep its shape and type, but changes on every step")
+
+
+def _unsigned_parts(f: Callable[[Any, Any], Any], initial: Any, value: Any, warmup: Warmup) -> set[str]:
+    """The keys of the parts of a state that would be uint64, if its plain ints were.
+
+    A plain int counts as int64, so that differences do not wrap. On meeting uint64 it becomes float64.
+    """
+    has_ints = any(type(number) is int for number in nested.split(initial, int)[1])
+    if has_ints and any(not x.opaque and x.dtype == np.uint64 for x in nested.split(value, Expression)[1]):
+        with suppress(Exception):  # The analyst's function need not work on a state that it never gets.
+            unsigned = nested.apply(lambda leaf: np.uint64(leaf) if type(leaf) is int else leaf, initial)
+            start, _, updates, _ = _settle(f, unsigned, value, warmup)
+            parts = zip(_keys(start), updates, strict=True)
+            return {key for key, update in parts if is_sized(update) and update.dtype == np.uint64}
+    return set()
 
 
 def _keys(state: Any, path: str = "") -> Iterator[str]:
