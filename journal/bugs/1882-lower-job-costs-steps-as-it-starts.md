@@ -1,6 +1,6 @@
 # 1882: A lower job with large pieces costs a higher one some steps as it starts
 
-State: open. Harm: promise. Found by a rerun of the case of [520](520-lower-job-shrinks-window.md).
+State: fixed. Harm: promise. Found by a rerun of the case of [520](520-lower-job-shrinks-window.md). The fix of [507](507-peek-doubles-a-ranks-memory.md) caused it, so no release has it.
 
 ## How it showed
 
@@ -9,16 +9,23 @@ The higher job skipped two to four steps from the ninth on, as `late offer`, in 
 
 ## Cause
 
-Not confirmed. Eight steps had been promised for the small job alone, and the lower job left the ranks four buffers. A rank's schedule showed that step 8 was offered only as step 7 was put.
-That is also when the ranks first had to allocate the large buffers, since the promised steps had kept their small ones.
+Eight steps had been promised for the small job alone, each with a buffer of 16 bytes. The pool counted those as whole buffers, and so did not allocate the large ones when the lower job came.
+A trace showed it allocating them from step 5 to step 9. By then offers were only two steps ahead, and the votes waited for the allocations.
+
+So the case needs slow fresh pages. On a machine that took 25 ms for each buffer, it skipped nothing. With 80 ms added to each, it skipped five or six steps in three runs of three.
 
 ## Fix
 
-None. No fix was tried.
+An old buffer counts as its share of a new one. The large buffers are therefore allocated as soon as the job comes, while the promised steps last. With the same 80 ms, three runs skipped nothing.
 
 ## Test
 
-`tests/cluster/bridge/test_idle_lower_job.py` is expected to fail. It failed three runs of three, but depends on the machine's pace, so its mark is not strict.
+`test_a_large_jobs_buffers_are_allocated_while_the_steps_promised_without_it_last` in `tests/unit/bridge/test_rank.py`.
+It replaces a test on real processes that depended on the machine's pace, and passed without the fix where pages were quick.
+
+## Cost
+
+The old buffers may take a twentieth of a new one beside the four.
 
 ## What did not work
 

@@ -450,6 +450,32 @@ def test_a_change_of_the_contract_replaces_one_buffer_at_a_time_and_a_peek_none(
     assert sum(each() is not None for each in living) == 4
 
 
+def test_a_large_jobs_buffers_are_allocated_while_the_steps_promised_without_it_last(monkeypatch):
+    _, counts, _ = watch_buffers(monkeypatch)
+    buffers = Buffers({"x": Block((LONG,), (0,), (LONG,), "float32")}, None)
+
+    def settle(steps):
+        while True:
+            if buffers.renew(steps.start, Promise()) is not None:
+                all(buffers.reserve(step, ()) for step in steps if step not in buffers.reserved)
+            buffers.stock()
+            if (task := buffers.deferred_task) is None:
+                return
+            buffers.deferred_task = None
+            task()
+
+    probe = Term(1, -1, Steps(), [Read("x", ((0, 2, 1),))], priority=1)
+    buffers.terms = [probe]
+    settle(range(8))
+    counts.clear()
+    buffers.terms = [probe, Term(2, -2, Steps(8), [Read("x", ((0, LONG, 1),))])]
+    settle(range(8))
+    assert len(counts) == 4
+    buffers.reserved.clear()
+    settle(range(8, 12))
+    assert (len(counts), list(buffers.reserved)) == (4, [8, 9, 10, 11])
+
+
 @pytest.mark.filterwarnings("ignore:.*fork:DeprecationWarning")
 def test_a_forked_child_shares_only_the_buffers_that_were_lent():
     length = 1 << 21

@@ -7,6 +7,7 @@ lock: working a contract out, and touching fresh pages, which has taken 0.5 s fo
 from collections.abc import Callable, Collection
 from dataclasses import dataclass, field
 from functools import partial
+from math import ceil
 from typing import NamedTuple
 
 import numpy as np
@@ -153,11 +154,20 @@ class Buffers:
             self.deferred_task = self.deferred_task or self._grow
 
     def _is_understocked(self) -> bool:
-        return self.pool.size_bytes > 0 and len(self.pool) < min(LEAST_SLOTS, self.slots)
+        return self.pool.size_bytes > 0 and self._stocked < min(LEAST_SLOTS, self.slots)
+
+    @property
+    def _stocked(self) -> int:
+        """The pool's memory, in whole buffers.
+
+        The small buffers of steps that were promised before a large job came do not hold its own back.
+        Those are then ready before a vote has to wait for them.
+        """
+        return ceil(self.pool.fill - SLACK_SHARE)
 
     def _grow(self) -> None:
         if self._is_understocked() or not self.pool.idle:  # A buffer may have come back meanwhile.
-            most = min(LEAST_SLOTS, self.slots - len(self.pool))
+            most = min(LEAST_SLOTS, self.slots - self._stocked)
             for buffer in pages.allocate_some(self.pool.size_bytes, most):
                 buffer.fill(0)
                 pages.pass_to_children(buffer, False)

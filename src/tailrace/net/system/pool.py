@@ -31,6 +31,12 @@ class Pool:
         lent = list(self._lent.values())  # Another thread may give one back meanwhile.
         return self.size_bytes * (len(self.idle) + sum(len(buffer) == self.size_bytes for _, buffer in lent))
 
+    @property
+    def fill(self) -> float:
+        """How many buffers it has, where an old one that is smaller counts as its share of a present one."""
+        lent = list(self._lent.values())
+        return len(self.idle) + sum(min(1, len(buffer) / max(1, self.size_bytes)) for _, buffer in lent)
+
     def resize(self, size_bytes: int) -> None:
         """Changes the size of new buffers. An old one counts until it comes back, and is then freed."""
         self.size_bytes = size_bytes
