@@ -69,9 +69,10 @@ def submit_and_keep(client: Client, wanted: Submission, keep: Keep) -> None:
     from tailrace.recording.keeper import Keeper
     from tailrace.recording.recorder import Recorder
 
+    # This waits for a failing disk, so it comes first: `resolve` would take a link there for a folder.
+    was_killed = _has_lost_recorder(keep.directory.expanduser())
     keep = keep._replace(directory=keep.directory.expanduser().resolve())
     digest, states = wanted.file.digest if wanted.file else "", (keep.directory / STATES).resolve()
-    was_killed = _has_lost_recorder(keep.directory)
     with Recorder(keep.directory) as recorder:
         storage.despite_disk_faults(lambda: saving.take_directory(states).release(), f"{states} is not ready")
         recorder.note_runs(segments := files.await_history(states).segments)
@@ -133,7 +134,9 @@ def is_left_running(client: Client, directory: Path) -> bool:
 
 def _has_lost_recorder(directory: Path) -> bool:
     """A recorder that ends in any other way removes its lease."""
-    return storage.exists(directory / LOCK)
+    return storage.despite_disk_faults(
+        lambda: storage.exists(directory / LOCK), f"{directory} cannot be read"
+    )
 
 
 def _is_in_use(client: Client, directory: Path) -> bool:
@@ -188,7 +191,9 @@ def _jobs_of_recording(client: Client, contents: Contents, states: Path) -> list
 
 def _has_gone_on_elsewhere(campaign: Campaign, states: Path, contents: Contents) -> bool:
     """Whether a copy of the directory has taken the job over, and it has had runs that this one lacks."""
-    was_renamed = contents.states in ("", campaign.saved) and not files.has_history(Path(campaign.saved))
+    was_renamed = contents.states in ("", campaign.saved) and not storage.despite_disk_faults(
+        lambda: files.has_history(Path(campaign.saved)), f"{campaign.saved} cannot be read"
+    )
     has_runs = {each.id for each in contents.runs}.issuperset(each.run for each in campaign.attempts)
     return not (campaign.saved in ("", str(states)) or was_renamed or has_runs)
 

@@ -29,12 +29,15 @@ class CaptureSaver:
         self._on_progress = on_progress
         self._folder, self._quota_bytes = directory / FOLDER, quota_bytes
         self._lock = threading.Lock()
-        self._used_bytes = 0
+        self._used_bytes = storage.despite_disk_faults(self._sweep, f"{self._folder} is not ready")
+
+    def _sweep(self) -> int:
+        """Removes unfinished captures, and returns the size of the others."""
         for path in _entries(self._folder):
             for entry in _entries(path):
                 if entry.name.endswith(".partial"):  # A recorder was killed or paused while it wrote this.
                     shutil.rmtree(entry.rename(entry.with_suffix(".swept.partial")))
-            self._used_bytes += _size_bytes(path)
+        return sum(map(_size_bytes, _entries(self._folder)))
 
     def follow(self, job: Job) -> None:
         """Returns once the job's last capture is saved."""
@@ -55,10 +58,10 @@ class CaptureSaver:
         path = self._folder / storage.file_name(analysis) / f"step-{capture.step}-{job.run}.zarr"
         what, reserved_bytes = f"The capture of {analysis!r} at step {capture.step}", 0
         try:
-            if storage.exists(path):
+            if storage.despite_disk_faults(lambda: storage.exists(path), f"{what} is not yet saved"):
                 return
             reserved_bytes = self._reserve(capture.nbytes)
-            storage.despite_disk_faults(lambda: capture.save(path), f"{what} is not yet saved")
+            storage.despite_disk_faults(lambda: _write(capture, path), f"{what} is not yet saved")
             logger.info("%s is saved in %s.", what, path)
         except (ClusterError, OSError) as error:
             with self._lock:
@@ -78,6 +81,14 @@ class CaptureSaver:
                 )
             self._used_bytes += size_bytes
         return size_bytes
+
+
+def _write(capture: Capture, path: Path) -> None:
+    """An earlier try may have failed only after it had moved the store into place."""
+    if storage.exists(path):
+        storage.sync(path.parent)
+    else:
+        capture.save(path)
 
 
 def _captures(job: Job, analysis: str, held: list[Capture]) -> Iterator[Capture]:

@@ -1,7 +1,8 @@
-"""A disk that fails for a moment, just as a batch job reads its saved states."""
+"""A disk that fails for a moment, just as a batch job reads its directory."""
 
 import errno
 import io
+from pathlib import Path
 from types import SimpleNamespace
 
 import pytest
@@ -9,9 +10,11 @@ import pytest
 from tailrace import Block, storage
 from tailrace.campaign import files, recipes
 from tailrace.campaign.helper_tasks import HelperTask
+from tailrace.cli import submit
 from tailrace.protocol.arrays.declaration import assemble
 from tailrace.protocol.state import snapshots
 from tailrace.protocol.wire import campaign_messages, documents
+from tailrace.recording.captures import CaptureSaver
 from tests.unit.campaign.test_campaign_states import SAMPLE, average, compiled
 
 
@@ -56,3 +59,41 @@ def test_a_recipe_waits_for_the_list_of_states_however_long_that_fails(fail):
     (ask,) = helper.receive(ask[0], recipes.pack(lambda arrays: {"x": arrays["phi"]}))
     ((answer, _),) = helper.receive(ask[0], documents.pack(run))
     assert (answer.error, answer.saved.segments) == ("", files.read_history(SAMPLE).segments)
+
+
+@pytest.fixture
+def fail_stat(monkeypatch, tmp_path):
+    """Has every look at a path in the test's folder fail until the third pause. Pauses take no time."""
+    pauses, real_stat = [], Path.stat
+    monkeypatch.setattr(storage, "time", SimpleNamespace(sleep=pauses.append, monotonic=lambda: sum(pauses)))
+
+    def stat(path, **options):
+        if len(pauses) < 3 and path.is_relative_to(tmp_path):
+            raise OSError(errno.EIO, "Input/output error")
+        return real_stat(path, **options)
+
+    return lambda: monkeypatch.setattr(Path, "stat", stat)
+
+
+def test_a_capture_outlasts_a_disk_that_cannot_be_read(tmp_path, fail_stat):
+    saved, saver = [], CaptureSaver(tmp_path, 100)
+    held = {"event": [SimpleNamespace(step=3, nbytes=8, save=saved.append)]}
+    fail_stat()
+    saver.follow(SimpleNamespace(id=1, run="a", captures=lambda: held, results=lambda analysis: iter(())))
+    assert [path.name for path in saved] == ["step-3-a.zarr"]
+
+
+def test_saved_captures_count_against_the_quota_after_a_failed_read(tmp_path, fail_stat):
+    (earlier := tmp_path / "captures" / "event" / "step-1-a.zarr").mkdir(parents=True)
+    (earlier / "value").write_bytes(bytes(95))
+    saved = []
+    held = {"event": [SimpleNamespace(step=n, nbytes=4, save=saved.append) for n in (2, 3)]}
+    fail_stat()
+    job = SimpleNamespace(id=1, run="a", captures=lambda: held, results=lambda analysis: iter(()))
+    CaptureSaver(tmp_path, 100).follow(job)
+    assert [path.name for path in saved] == ["step-2-a.zarr"]
+
+
+def test_a_batch_job_waits_to_see_whether_the_last_recorder_was_killed(tmp_path, fail_stat):
+    fail_stat()
+    assert not submit.is_left_running(None, tmp_path)
