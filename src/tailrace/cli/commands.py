@@ -282,6 +282,10 @@ def submit(
     timeout: float,
 ) -> None:
     """Submit the analyses that FILE's function analyses(arrays) returns, for this and every later run."""
+    from tailrace.executor import hash_seeds
+
+    # What the recipe makes from a set must be the same in every batch job, or its definitions would change.
+    hash_seeds.restart_with_fixed()
     _interrupt_once()
     log_as("submit")
     from tailrace.cli.recipe_file import load_recipe

@@ -10,6 +10,7 @@ import os
 import pickle
 import re
 import sys
+import zlib
 from collections import Counter, OrderedDict, defaultdict
 from collections.abc import Container, Iterable, Iterator, Set
 from contextlib import suppress
@@ -126,6 +127,8 @@ class Fingerprint(NamedTuple):
     parts: dict[Path, bytes]
     """A digest for each part of a value, which is equal in every process that holds an equal value."""
     size_bytes: int
+    checksum: int
+    """It stays the same if items change places in a container, or in a short array."""
 
 
 class FirstArray(NamedTuple):
@@ -141,6 +144,7 @@ class Imported(NamedTuple):
 
     parts: dict[Path, bytes]
     arrays: dict[Path, FirstArray]
+    checksum: int | None = None
 
 
 def fingerprint(
@@ -154,7 +158,7 @@ def fingerprint(
     digests: dict[Path, Any] = defaultdict(hashlib.sha256)
     stack: list[tuple[Path, Any, bool]] = [((), value, True)]
     seen: dict[int, Any] = {}
-    size_bytes = 0
+    size_bytes = checksum = 0
     while stack:
         path, item, is_named = stack.pop()
         data: Any = b""
@@ -176,7 +180,8 @@ def fingerprint(
         digests[path].update(f"{type(item).__name__} {len(data)} ".encode())
         digests[path].update(data)
         size_bytes += len(data)
-    return Fingerprint({path: each.digest() for path, each in digests.items()}, size_bytes)
+        checksum += sum(data) if type(data) is memoryview and len(data) <= LONG_TABLE else zlib.crc32(data)
+    return Fingerprint({path: each.digest() for path, each in digests.items()}, size_bytes, checksum)
 
 
 def plain_table(item: Any) -> bytes:
@@ -284,9 +289,9 @@ def fingerprints_of(module: ModuleType) -> dict[Variable, Imported]:
     found = {}
     for variable in variables_of(module):
         met: dict[Path, list[Any]] = {}
-        parts = fingerprint(variable.get(module), met=met).parts
+        parts, _, checksum = fingerprint(variable.get(module), met=met)
         arrays = {path: _first(item) for path, (item, *_) in met.items() if type(item) is np.ndarray}
-        found[variable] = Imported(parts, arrays)
+        found[variable] = Imported(parts, arrays, checksum)
     return found
 
 

@@ -5,6 +5,7 @@ and whose value is not the one that an import gives it. To learn that value, ano
 module. All other variables are left to the workers: tables that an import builds, locks, their host's name.
 """
 
+import os
 import pickle
 import subprocess
 import sys
@@ -19,7 +20,7 @@ from weakref import WeakKeyDictionary
 
 import numpy as np
 
-from tailrace.executor import bytecode, scopes, sharing, variables
+from tailrace.executor import bytecode, hash_seeds, scopes, sharing, variables
 from tailrace.executor.kernels.elementwise import same
 from tailrace.executor.own_modules import OwnModules
 from tailrace.executor.scopes import Setting
@@ -31,6 +32,8 @@ from tailrace.graph.rules.own_code.reach import Reach, is_own
 from tailrace.graph.rules.own_code.writes import is_a_librarys
 
 IMPORT_S = 60
+MOST_IMPORTS = 10
+"""With this many hash seeds, a set of two names has the same order in all just once in 512 times."""
 UNCOMPARED_BYTES = 16 << 20
 """Where no fresh import tells which variables have changed, all up to this size are taken along."""
 _REPORT = """import sys
@@ -63,8 +66,12 @@ def staying_here() -> Iterator[None]:
 class Settings:
     def __init__(self, reach: Reach, copy: Callable[[Any], Any]) -> None:
         """`copy` takes a value as it is now."""
-        self._copy = copy
+        self._copy, self._import_count, self._has_other_order = copy, 2, False
         self._find(reach, memos := Memos(reach))
+        # The order may be a set's. No import has this process' hashes then, and two may agree by chance.
+        if self._has_other_order and hash_seeds.own() is None:
+            self._import_count = MOST_IMPORTS
+            self._find(reach, memos)
         # A flag that arrived without its table would make the workers skip filling that.
         if self._may_have_flag and memos.can_be_sent:
             self._find(reach, Memos(reach, are_sent=True))
@@ -118,7 +125,11 @@ class Settings:
             and variable.below(path).get() is item
         }
         # What differs between two imports is nobody's setting: a start time, or a generator without a seed.
-        if changed and (steady := changed - _differences(fresh.parts, (_fresh(variable, 1) or fresh).parts)):
+        steady = changed
+        self._has_other_order |= bool(changed) and now.checksum == fresh.checksum
+        for number in range(1, self._import_count):
+            steady = steady and steady - _differences(fresh.parts, (_fresh(variable, number) or fresh).parts)
+        if steady:
             self._send(variable, (), steady, different, met)
             steps = {path[-1] if path else f".{variable.name}" for path in steady}
             self._may_have_flag |= any(map(self._memos.is_stored, steps))
@@ -329,18 +340,19 @@ def _fresh(variable: Variable, number: int) -> Imported | None:
     if _is_immutable(literal := _literal_of(variable)):  # So a module of constants needs no other process.
         return Imported(fingerprint(literal).parts, {})
     if len(imports := _imports(variable.module)) == number:
-        for name, found in _import_afresh(variable.module).items():
+        for name, found in _import_afresh(variable.module, number).items():
             if name in sys.modules and len(_imports(name)) == number:
                 _imports(name).append(found)
     return None if (found := imports[number]) is None else found.get(variable, Imported({}, {}))
 
 
-def _import_afresh(name: str) -> dict[str, _Import | None]:
+def _import_afresh(name: str, number: int) -> dict[str, _Import | None]:
     texts = [each for each in reversed(sys.meta_path) if isinstance(each, OwnModules)]
     with NamedTemporaryFile() as file, suppress(OSError, EOFError, subprocess.SubprocessError):
         subprocess.run(
             [sys.executable, "-P", "-c", _REPORT, name, file.name, *sys.path],
             input=pickle.dumps((sys.argv, texts)),
+            env=os.environ | {hash_seeds.VARIABLE: hash_seeds.own() or str(number)},
             stdout=subprocess.DEVNULL,
             stderr=subprocess.DEVNULL,
             timeout=IMPORT_S,
