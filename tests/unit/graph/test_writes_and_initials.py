@@ -84,6 +84,36 @@ def test_a_write_inside_map_counts_or_is_refused(f):
         np.testing.assert_allclose(sim.values(sim["x"].map(f)), [f(DATA[0])])
 
 
+@pytest.mark.parametrize(
+    "derive",
+    [
+        lambda a: a.astype("float64"),
+        lambda a: +a,
+        lambda a: a.flatten(),
+        lambda a: a.repeat(1),
+        lambda a: np.append(a, []),
+        lambda a: np.array(a, like=a),
+        lambda a: np.concatenate([a]),
+        lambda a: np.delete(a, [], 0),
+        lambda a: np.meshgrid(a)[0],
+        lambda a: np.pad(a, 0),
+        lambda a: np.tile(a, 1),
+        lambda a: np.where(True, a, 0),
+        lambda a: a.astype("float64", copy=False),
+        lambda a: np.asarray(a, like=a),
+        lambda a: np.atleast_1d(a),
+    ],
+)
+def test_a_write_reaches_the_operand_of_an_idle_call_only_if_it_would_in_numpy(derive):
+    def clipped_part(line):
+        floored = derive(line := line + 0)
+        floored[floored < 6] = 0
+        return (line - floored).sum()
+
+    sim = Simulation({"x": DATA[:, 1]}, (2,))
+    assert sim.values(sim["x"].map(clipped_part)) == [clipped_part(DATA[0, 1])]
+
+
 def running_maximum(sim, initial):
     return scan(lambda top, now: (np.maximum(top, now),) * 2, initial, sim["x"].max(axis=1))
 

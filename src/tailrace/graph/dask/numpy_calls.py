@@ -15,7 +15,7 @@ from typing import Any
 import dask.array as da
 import numpy as np
 
-from tailrace.graph.dask import lengths, lost_writes, noise, reductions
+from tailrace.graph.dask import copies, lengths, lost_writes, noise, reductions
 from tailrace.graph.dask.replacements import REPLACED
 from tailrace.graph.rules.calls import (
     USE_APPLY,
@@ -31,6 +31,7 @@ _SYNONYMS: dict[Any, Any] = {np.amin: np.min, np.amax: np.max}
 _DASKS_OWN: Any = da.Array.__array_function__
 _DASKS_MATMUL: Any = getattr(da.Array, "__matmul__", None)
 _DASKS_UFUNC: Any = da.Array.__array_ufunc__
+_COPYING = {name: partial(copies.copying, getattr(da.Array, name, NotImplemented)) for name in copies.METHODS}
 
 
 def with_numpy_meanings(f: Callable[..., Any]) -> Callable[..., Any]:
@@ -48,6 +49,7 @@ def with_numpy_meanings(f: Callable[..., Any]) -> Callable[..., Any]:
             "__array_ufunc__": _dispatch_ufunc,
             "__matmul__": _matmul,
             "dot": lambda array, other: REPLACED[np.dot](array, other),
+            **_COPYING,
             **writes.methods,
         }
         before = {name: getattr(array_class, name) for name in own if hasattr(array_class, name)}
@@ -102,6 +104,12 @@ def _in_type_of(operands: Sequence[Any], total: Any) -> Any:
 
 
 def _dispatch(array: da.Array, function: Any, types: Any, args: Any, options: dict[str, Any]) -> Any:
+    if function.__name__ not in copies.FUNCTIONS:
+        return _call(array, function, types, args, options)
+    return copies.copying(lambda *_, **__: _call(array, function, types, args, options), *args, **options)
+
+
+def _call(array: da.Array, function: Any, types: Any, args: Any, options: dict[str, Any]) -> Any:
     args, options = without_masks((args, options))
     in_dask: Any = da
     for name in public_name(_SYNONYMS.get(function, function)).split(".")[1:]:
