@@ -31,7 +31,7 @@ _SYNONYMS: dict[Any, Any] = {np.amin: np.min, np.amax: np.max}
 _DASKS_OWN: Any = da.Array.__array_function__
 _DASKS_MATMUL: Any = getattr(da.Array, "__matmul__", None)
 _DASKS_UFUNC: Any = da.Array.__array_ufunc__
-_COPYING = {name: partial(copies.copying, getattr(da.Array, name, NotImplemented)) for name in copies.METHODS}
+_DASKS_COPYING: dict[str, Any] = {name: getattr(da.Array, name, None) for name in copies.METHODS}
 
 
 def with_numpy_meanings(f: Callable[..., Any]) -> Callable[..., Any]:
@@ -49,7 +49,7 @@ def with_numpy_meanings(f: Callable[..., Any]) -> Callable[..., Any]:
             "__array_ufunc__": _dispatch_ufunc,
             "__matmul__": _matmul,
             "dot": lambda array, other: REPLACED[np.dot](array, other),
-            **_COPYING,
+            **{name: partial(copies.copying, method) for name, method in _DASKS_COPYING.items()},
             **writes.methods,
         }
         before = {name: getattr(array_class, name) for name in own if hasattr(array_class, name)}
