@@ -16,11 +16,12 @@ A store does not count if it goes into a dict that the call makes and only index
 
 ## What remains
 
-The memos still go along if the result is handed on whole or is another kind of object, and if the setting really may be a flag. The state then starts afresh and says so. The tester's copies of these helpers beside the recipe still reset after a trial call, as they did before the fix of 1786 ([1454](1454-trial-call-still-resets-a-state.md)).
+The memos still go along if the result is handed on whole or is another kind of object, and if the setting really may be a flag. They no longer enter the definition if their function cannot read them, as with a sum of timings or a work array that it first fills whole ([1865](1865-trial-of-a-helper-beside-the-recipe.md)). With any other memo that differs between batch jobs, the state starts afresh and says so.
 
 ## Test
 
-`test_a_work_array_stays_behind_though_a_setting_has_the_name_of_a_result` in `tests/unit/graph/test_memos.py`. Its second case is expected to fail. The case `size_by_way_of_a_new_dict` guards the other side.
+`test_a_work_array_stays_behind_though_a_setting_has_the_name_of_a_result` in `tests/unit/graph/test_memos.py`. The case `size_by_way_of_a_new_dict` guards the other side.
+`test_a_work_array_resets_no_state_though_it_goes_along_with_a_setting` in `tests/unit/campaign/test_leftovers.py` is expected to fail for an array that is filled in part.
 
 ## Cost
 

@@ -1,6 +1,6 @@
 # 1865: A trial call of a helper beside the recipe resets its state
 
-State: open. Harm: lost. Found by the tester of the late fixes to saved states. 0.5.0 has it too.
+State: partly fixed. Harm: lost. Found by the tester of the late fixes to saved states. 0.5.0 has it too.
 
 ## How it showed
 
@@ -9,8 +9,38 @@ It goes on without the trial call, or if the workers import the helper from thei
 
 ## Cause
 
-A helper beside the recipe travels as a copy, with the values that its variables have by then, and those enter the definition. The search for memos of [1454](1454-trial-call-still-resets-a-state.md) covers only modules that travel by name.
+A helper beside the recipe travels as a copy, with the values that its variables have by then, and those enter the definition. So do the recipe's own variables.
+
+## Fix
+
+A function's digest leaves out what its own text proves that it cannot read, of the variables that it writes (`campaign/leftovers.py`):
+
+| The function | What counts |
+|---|---|
+| Only stores in it or adds to it, or first assigns it. | Nothing. |
+| Reads a dict only by keys that it spells. | Those items. |
+| First fills the whole array, by `W[:] =`, `fill` or NumPy's `out=`. | Its shape, type and order. |
+
+The variable must be plain data that no other variable of its module shares. The rule needs no view of the whole program, since a function that does read the variable counts it in its own digest. The values still travel as they are, so no answer changes.
+It holds for every function, so it also narrows [1454](1454-trial-call-still-resets-a-state.md) and [1864](1864-memos-go-along-with-a-namesake.md).
+
+A state whose digest counted those values is recognised by tracing the recipe once more in the earlier way.
+
+What remains is a leftover that differs between batch jobs and that the text may read: a timing in an object's attribute, or random trial data in a work array that is filled in parts or by another function.
 
 ## Test
 
-`test_a_trial_call_of_a_helper_beside_the_recipe_resets_no_state` in `tests/unit/campaign/test_needless_fresh_starts.py` is expected to fail with the trial call.
+`tests/unit/campaign/test_leftovers.py` has ten forms that go on, fifteen changes that must count, the earlier states, and an expected failure for a timing in an object.
+The tester's case is in `tests/unit/campaign/test_needless_fresh_starts.py`.
+
+## Cost
+
+If a recipe has such a variable, its function runs once more in the run after an edit or an upgrade. The first row after the upgrade may note another `definition`.
+
+## What did not work
+
+Three rules that would cover more were rejected on paper, since each can give a wrong `ok`. Take `if REF is None: REF = x`, and a recipe that calls the function once to set that reference.
+
+- Sending the import's values in place of the memos would drop the reference, which 0.5.0 sends.
+- Leaving all memos out of the digest would miss a new reference.
+- Leaving out what differs between two runs of the recipe would miss weights from an unseeded generator. It would also run the recipe's top twice.

@@ -11,7 +11,8 @@ import hashlib
 import os
 import sys
 from collections.abc import Iterable, Iterator
-from contextlib import suppress
+from contextlib import contextmanager, suppress
+from contextvars import ContextVar
 from dataclasses import MISSING, fields, is_dataclass
 from enum import Enum
 from functools import cache, cached_property, partial
@@ -28,7 +29,8 @@ import dask.array as da
 import numpy as np
 from dask.delayed import Delayed
 
-from tailrace.campaign.outside import Words
+from tailrace.campaign import leftovers
+from tailrace.campaign.outside import Words, strings_in
 from tailrace.campaign.sources import SourceFile
 from tailrace.executor.namespaces import closure_of, nested_code
 from tailrace.graph.rules import freezing
@@ -46,8 +48,16 @@ _HEAP_TYPE = 1 << 9
 """The flag of a class that was made while Python ran."""
 _LITERALS = (type(None), bool, int, float, complex, str, bytes, range, type(...))
 
-Texts: TypeAlias = dict[CodeType | str, str]
-"""The digests of source texts: by code for a function, and by name for a module."""
+_COUNTS_LEFTOVERS = ContextVar("counts_leftovers", default=False)
+
+
+class Text(NamedTuple):
+    digest: str
+    reads: leftovers.Reads
+
+
+Texts: TypeAlias = dict[CodeType | str, Text]
+"""What source texts tell: by code for a function, and by name for a module."""
 
 
 class _Used(NamedTuple):
@@ -60,6 +70,16 @@ class _Used(NamedTuple):
 def digest(*parts: object) -> str:
     """The parts must be plain data, whose `repr` says all about them."""
     return hashlib.sha256(repr(parts).encode()).hexdigest()[:32]
+
+
+@contextmanager
+def counting_leftovers() -> Iterator[None]:
+    """The digests of this block count all of each variable that a function writes, as they once did."""
+    token = _COUNTS_LEFTOVERS.set(True)
+    try:
+        yield
+    finally:
+        _COUNTS_LEFTOVERS.reset(token)
 
 
 def texts_behind(recipe: object, as_before: bool = False) -> Texts:
@@ -174,7 +194,7 @@ class Digests:
         names = frozenset(name for inner in codes for name in inner.co_names)
         self.words.names |= names
         self.words.note_uses(codes, variables)
-        self.words.constants |= {each for inner in codes for each in _strings_in(inner.co_consts)}
+        self.words.constants |= {each for inner in codes for each in strings_in(inner.co_consts)}
         self.words.modules |= _import_names(function, instructions)
         # What a function does with a module that it hands on, rather than looks a name up in, cannot be told.
         handed_on = {
@@ -192,18 +212,24 @@ class Digests:
             strings = [each for each in strings if type(each) is str and (each != "_" or self._as_before)]
             used |= {f"${name}": os.environ[name] for name in sorted(os.environ.keys() & set(strings))}
         text = self._text_of(code)
+        if code in self.texts and not (self._as_before or _COUNTS_LEFTOVERS.get()):
+            for name, part in leftovers.needed(
+                self.texts[code].reads, variables, function.__globals__
+            ).items():
+                self.of(used[name])  # Its strings may still name files.
+                used[name] = part
         for inner in codes[1:]:  # The function may make and return these, when its file is out of reach.
             self._look_up(inner)
         return "function", text, function.__defaults__, function.__kwdefaults__, used, vars(function)
 
     def _text_of(self, code: CodeType) -> Any:
         if text := self._look_up(code):
-            return text
+            return text.digest
         return pythons.VERSION, [*map(_parts_of_bytecode, nested_code(code))]
 
-    def _look_up(self, code: CodeType) -> str | None:
-        if code not in self.texts and (text := self._file(code.co_filename).digest_of(code)):
-            self.texts[code] = text
+    def _look_up(self, code: CodeType) -> Text | None:
+        if code not in self.texts and (text := (file := self._file(code.co_filename)).digest_of(code)):
+            self.texts[code] = Text(text, leftovers.reads_in(file.node_of(code), code))
         return self.texts.get(code)
 
     def _parts_of_module(self, module: ModuleType, names: Iterable[str]) -> Iterable[Any]:
@@ -213,9 +239,9 @@ class Digests:
         name, file, names = module.__name__, vars(module).get("__file__"), frozenset(names)
         # A module that was imported here has its text here. A copy of the analyst's came with its text.
         if file and sys.modules.get(name) is module and (text := self._file(file).digest()):
-            self.texts[name] = text
+            self.texts[name] = Text(text, {})
         values = {name: _within(vars(module)[name], names) for name in sorted(names & vars(module).keys())}
-        return "module", self.texts.get(name), values
+        return "module", self.texts[name].digest if name in self.texts else None, values
 
     def _parts_of_object(self, value: Any) -> Iterable[Any]:
         package = _package(type(value))
@@ -339,14 +365,6 @@ def _public_name(item: Any, name: str = "") -> str:
 
 def _within(value: Any, names: frozenset[str]) -> Any:
     return _Used(value, names) if isinstance(value, ModuleType) else value
-
-
-def _strings_in(constants: Iterable[Any]) -> Iterator[str]:
-    for each in constants:
-        if isinstance(each, str):
-            yield each
-        elif isinstance(each, tuple | frozenset):
-            yield from _strings_in(each)
 
 
 def _import_names(function: FunctionType, instructions: list[dis.Instruction]) -> set[str]:

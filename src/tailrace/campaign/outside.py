@@ -59,6 +59,10 @@ class Words:
     """The strings that those functions hand straight to a call that reads a file."""
     otherwise_used: set[str] = field(default_factory=set)
     """The strings that they use in any other place."""
+    printed: set[str] = field(default_factory=set)
+    """The constants that they hand straight to `print`."""
+    unprinted: set[str] = field(default_factory=set)
+    """The constants that stand in any other place."""
     passed_over: set[str] = field(default_factory=set)
     """The endings by which they leave files out of a loop."""
     wanted: set[str] = field(default_factory=set)
@@ -70,7 +74,12 @@ class Words:
             reads = any(map(_READING.fullmatch, code.co_names))
             calls = (_within(each, instructions) for each in instructions if reads and each.opname in _CALLS)
             readers = {each.offset for call in calls if _only_reads(call, variables) for each in call}
+            printed = _printed(instructions) if "print" in code.co_names and "print" not in variables else ()
             for place, each in enumerate(instructions):
+                if each.opcode in dis.hasconst:
+                    (self.printed if each.offset in printed else self.unprinted).update(
+                        strings_in([each.argval])
+                    )
                 value = _loaded(each, variables)
                 if isinstance(value, str | PurePath):
                     (self.read_from if each.offset in readers else self.otherwise_used).add(str(value))
@@ -98,7 +107,7 @@ class Words:
         """A file that the code may write must not count, or a log or a cache would reset its state."""
         if not any(map(_READING.fullmatch, self.names)):
             return
-        words = self.strings | self.constants
+        words = self.strings | (self.constants - (self.printed - self.unprinted))
         folders = self._folders(_as_paths(words))
         # NumPy adds these endings to the name of a file that it saves.
         written = {name + ending for name in self.otherwise_used for ending in ("", ".npy", ".npz")}
@@ -144,6 +153,25 @@ def _loaded(instruction: dis.Instruction, variables: Mapping[str, Any]) -> Any:
     if instruction.opname in _VARIABLES:
         return variables.get(instruction.argval)
     return instruction.argval if instruction.opname == "LOAD_CONST" else None
+
+
+def strings_in(constants: Iterable[Any]) -> Iterator[str]:
+    for each in constants:
+        if isinstance(each, str):
+            yield each
+        elif isinstance(each, tuple | frozenset):
+            yield from strings_in(each)
+
+
+def _printed(instructions: list[dis.Instruction]) -> set[int]:
+    """The offsets in each call of `print` that calls nothing else, and assigns nothing."""
+    found = set()
+    for call in (_within(each, instructions) for each in instructions if each.opname in _CALLS):
+        first = next(each for each in call if each.opname != "PUSH_NULL")
+        does_more = any(each.opname.startswith(("CALL", "STORE")) for each in call[:-1])
+        if (first.opname, first.argval) == ("LOAD_GLOBAL", "print") and not does_more:
+            found |= {each.offset for each in call}
+    return found
 
 
 def _passes_over(instructions: list[dis.Instruction], place: int) -> bool:

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from tailrace.campaign import sources
 from tailrace.campaign.definitions import Definition, Definitions, functions_among
-from tailrace.campaign.digests import Digests, digest, is_own_class, texts_behind
+from tailrace.campaign.digests import Digests, counting_leftovers, digest, is_own_class, texts_behind
 from tailrace.campaign.recipe_modules import OpenRecipe, pack_recipe
 from tailrace.executor import bytecode, own_modules
 from tailrace.graph import Analysis, VirtualArray, compile_job, source
@@ -60,22 +60,36 @@ def compile_recipe(packed: Payload, run: Run, order: Compile) -> JobSpec:
 def with_present_digests(
     states: list[Snapshot], job: JobSpec, packed: Payload, run: Run, order: Compile
 ) -> list[Snapshot]:
-    """Gives the states that 0.5.0 saved the digests that their definitions have in `job`, if those differ."""
+    """Gives the states whose digests were made in an earlier way those that they have in `job`."""
     present = {each.name: each.states.signature for each in job.analyses}
-    if not any(
-        old.scans and not old.blocks and (new := present.get(name)) and new.scans != old.scans
-        for name, old in _likeliest_states(states, run).items()
-    ):
-        return states
-    earlier_job = _compile_signed(*_traced(packed, run, order, as_before=True), order)
-    earlier = {each.name: each.states.signature for each in earlier_job.analyses}
+
+    def others() -> list[tuple[Signature, Signature]]:
+        likeliest = _likeliest_states(states, run).items()
+        return [(old, new) for name, old in likeliest if old.scans and (new := present.get(name))]
+
+    if any(not old.blocks and new.scans != old.scans for old, new in others()):  # 0.5.0 saved it.
+        states = _renamed(states, job, _compile_signed(*_traced(packed, run, order, as_before=True), order))
+    has_leftovers = any(each.reads for each in pickle.loads(packed)[1].values())
+    if has_leftovers and any(new.whole != old.whole for old, new in others()):
+        with counting_leftovers():
+            states = _renamed(states, job, _compile_signed(*_traced(packed, run, order), order))
+    return states
+
+
+def _renamed(states: list[Snapshot], job: JobSpec, earlier_job: JobSpec) -> list[Snapshot]:
+    """Both jobs are of one recipe."""
+    present, earlier = ({x.name: x.states.signature for x in each.analyses} for each in (job, earlier_job))
 
     def renamed(state: Snapshot) -> Snapshot:
         own, old, new = state.signature, earlier.get(state.analysis), present.get(state.analysis)
         if not (old and new) or own.scans != old.scans:
             return state
-        whole = new.whole if own.whole == old.whole else own.whole
-        return replace(state, signature=replace(own, scans=new.scans, whole=whole))
+        same = [
+            name
+            for name in ("scans", "whole", "reach", "wiring", "order")
+            if getattr(own, name) == getattr(old, name)
+        ]
+        return replace(state, signature=replace(own, **{name: getattr(new, name) for name in same}))
 
     return [*map(renamed, states)]
 

@@ -85,6 +85,7 @@ class SourceFile:
         self._unset = set() if as_before else {("is_lazy", 0)}
         linecache.checkcache(name)
         self._name, self._text = name, "".join(linecache.getlines(name))
+        self._nodes: dict[CodeType, ast.AST | None] = {}
 
     @cached_property
     def _tree(self) -> ast.Module | None:
@@ -98,11 +99,19 @@ class SourceFile:
         return _digest(self._tree, self._unset) if self._tree and self._tree.body else None
 
     def digest_of(self, code: CodeType) -> str | None:
-        """The digest of a function's text. None if this file does not compile to that very function."""
+        return _digest(node, self._unset) if (node := self.node_of(code)) else None
+
+    def node_of(self, code: CodeType) -> ast.AST | None:
+        """A function's text. None if this file does not compile to that very function."""
+        if code not in self._nodes:
+            self._nodes[code] = self._find(code)
+        return self._nodes[code]
+
+    def _find(self, code: CodeType) -> ast.AST | None:
         if self._tree is None or not any(code in each for each in self._compilations(code)):
             return None
         found = [node for node in ast.walk(self._tree) if _may_be(node, code)]
-        return _digest(found[-1], self._unset) if found else None  # The walk comes to the innermost last.
+        return found[-1] if found else None  # The walk comes to the innermost last.
 
     def _compilations(self, code: CodeType) -> Iterator[Iterator[CodeType]]:
         """Python compiles a file as a whole, and a notebook each statement by itself."""

@@ -86,7 +86,7 @@ def groups(variables: Iterable[Variable]) -> list[Together]:
 
 def held_by(variables: Iterable[Variable]) -> set[int]:
     """The ids of all that they hold, and of their arrays' memories."""
-    return {id(each) for variable in variables for each in _held_by(variable.get())}
+    return {id(each) for variable in variables for each in objects_in(variable.get())}
 
 
 def can_be_sent(value: Any) -> bool:
@@ -96,7 +96,7 @@ def can_be_sent(value: Any) -> bool:
 
 
 def has_views(value: Any) -> bool:
-    memories = [id(base_of(each)) for each in _held_by(value, with_bases=False) if type(each) is np.ndarray]
+    memories = [id(base_of(each)) for each in objects_in(value, with_bases=False) if type(each) is np.ndarray]
     return len(set(memories)) < len(memories)
 
 
@@ -105,7 +105,7 @@ def dumps(values: list[Any], homes: Mapping[int, Variable]) -> bytes:
 
     An object whose `id` is in `homes` is not copied. The process that loads it takes its own from there.
     """
-    arrays = [each for each in _held_by(values, with_bases=False) if type(each) is np.ndarray]
+    arrays = [each for each in objects_in(values, with_bases=False) if type(each) is np.ndarray]
     counts, sizes = Counter[int](), Counter[int]()
     for each in arrays:
         counts[id(base_of(each))] += 1
@@ -136,7 +136,7 @@ def loads(data: bytes) -> Any:
     return _Unpickler(io.BytesIO(data)).load()
 
 
-def _held_by(value: Any, with_bases: bool = True) -> Iterator[Any]:
+def objects_in(value: Any, with_bases: bool = True) -> Iterator[Any]:
     """The objects in a value whose identity matters."""
     stack, seen = [value], set()
     while stack:

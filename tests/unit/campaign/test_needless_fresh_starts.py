@@ -52,7 +52,7 @@ def f(x):
 """
 
 
-@pytest.mark.parametrize("trial", ["", shows(1865, "f(np.ones(4))")])
+@pytest.mark.parametrize("trial", ["", "f(np.ones(4))"])
 def test_a_trial_call_of_a_helper_beside_the_recipe_resets_no_state(tmp_path, trial):
     old, new = (submitted(tmp_path / name, f"from beside import f\n{trial}", TIMED) for name in "ab")
     assert restart(old, new).origin
