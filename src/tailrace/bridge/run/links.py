@@ -169,7 +169,7 @@ class Links:
     def watch(self, end_marker: list[m.Copy]) -> None:
         """Sends heartbeats, redials, and complains to the standby about a silent primary.
 
-        The standby then also gets the `end_marker`, so that a rank which has closed is not taken for a
+        Each holder then also gets the `end_marker`, so that a rank which has closed is not taken for a
         crashed one.
         """
         self.silent_ticks += 1
@@ -192,7 +192,7 @@ class Links:
                 firm = self._disconnected or self.silent_ticks >= TIMEOUTS.stall
                 self._tell_standby(m.Complaint(self.holders[0], firm))
                 for copy in end_marker:
-                    self._tell_standby(copy)
+                    self._tell_others(copy)
 
     def dial_missing(self) -> None:
         linked = {control_link.address for control_link in self._control_links.values()}
@@ -209,7 +209,7 @@ class Links:
 
     def tell_holders(self, message: Message) -> None:
         self.tell(message)
-        self._tell_standby(message)
+        self._tell_others(message)
 
     def ship(self, message: Message, payload: Payload = b"") -> None:
         """Sends on the bulk link, behind the pieces that are already on their way.
@@ -238,8 +238,15 @@ class Links:
             self._machine.hangup(link)
 
     def _tell_standby(self, message: Message) -> None:
+        self._tell_each(self.holders[1:], message)
+
+    def _tell_others(self, message: Message) -> None:
+        """Tells the holders that `tell` does not reach. That includes a primary with no assignment yet."""
+        self._tell_each(self.holders if self.primary is None else self.holders[1:], message)
+
+    def _tell_each(self, addresses: list[str], message: Message) -> None:
         for link, control_link in self._control_links.items():
-            if control_link.is_open and control_link.address in self.holders[1:]:
+            if control_link.is_open and control_link.address in addresses:
                 self._machine.send(link, message)
 
     def _dial(self, address: str) -> None:
