@@ -30,7 +30,8 @@ class Survey:
         self._last_seen = "", RunState()
         """A run and its latest state, which stands in while no worker of the present epoch answers."""
 
-    async def status(self) -> Status:
+    async def status(self, waits: bool = True) -> Status:
+        """With `waits`, a cluster in which nobody answers gets the client's timeout to come back."""
         placement, waiting_for, absent = self._directory.placement, "", None
         stats = await self._probe(placement)
         if not _tells_all(placement, stats):
@@ -41,7 +42,10 @@ class Survey:
                 waiting_for, absent = overview.waiting_for, overview.absent
             except ClusterError as error:
                 if not any(stats):
-                    raise
+                    if not waits:
+                        raise
+                    await self._directory.describe()
+                    return await self.status(waits=False)
                 waiting_for = f"the scheduler: {error}"
             if self._directory.placement is not placement:
                 placement = self._directory.placement

@@ -7,11 +7,13 @@ import time
 from typing import Self
 
 from tailrace.client import Client
+from tailrace.client.cluster_status import Survey
 from tailrace.dashboard.model.board import Board
 from tailrace.dashboard.model.panel import Panel
 from tailrace.dashboard.readers import POLL_S, RETRY_S, TROUBLE, PanelReader, start
 from tailrace.dashboard.views.sheets import Sheet, Viewpoint
 from tailrace.dashboard.views.snapshots import BoardSnapshot
+from tailrace.net import loops
 
 PROBES_PER_S = 256
 """A status asks every worker, so a large cluster is polled less often."""
@@ -24,7 +26,7 @@ class Monitor:
     """One thread polls the status, one checks on the scheduler, and one for each analysis reads results."""
 
     def __init__(self, client: Client) -> None:
-        self._client = client
+        self._client, self._survey = client, Survey(client.directory)
         self._board = Board(time.monotonic())
         self._lock = threading.Lock()
         self._closed = threading.Event()
@@ -78,7 +80,7 @@ class Monitor:
             self._closed.wait(SCHEDULER_POLL_S)
 
     def _refresh(self) -> None:
-        status = self._client.status()
+        status = loops.call(self._survey.status(waits=False))
         with self._lock:
             fresh = self._board.update(status, time.monotonic())
         for job_id, panels in fresh.items():

@@ -5,7 +5,7 @@ import os
 import signal
 import subprocess
 import sys
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 
 import numpy as np
 import pytest
@@ -117,6 +117,22 @@ def test_a_calls_timeout_holds_while_the_scheduler_is_away(cluster):
             for call in client.array, lambda _, timeout: client.peek(u, timeout), job.results:
                 with pytest.raises(TimeoutError):
                     call("unknown", timeout=0.1)
+
+
+def test_the_status_waits_out_a_silent_cluster_as_other_calls_do(cluster, client, monkeypatch):
+    """The cluster goes on at the moment at which the client has given up its first question."""
+    describe_once = client.directory.describe_once
+
+    async def unanswered(**options):
+        try:
+            return await describe_once(**options)
+        finally:
+            silence.close()
+
+    monkeypatch.setattr(client.directory, "describe_once", unanswered)
+    with ExitStack() as silence:
+        silence.enter_context(paused([cluster.scheduler, *cluster.workers]))
+        assert client.status().epoch
 
 
 def test_a_captures_timeout_holds_and_the_status_keeps_its_counts_while_the_workers_are_away(
