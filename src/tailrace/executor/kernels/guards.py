@@ -33,6 +33,12 @@ def as_promised(shape: tuple[int, ...], dtype: np.dtype[Any] | None, block: Any)
     return _cast(block, dtype, "have it always return one type, or give map_blocks the `dtype`")
 
 
+def in_one_type(dtype: np.dtype[Any], f: Callable[..., Any], /, *args: Any, **options: Any) -> Any:
+    """Calls `f` on a line. `np.apply_along_axis` would cast a chunk's lines to the first one's type."""
+    line = np.asanyarray(f(*args, **options))
+    return line if line.dtype == dtype else _cast(line, dtype, "have it always return one type, as 0.0 for 0")
+
+
 def _cast(block: Any, dtype: np.dtype[Any], way_out: str) -> Any:
     """Floats may be rounded. Any other change of a value is an error."""
     cast = (block if dtype.kind == "c" else block.real).astype(dtype)

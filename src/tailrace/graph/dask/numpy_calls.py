@@ -15,7 +15,7 @@ from typing import Any
 import dask.array as da
 import numpy as np
 
-from tailrace.graph.dask import copies, lengths, lost_writes, noise, reductions
+from tailrace.graph.dask import arguments, copies, lengths, lost_writes, noise, reductions
 from tailrace.graph.dask.replacements import REPLACED
 from tailrace.graph.rules.calls import (
     USE_APPLY,
@@ -87,7 +87,7 @@ def _dispatch_ufunc(array: da.Array, ufunc: np.ufunc, method: str, *inputs: Any,
         inputs = tuple(
             x.astype(dtype) if hasattr(x, "astype") else x for x, dtype in zip(inputs, types, strict=False)
         )
-    result = _DASKS_UFUNC(array, ufunc, method, *inputs, **options)
+    result = _DASKS_UFUNC(array, ufunc, method, *arguments.as_they_are(inputs), **options)
     return _in_type_of(inputs, result) if ufunc is np.matmul and result is not NotImplemented else result
 
 
@@ -110,7 +110,7 @@ def _dispatch(array: da.Array, function: Any, types: Any, args: Any, options: di
 
 
 def _call(array: da.Array, function: Any, types: Any, args: Any, options: dict[str, Any]) -> Any:
-    args, options = without_masks((args, options))
+    args, options = arguments.as_they_are(without_masks((args, options)))
     in_dask: Any = da
     for name in public_name(_SYNONYMS.get(function, function)).split(".")[1:]:
         in_dask = getattr(in_dask, name, None)

@@ -1,0 +1,29 @@
+# 1922: Inside `map`, a NumPy call sees what its arguments become later
+
+State: partly fixed. Harm: wrong. Found by the fourth tester of the clients. 0.5.0 has it for arrays.
+
+## How it showed
+
+`np.apply_along_axis` with a lambda, in a loop over the modes 1, 2 and 3, gave mode 3 three times, as `ok`. `np.gradient(a, r)` followed by `r /= r.max()` used the scaled `r`, and `np.histogram(a, edges)` in a loop with `edges *= 2` used the last edges.
+
+## Cause
+
+Dask keeps a reference to such arguments, and the tracer copied them only once the analyst's whole function had returned. The fixes of 214 and 215 cover changes after `map`, and not those within it.
+
+## Fix
+
+A NumPy function or ufunc gets copies of the arrays among its arguments, and of the variables of its local functions (`graph/dask/arguments.py`).
+
+**What remains:** an operator or a method does not pass through NumPy, so `a + z` sees a later change in place to an array `z` of no axes. A function's global variables, and objects of the analyst's own classes, are also taken as they are when `map` returns. So are the arguments of Dask's own functions.
+
+## Test
+
+`test_a_call_does_not_see_what_its_arguments_become_later` in `tests/unit/graph/test_calls_inside_map.py`. Its five calls fail without the fix, and the operator is expected to fail. The tester's case passes.
+
+## Cost
+
+One more copy of each such array while the function is traced.
+
+## What did not work
+
+Freezing each function whole, as `apply` does, was rejected on paper. The search for changed settings in helpers would then start from a copy, and that search has had many regressions.

@@ -1,0 +1,86 @@
+"""Inside `map`, a NumPy call goes by its arguments as they are at that time, and not by the decomposition."""
+
+import numpy as np
+import pytest
+
+from tests.unit.harness import Simulation
+
+DATA = np.random.default_rng(0).uniform(0.6, 1.9, size=(2, 4, 6))
+
+
+def modes_in_a_loop(a):
+    return np.stack([np.apply_along_axis(lambda x: abs(np.fft.rfft(x)[m]), 1, a) for m in (1, 2)])  # noqa: B023
+
+
+def modes_through_a_local_function(a):
+    def amplitude(line):
+        return abs(np.fft.rfft(line)[settings["mode"]])
+
+    settings, found = {}, []
+    for settings["mode"] in (1, 2):
+        found.append(np.apply_along_axis(lambda line: 2 * amplitude(line), 1, a))
+    return np.stack(found)
+
+
+def widening_bins(a):
+    edges, counts = np.linspace(0, 1, 4), []
+    for _ in range(2):
+        counts.append(np.histogram(a, edges)[0])
+        edges *= 2
+    return np.stack(counts)
+
+
+def slope_before_a_change_of_units(a):
+    slope = np.gradient(a, r := np.linspace(10.0, 17.0, 4), axis=0)
+    r /= r.max()
+    return slope
+
+
+def ufunc_of_a_changing_number(a):
+    shifted = np.add(a, level := np.array(1.0))
+    level *= 2
+    return shifted
+
+
+def operator_on_a_changing_number(a):
+    shifted = a + (level := np.array(1.0))
+    level *= 2
+    return shifted
+
+
+@pytest.mark.parametrize(
+    "f",
+    [
+        modes_in_a_loop,
+        modes_through_a_local_function,
+        widening_bins,
+        slope_before_a_change_of_units,
+        ufunc_of_a_changing_number,
+        pytest.param(
+            operator_on_a_changing_number,
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1922"),
+        ),
+    ],
+)
+def test_a_call_does_not_see_what_its_arguments_become_later(f):
+    sim = Simulation({"x": DATA}, (2, 1))
+    np.testing.assert_allclose(sim.values(sim["x"].map(f)), [*map(f, DATA)])
+
+
+def heights_above(level):
+    def height(line):
+        return line[line > level].mean() if (line > level).any() else 0
+
+    return lambda a: np.apply_along_axis(height, 1, a)
+
+
+@pytest.mark.parametrize("level", [0.5, 1.0])
+def test_a_ranks_lines_are_not_truncated_because_its_first_gives_an_int(level):
+    """At the higher level the trial line of ones gives the int too, so the floats are refused."""
+    (data := DATA[:1].copy())[:, 2] = 0.1
+    sim = Simulation({"x": data}, (2, 1))
+    (result,) = sim.run(sim["x"].map(heights_above(level))[:, 2:])
+    if level < 1:
+        np.testing.assert_allclose(result.value, heights_above(level)(data[0])[2:])
+    else:
+        assert result.status == "failed" and "one type" in result.reason
