@@ -25,3 +25,8 @@ A fresh import has no such object to compare with. Sending every one would send 
 ## Cost
 
 None that was measured.
+
+## What did not work
+
+The fresh import could call a cached function that takes no arguments, and compare its result. That was rejected on paper. It would run the analyst's loaders twice more, and a cached solver that a trial call has used would differ too.
+Its flags would then be sent without their set-up, as in [1453](1453-set-up-through-another-name.md), and 0.5.0 ran those programs rightly.

@@ -16,17 +16,18 @@ Those writes are not recognised as the function's own, as in [1364](1364-flag-wi
 A setter that any helper calls counts as set-up, which mends the first form. Writes through an argument or a local name are now followed to their objects, as in [1454](1454-trial-call-still-resets-a-state.md).
 
 Such a write may also fill in an option that the analyst has set, as in `if options["dx"] is None`. So it is the function's own only with a sign of a set-up:
-its function always stores a constant there, or something that nothing reads; every call adds to it; it is a flag ([1786](1786-flag-arrives-without-its-table.md)); or its function has stored something that cannot be pickled.
-In that last case an option that this function could have filled in stays behind too.
+its function always stores a constant there, or something that nothing reads; every call adds to it; it is a flag ([1786](1786-flag-arrives-without-its-table.md)); or its function has stored something that cannot be pickled, or a library's handle.
+A handle is a number of at least `2**40` that points into this process' memory, in a call that can reach compiled code. With a real C library, such a set-up had crashed every step.
+In those last cases an option that this function could have filled in stays behind too.
 The tester's cases `lu_alias`, `lu_dict` and `lu_2mod` pass.
 
-What remains is a set-up with none of those signs, such as `state.handle = library.create()` with a number for a handle. It is sent, and means nothing on a worker. So is a flag that `setattr` stores under a computed name.
+What remains is a set-up with none of those signs, such as `state.handle = library.create()` with a small number for a handle: an index, or an address in a Python that is not position-independent. It is sent, and means nothing on a worker. So is a flag that `setattr` stores under a computed name.
 Its text and its value are those of `options.dx = library.spacing()`, where the analyst may have set the number, and leaving that behind would give a wrong answer.
 
 ## Test
 
 The cases `solver_by_...`, `flag_...` and `size_by_argument` in `tests/unit/graph/test_memos.py`.
-`test_a_librarys_handle_stays_behind_that_was_stored_through_an_argument` in `tests/unit/graph/test_ties.py` is expected to fail.
+`test_an_address_stays_behind_that_was_stored_through_an_argument` in `tests/unit/graph/test_ties.py`. `test_a_librarys_handle_stays_behind_that_was_stored_through_an_argument` there is expected to fail.
 
 ## Cost
 

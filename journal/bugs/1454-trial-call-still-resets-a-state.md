@@ -31,7 +31,8 @@ An object with a setting still travels whole. But the process that compiles the 
 The tester's chains `objwork`, `padview` and `passwork` now resume a state of 0.5.0, and `set_timing` resumes its own.
 
 What remains is a write that no Python text shows: compiled code fills the work array, or the recipe's own function does. A memo or a work array that is written through an argument and under a condition is sent as well. The answers are right, but the state starts afresh once after 0.5.0, or in each batch job if the trial's data is random.
-The values cannot tell this from a setting. After `kernel(TABLE)` has filled a table of zeros, and after the analyst has filled it for `kernel(TABLE)` to read, the process is the same but for the machine code of `kernel`.
+A leftover that its function provably cannot read no longer counts, even if it is sent ([1865](1865-trial-of-a-helper-beside-the-recipe.md)).
+For the rest, the values cannot tell this from a setting. After `kernel(TABLE)` has filled a table of zeros, and after the analyst has filled it for `kernel(TABLE)` to read, the process is the same but for the machine code of `kernel`.
 In the second case the state must start afresh, or it would mix two definitions.
 
 The three testers' 170 cases of a helper and a script, on real clusters against the analyst's own process:
@@ -64,3 +65,6 @@ Three simpler rules were rejected on paper:
 
 The first version of this fix hid 12 settings of a new set of 67 attacks, which the code before it had sent. It took `t = W[0]; t += 1` and `W[mask]` for views, `+=` on a tuple for a change, and every `setdefault` or constant through an argument for a memo.
 So a write through another name now counts only on positive signs, and each widening of these rules needs the same comparison with the code before it.
+
+Watching the trial itself was rejected on paper too. A change that is made during a call of a function which the analyses also call would then be a memo, and any other a setting.
+But only `tailrace submit` is there from the import on, it would have to compare every variable around each such call, and `clip(WEIGHTS)` is both a setting and a function that analyses call.

@@ -22,3 +22,7 @@ The cases `flag_of_an_item` and `private_flag` in `tests/unit/graph/test_memos.p
 ## Cost
 
 What the functions have stored is pickled once for each call that is written, without the arrays' contents.
+
+## What did not work
+
+Taking `setattr` with a computed name for a write to every attribute was rejected on paper. A setting on the same object would then stay behind, which trades failed steps for a wrong `ok`.

@@ -35,7 +35,8 @@ Both processes hold a number that no import repeats, and a refusal would stop th
 
 A value that an import takes from the environment is each worker's own too, as a scratch folder must be.
 
-Two more forms are missed, as they were before: a bare `object()` that the analyst puts in another's place, and a function's new `__defaults__`. No fix was tried.
+A function's new `__defaults__` or `__kwdefaults__` arrive if they differ from the constants in its text (`tests/unit/graph/test_missed_settings.py`). A plain value in place of a computed default is still missed, since seeing that would cost most helpers a second process.
+So is a bare `object()` that the analyst puts in another's place. All such objects have one fingerprint, and no fix was tried.
 
 ## Test
 

@@ -21,6 +21,8 @@ from tailrace.executor.variables import Variable, is_found_by_name
 
 SPARE_BYTES = 16 << 20
 """An array goes along for the sake of its views if it is not larger than those by more than this."""
+LOWEST_ADDRESS = 1 << 40
+"""A smaller number may lie in this process' memory by chance."""
 _UNSHARED = (
     *(type(None), int, float, complex, str, bytes, range, slice, np.generic, np.dtype, np.ufunc),
     *(type, ModuleType, Enum, logging.Logger),
@@ -93,6 +95,16 @@ def can_be_sent(value: Any) -> bool:
     with suppress(Exception):  # Pickling runs the analyst's code, which may raise anything.
         return bool(bytecode.dumps(value, lambda buffer: False))  # It copies no array.
     return False
+
+
+def has_address(value: Any) -> bool:
+    """Whether it is a number that points into this process' memory, or has one as an item."""
+    items = [value, *gc.get_referents(value)]
+    if not (numbers := [each for each in items if type(each) is int and each >= LOWEST_ADDRESS]):
+        return False
+    with open("/proc/self/maps", "rb") as file:
+        spans = [[int(end, 16) for end in line.split()[0].split(b"-")] for line in file]
+    return any(start <= each < stop for each in numbers for start, stop in spans)
 
 
 def has_views(value: Any) -> bool:

@@ -44,6 +44,8 @@ def test_a_number_of_an_installed_package_arrives(imported, text):
             "def f(): return Config.get().g",
             "own.Config.get().g = 2",
         ),
+        ("def f(g=5): return g", "own.f.__defaults__ = (2,)"),
+        ("def f(*, g=5): return g", "own.f.__kwdefaults__['g'] = 2"),
         pytest.param(
             "import functools\n@functools.cache\ndef options(): return {'g': 5}\n"
             "def f(): return options()['g']",
@@ -51,7 +53,7 @@ def test_a_number_of_an_installed_package_arrives(imported, text):
             marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1367"),
         ),
     ],
-    ids=["namesake", "decorator", "singleton", "cached"],
+    ids=["namesake", "decorator", "singleton", "defaults", "keywords", "cached"],
 )
 def test_a_setting_arrives_that_the_function_only_reads(imported, text, change):
     own = imported(text)

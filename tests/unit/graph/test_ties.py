@@ -1,7 +1,10 @@
 """A setting or a trial call must leave the rest of a helper as the workers' own import makes it."""
 
+import sys
+
 import pytest
 
+from tailrace.campaign.recipe_modules import OpenRecipe, pack_recipe
 from tailrace.executor import bytecode
 from tests.unit.graph import test_settings
 from tests.unit.graph.test_settings import on_a_worker, sent
@@ -46,7 +49,6 @@ def test_a_setting_arrives_though_it_lies_in_one_table_with_a_work_array(module)
     assert on_a_worker(sent(own.f))(3) == 6
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1452")
 def test_an_array_is_set_whose_address_a_library_has_kept(module):
     own = module(
         "import ctypes, numpy as np\nTABLE = np.ones(1)\n"
@@ -57,6 +59,49 @@ def test_an_array_is_set_whose_address_a_library_has_kept(module):
     assert on_a_worker(sent(own.f))() == 0
 
 
+KEPT = """import ctypes, types, numpy as np
+def hand_over(work): return work.ctypes.data
+{}
+ADDRESS = hand_over({work})
+def f(x):
+    ctypes.memmove(ADDRESS, np.float64(x).tobytes(), 8)
+    return {work}.sum()
+"""
+
+
+@pytest.mark.parametrize(
+    ("line", "work"),
+    [
+        ("WORK = np.zeros(1)", "WORK"),
+        ("import threading\nS = types.SimpleNamespace(work=np.zeros(1), lock=threading.Lock())", "S.work"),
+        ("S = types.SimpleNamespace(work=np.zeros(1))", "S.work"),
+        pytest.param(
+            "S = types.SimpleNamespace(work=np.ones(1))",
+            "S.work",
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1452"),
+        ),
+    ],
+)
+def test_a_library_still_fills_the_array_whose_address_it_has_kept_after_a_trial(module, line, work):
+    own = module(KEPT.format(line, work=work))
+    assert own.f(7) == 7
+    assert on_a_worker(sent(own.f))(2) == 2
+
+
+def test_a_recipe_takes_a_work_array_along_without_the_address_beside_it(module):
+    own = module(
+        "import ctypes, numpy as np\nclass Solver:\n    def __init__(self):\n"
+        "        self.work = np.zeros(1)\n        self.handle = self.work.ctypes.data\nS = Solver()\n"
+        "def f(x): return ctypes.memmove(S.handle, np.float64(x).tobytes(), 8) and S.work.sum()"
+    )
+    assert own.f(7) == 7
+    packed = pack_recipe(own.f)
+    del sys.modules["own"]
+    OpenRecipe(packed)
+    compiled = sys.modules["own"]  # It stays alive, so that no array takes its address.
+    assert on_a_worker(sent(compiled.f))(2) == 2
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1454")
 def test_a_work_array_that_a_library_fills_is_no_setting(module):
     own = module(
@@ -65,6 +110,24 @@ def test_a_work_array_that_a_library_fills_is_no_setting(module):
     )
     assert own.f(1) == 1
     assert sent(own.f) == bytecode.dumps(own.f)
+
+
+HANDLE = """import ctypes, mmap, types
+STATE, MEMORY = types.SimpleNamespace(n=0, handle=0), []
+def create(n):
+    MEMORY.append(mmap.mmap(-1, n))
+    return ctypes.addressof(ctypes.c_char.from_buffer(MEMORY[-1]))
+def prepare(state, n): state.n, state.handle = n, create(n)
+def f(n):
+    if STATE.n != n: prepare(STATE, n)
+    return STATE.handle and len(MEMORY)
+"""
+
+
+def test_an_address_stays_behind_that_was_stored_through_an_argument(module):
+    own = module(HANDLE)
+    assert own.f(8) == 1
+    assert on_a_worker(sent(own.f))(8) == 1
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1453")

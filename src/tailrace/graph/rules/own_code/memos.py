@@ -63,6 +63,12 @@ class Memos:
         stuck = {
             key for key, each in {id(each): each for each in stored}.items() if not sharing.can_be_sent(each)
         }
+        # A library's handle is of no use elsewhere either. One that is stored by name is a memo anyway.
+        stuck |= {
+            id(value)
+            for each, value in zip(writes, stored, strict=True)
+            if reach.has_compiled_code and not each.is_by_name and sharing.has_address(value)
+        }
         # What cannot be pickled stays behind, and so must all that its function may use as a flag.
         set_ups = {each.function for each, value in zip(writes, stored, strict=True) if id(value) in stuck}
         self.can_be_sent = not stuck

@@ -37,7 +37,7 @@ class Definition:
     """The text of one function, together with the functions inside it."""
 
     def __init__(self, function: _Function) -> None:
-        self.nodes = list(ast.walk(function))
+        self.nodes, self._parameters = list(ast.walk(function)), function.args
         self.changes = list(_changes(self.nodes))
         self.results = [each.value for each in self.nodes if isinstance(each, ast.Return) and each.value]
         if isinstance(function, ast.Lambda):
@@ -68,6 +68,19 @@ class Definition:
         ]
         self.conditional |= {each for each in self.nodes if exits and getattr(each, "lineno", 0) > min(exits)}
         self.in_targets = {each for change in self.changes for each in ast.walk(change.target)}
+
+    def may_have(self, kind: str, defaults: Any) -> bool:
+        """Whether the text can have given it these `__defaults__` or `__kwdefaults__`."""
+        given: dict[Any, Any] = dict(enumerate(self._parameters.defaults))
+        if kind == "__kwdefaults__":
+            pairs = zip(self._parameters.kwonlyargs, self._parameters.kw_defaults, strict=True)
+            given = {name.arg: default for name, default in pairs if default}
+        values = defaults if isinstance(defaults, dict) else dict(enumerate(defaults or ()))
+        for key in given.keys() & values.keys():
+            with suppress(ValueError, TypeError, ArithmeticError):  # It is no constant.
+                if repr(_value_of(given[key])) != repr(values[key]):
+                    return False
+        return given.keys() == values.keys()
 
     @cached_property
     def flags(self) -> set[ast.expr]:

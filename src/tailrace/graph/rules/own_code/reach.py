@@ -16,6 +16,7 @@ from tailrace.executor.variables import DEFAULTS, Variable, is_found_by_name, is
 from tailrace.graph.rules.libraries import is_library
 
 _LEAVES = {type(None), bool, int, float, complex, bytes}
+_BINDINGS = {"ctypes", "_ctypes", "cffi", "_cffi_backend"}
 _LOADS = {"LOAD_GLOBAL", "LOAD_NAME", "LOAD_DEREF", "LOAD_CLASSDEREF", "LOAD_FROM_DICT_OR_GLOBALS"}
 
 
@@ -35,6 +36,8 @@ class Reach:
         """The names of the modules that its functions import as they run."""
         self.packages: set[str] = set()
         """The installed packages that the code uses. What goes on in those is not followed."""
+        self.has_compiled_code = False
+        """Whether it calls C or Fortran of the analyst's, which may keep the address of any array."""
         self.entries: set[str] = set()
         """The names of those packages' functions and classes that were met."""
         self.bound: set[str] = set()
@@ -59,7 +62,9 @@ class Reach:
 
     def _is_followed(self, module: ModuleType) -> bool:
         if not (is_followed := is_own(module)):
-            self.packages.add(str(getattr(module, "__name__", "")).partition(".")[0])
+            self.packages.add(package := str(getattr(module, "__name__", "")).partition(".")[0])
+            file = str(getattr(module, "__dict__", {}).get("__file__"))
+            self.has_compiled_code |= package in _BINDINGS or (file.endswith(".so") and not is_library(file))
         return is_followed
 
     def _visit(self, item: Any, is_imported: bool) -> None:

@@ -29,7 +29,7 @@ from tailrace.graph.rules.libraries import files_of_small_package
 from tailrace.graph.rules.own_code.memos import Memos
 from tailrace.graph.rules.own_code.module_texts import ModuleText, text_of
 from tailrace.graph.rules.own_code.reach import Reach, is_own
-from tailrace.graph.rules.own_code.writes import is_a_librarys
+from tailrace.graph.rules.own_code.writes import definitions_of, is_a_librarys
 
 IMPORT_S = 60
 MOST_IMPORTS = 10
@@ -67,6 +67,7 @@ class Settings:
     def __init__(self, reach: Reach, copy: Callable[[Any], Any]) -> None:
         """`copy` takes a value as it is now."""
         self._copy, self._import_count, self._has_other_order = copy, 2, False
+        self._has_compiled_code = reach.has_compiled_code
         self._find(reach, memos := Memos(reach))
         # The order may be a set's. No import has this process' hashes then, and two may agree by chance.
         if self._has_other_order and hash_seeds.own() is None:
@@ -130,7 +131,12 @@ class Settings:
         for number in range(1, self._import_count):
             steady = steady and steady - _differences(fresh.parts, (_fresh(variable, number) or fresh).parts)
         if steady:
-            self._send(variable, (), steady, different, met)
+            # A copy of an object around a library's work arrays would bring this process' handles along.
+            is_filled = self._has_compiled_code and all(
+                _began_blank(variable, each, fresh) for each in steady
+            )
+            for path in sorted(steady) if is_filled else [()]:
+                self._send(variable, path, steady, different, met)
             steps = {path[-1] if path else f".{variable.name}" for path in steady}
             self._may_have_flag |= any(map(self._memos.is_stored, steps))
             written = {path[:length] for path in memos for length in range(1, len(path) + 1)} - touched
@@ -199,7 +205,7 @@ class Settings:
             homes = {key: home for each in staying for key, home in self._homes[each].items()}
             own, pinned = [each for each in going if each in changed], sharing.held_by(staying)
             kept = [each for each in self.found if each.variable not in going]
-            if all(_is_pinned(each, pinned) and id(each.get()) not in homes for each in own):
+            if all(self._is_pinned(each, pinned) and id(each.get()) not in homes for each in own):
                 self.found = [*kept, *map(_in_place, own)]
             elif len(going) > 1 or homes or sharing.has_views(going.get()):
                 with suppress(Exception):  # Pickling runs the analyst's code, which may raise anything.
@@ -215,16 +221,22 @@ class Settings:
             and sharing.can_be_sent(value)
         )
 
+    def _is_pinned(self, variable: Variable, held: set[int]) -> bool:
+        """Whether it is an array whose memory may be used by something that cannot be copied with it."""
+        if sharing.layout_of(variable) is None:
+            return False
+        value = variable.get()
+        is_addressed = self._has_compiled_code or (
+            not (variable.owner or variable.inner) and variable.name in text_of(variable.module).addressed
+        )
+        return is_addressed or sharing.is_lent(value) or id(sharing.base_of(value)) in held
 
-def _is_pinned(variable: Variable, held: set[int]) -> bool:
-    """Whether it is an array whose memory is used by something that cannot be copied along with it."""
-    if sharing.layout_of(variable) is None:
+
+def _began_blank(whole: Variable, path: Path, fresh: Imported) -> bool:
+    """Whether that part is an array which an import makes too, full of zeros."""
+    if sharing.layout_of(part := whole.below(path)) is None or (first := fresh.arrays.get(path)) is None:
         return False
-    value = variable.get()
-    is_addressed = (
-        not (variable.owner or variable.inner) and variable.name in text_of(variable.module).addressed
-    )
-    return is_addressed or sharing.is_lent(value) or id(sharing.base_of(value)) in held
+    return first.is_zero and (first.shape, first.dtype) == (part.get().shape, str(part.get().dtype))
 
 
 def _in_place(variable: Variable) -> Setting:
@@ -303,7 +315,10 @@ def _is_code(variable: Variable, value: Any) -> bool:
     if variable.inner:
         return False
     if variable.name in variables.DEFAULTS:
-        return _is_immutable(tuple(value.values()) if isinstance(value, dict) else value)
+        is_plain = _is_immutable(tuple(value.values()) if isinstance(value, dict) else value)
+        return is_plain and all(
+            each.may_have(variable.name, value) for each in definitions_of(variable.place()[0])
+        )
     if variable.owner and hasattr(type(value), "__get__") and type(value) is not FunctionType:
         return True
     return variables.is_found_by_name(value) and value.__qualname__.rpartition(".")[2] == variable.name
@@ -367,8 +382,13 @@ def note_as_imported(name: str, settings: list[Variable]) -> None:
 
     The `settings` count as changed though they may be in place, as when another module's import makes them.
     """
-    found, sent = variables.fingerprints_of(sys.modules[name]), {each[:3] for each in settings}
-    _imports(name)[:] = [{key: each for key, each in found.items() if key[:3] not in sent}] * 2
+    found = variables.fingerprints_of(sys.modules[name])
+    for each in settings:
+        if not each.inner:
+            found.pop(each, None)
+        elif whole := found.get(each._replace(inner=())):
+            whole.parts.pop(each.inner, None)
+    _imports(name)[:] = [found] * 2
 
 
 def is_as_imported(name: str) -> bool:
