@@ -14,20 +14,24 @@ Only the lag's chunks under the slice are carried, and they did not cover the la
 
 The lag of an unchanged analysis is padded with zeros, by the rule of [1651](1651-halo-of-a-partial-state.md). That needs every old chunk that touches the new one, or a result beside the scan would read a zero. The tester's four analyses go on.
 
-That holds for an analysis that looks back by one step ([1778](1778-padded-lag-is-saved.md)), even if it is sliced elsewhere too ([1783](1783-lag-sliced-beside-its-scan.md)). Otherwise steps are still left out, and the `reason` says so.
+Lags and windows of any length are padded. The state then counts down the steps until the blanks are gone, and that count is saved with it. Meanwhile its lags serve only an analysis that needs the same of them ([1778](1778-padded-lag-is-saved.md)).
+An edit that leaves those needs alone, such as a new factor, may come together with other ranks. Lags of several lengths merge into one chunk, as in [1783](1783-lag-sliced-beside-its-scan.md).
 
-What also remains is a lag that passes through the analyst's own function of whole blocks before the slice. That step is still left out, and the `reason` says so.
-Nothing tells `lambda b: b**3` from `lambda b: b - b.mean()`. The second needs all of the new block at the step before the restart, which no worker ever had, and zeros would put a wrong value into the state.
+An analyst's function of blocks gets a padded lag if the trial of [2001](2001-blanks-mixed-into-a-block.md) shows that it mixes no elements, or if `map_overlap` runs it.
+One like `lambda b: b - b.mean()` needs all of the new block at the step before the restart, which no worker ever had. So that step is left out, and the `reason` says so.
+
+**What remains:** the same happens for a function that the trial cannot judge, and if a lag beside the scan is still warming up at the checkpoint.
 
 ## Test
 
 `test_a_scan_misses_no_step_on_larger_blocks_though_only_a_part_was_kept` and `test_no_blank_reaches_a_result_beside_a_scan` in `tests/unit/campaign/test_earlier_lags.py`.
-`test_a_scan_misses_no_step_on_larger_blocks_behind_an_analysts_function_of_blocks` is expected to fail.
+`test_a_scan_misses_no_step_on_larger_blocks_though_its_lags_were_kept_in_part` and the tests after it are in `tests/unit/campaign/test_partial_states.py`. The one for a function that cannot be tried is expected to fail.
 
 ## Cost
 
-NumPy's own functions are trusted. One that mixes a block, as in `map_blocks(np.sort)`, meets the zeros for a step. Its results depend on the blocks anyway.
+Up to two small members in a state's file. Each worker that resumes lags also reads the coordinator's part of the state.
 
 ## What did not work
 
 Carrying the lag of the whole field was rejected on paper. Every rank would have to send all of its block for the sake of one row.
+A mark in the signature was rejected too. It could never be cleared, since the scheduler does not know how many steps a lag has taken in.

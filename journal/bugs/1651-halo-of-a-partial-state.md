@@ -21,4 +21,4 @@ The cases `halo of ...` of `test_a_scan_misses_no_step_on_larger_blocks_though_o
 
 ## Cost
 
-None that was measured. A state behind a halo still starts afresh, and says why, if the restart on fewer ranks comes with an edit, or is the first after 0.4.0.
+None that was measured. [1861](1861-older-state-with-a-halo.md) covers an edit, and the first restart after 0.4.0.

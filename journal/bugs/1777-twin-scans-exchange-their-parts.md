@@ -20,4 +20,4 @@ The reach of such an analysis has the order in which it uses its scans, and must
 
 ## Cost
 
-Any edit starts such a state afresh, unless the same chunks are carried.
+Any edit started such a state afresh on other chunks, which was bug [1862](1862-threshold-resets-equal-scans.md).

@@ -12,12 +12,16 @@ Nothing marks a padded lag if the scan's own state is complete.
 
 ## Fix
 
-Beside a complete state, lags are padded only if the analysis looks back by one step. The blanks are then gone before any state is saved. [1802](1802-padded-lag-beside-a-partial-state.md) is the same beside a partial one.
+A state counts down the steps until its lags' blanks are gone. If it is saved before then, an edit that needs more of the lags does not get them, and its first `reason` says that steps are left out.
 
 ## Test
 
-`test_a_long_lag_is_not_padded_since_a_checkpoint_would_save_its_blanks` in `tests/unit/campaign/test_earlier_lags.py`.
+`test_an_edit_takes_up_a_padded_lag_only_once_its_blanks_are_gone` in `tests/unit/campaign/test_partial_states.py`.
 
 ## Cost
 
-Longer lags still have bug [1641](1641-sliced-lag-on-other-ranks.md).
+See [1641](1641-sliced-lag-on-other-ranks.md).
+
+## What did not work
+
+At first only lags of one step were padded beside a complete state, which left longer ones with bug 1641.

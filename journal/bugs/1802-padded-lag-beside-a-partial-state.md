@@ -13,16 +13,16 @@ There was also no mark if the state's own chunks stayed the same.
 
 ## Fix
 
-If lags feed a scan and may keep blanks for over a step, the reach also has the operands without state, and the later lags and windows. Such lags are padded only where the state gets the mark.
+If lags feed a scan and may keep blanks for over a step, the reach also has the operands without state, and the later lags and windows. The lags have a mark of their own, as in 1778.
 The case no longer gives a value from blanks, and a threshold can still be changed.
 
 ## Test
 
-`test_an_edit_reads_no_new_part_of_a_long_lag_that_was_padded` and `test_a_long_lag_is_not_padded_beside_a_partial_state_whose_chunks_stay_the_same` in `tests/unit/campaign/test_blanks_after_an_edit.py`.
+`test_an_edit_reads_no_new_part_of_a_long_lag_that_was_padded` in `tests/unit/campaign/test_blanks_after_an_edit.py`.
 
 ## Cost
 
-More edits start such a state afresh once it has been on other ranks, as in [1647](1647-padded-state-reset-by-an-edit.md).
+Such an edit leaves out steps if it comes before the blanks are gone.
 
 ## What did not work
 

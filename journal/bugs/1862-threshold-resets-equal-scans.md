@@ -1,6 +1,6 @@
 # 1862: An edit after a sliced state resets it beside a like scan
 
-State: open. Harm: lost. Found by the tester of the late fixes to saved states. 0.5.0 has it too. Both cases went on at `5b8fa57f`, before the fixes of partial states were narrowed.
+State: fixed. Harm: lost. Found by the tester of the late fixes to saved states. 0.5.0 has it too. Both cases went on at `5b8fa57f`, before the fixes of partial states were narrowed.
 
 ## How it showed
 
@@ -21,6 +21,15 @@ Calls with a `version` that differ only in what feeds them are numbered through 
 
 Beside a lag of several steps, the reach also has the digest of [1804](1804-twin-lags-swapped-in-one-use.md), which naming a repeated call changes.
 
+## Fix
+
+Where the digests differ, the trial of [1861](1861-older-state-with-a-halo.md) finds out whether the state has all that is needed. All three cases go on.
+A state that an earlier release has padded is left to [1647](1647-padded-state-reset-by-an-edit.md).
+
 ## Test
 
-`test_a_factor_after_a_sliced_state_can_change_on_other_ranks` and `test_another_call_with_a_version_does_not_reset_a_sliced_state` in `tests/unit/campaign/test_needless_fresh_starts.py` each have a case that is expected to fail.
+`test_a_state_that_was_cut_anew_outlasts_an_edit_that_needs_no_more_of_it` and `test_an_edit_may_come_together_with_other_ranks` in `tests/unit/campaign/test_partial_states.py`.
+
+## Cost
+
+See 1861.

@@ -60,6 +60,8 @@ class _Identity(Struct):
     is_by_block: bool = False
     order: tuple[tuple[str, ...], ...] = ()
     wiring: str = ""
+    kept: tuple[str, ...] = ()
+    pasts: str = ""
 
 
 class _State(Struct):
@@ -136,7 +138,7 @@ def encode_history(history: History) -> bytes:
     states = [
         _State(
             analysis=each.analysis,
-            signature=_Identity(*astuple(each.signature)),
+            signature=_Identity(*(getattr(each.signature, name) for name in _Identity.__struct_fields__)),
             line=each.line,
             run=each.run,
             job=each.job,

@@ -5,20 +5,24 @@ Each of those is a generator, which yields messages for the store and is sent th
 
 import pickle
 from bisect import bisect_right
-from collections.abc import Callable, Generator
+from collections.abc import Callable, Collection, Generator
+from contextlib import suppress
 from functools import partial
 from pathlib import Path
 from typing import Any, TypeAlias, TypeVar
 
+from msgspec import DecodeError
 from msgspec.structs import replace
 
 from tailrace import storage
 from tailrace.campaign import files, stored_values
-from tailrace.campaign.rechunk import Rechunk, check_elements, check_overlap
-from tailrace.campaign.recipes import compile_recipe, with_present_digests
+from tailrace.campaign.partial import kept_chunks
+from tailrace.campaign.rechunk import Rechunk, check_elements
+from tailrace.campaign.recipes import compile_recipe, with_present_digests, with_trials
 from tailrace.executor import failures, packing
-from tailrace.protocol.control.jobs import OBJECT, JobSpec, StateMap
-from tailrace.protocol.state.snapshots import History, Snapshot
+from tailrace.executor.program import COUNTDOWNS
+from tailrace.protocol.control.jobs import COORDINATOR, OBJECT, JobSpec, StateMap
+from tailrace.protocol.state.snapshots import PADDED, UNKNOWN_CHUNKS, History, Snapshot
 from tailrace.protocol.state_machine import Message, Payload
 from tailrace.protocol.wire import campaign_messages as e
 from tailrace.protocol.wire import documents, fragments
@@ -82,11 +86,26 @@ def _compile(order: e.Compile) -> _Work:
     if (states := with_present_digests(saved.snapshots, job, recipe, run, order)) != saved.snapshots:
         saved = History(saved.segments, states)
         job = compile_recipe(recipe, run, replace(order, earlier=states + order.earlier))
+    saved = _within_reach(saved, run.first_step)
+    saved = History(saved.segments, [_with_kept_chunks(each, job) for each in saved.snapshots])
+    job = with_trials(job, recipe, run, replace(order, earlier=saved.snapshots + order.earlier))
     job, apart = fragments.split(job)
     for analysis, own in enumerate(apart):
         for fragment in own:
             yield e.Fragment(analysis), fragment
-    yield e.Compiled(order.campaign, order.run, _within_reach(saved, run.first_step)), documents.pack(job)
+    yield e.Compiled(order.campaign, order.run, saved), documents.pack(job)
+
+
+def _with_kept_chunks(state: Snapshot, job: JobSpec) -> Snapshot:
+    """An older format's signature does not say which chunks a partial state has, but its folder does."""
+    old = state.signature
+    keys = next((each.states.keys for each in job.analyses if each.name == state.analysis), None)
+    if old.coverage and not old.kept and keys:
+        with suppress(OSError, DecodeError):  # Only its own analysis is to suffer, when it tries to resume.
+            own = kept_chunks.describe(_patiently(partial(files.read_parts, Path(state.folder))).map, keys)
+            may_have_blanks = old.coverage == PADDED or not old.scans
+            return replace(state, signature=replace(old, kept=(own, *[UNKNOWN_CHUNKS] * may_have_blanks)))
+    return state
 
 
 def _within_reach(saved: History, first_step: int) -> History:
@@ -122,21 +141,30 @@ def _resume(order: e.Resume) -> _Work:
     old = parts.map if parts else (yield from _state_map(origin.job, origin.pipeline))
     new = yield from _state_map(order.job, order.pipeline)
     is_unchanged = new.signature is not None and new.signature.is_unchanged_since(origin.signature)
-    if parts and parts.is_format_1:
-        check_overlap(old, new)
-    else:
-        check_elements(old, new, origin.signature)
-    rechunk = Rechunk(old, new, order.partitions, order.with_history, is_unchanged)
+    needs_the_same = new.signature is not None and new.signature.needs_the_same_lags_as(origin.signature)
+    check_elements(old, new, origin.signature, bool(parts and parts.is_format_1))
     _classes_of(new)
-    for partition, numbers in rechunk.needs.items():
-        stored = {}
+
+    def read(partition: int, numbers: Collection[int]) -> Generator[Output, Payload, dict[int, Any]]:
+        nonlocal parts
         if slots := origin.held and (yield from _borrow(origin, partition)):
-            stored = stored_values.from_carried(slots, old)
-        elif origin.folder:
+            return stored_values.from_carried(slots, old)
+        if origin.folder:
             parts = parts or _patiently(partial(files.read_parts, folder))
-            stored = _patiently(partial(files.read_slots, folder / parts.files[partition], numbers))
-        elif slots is None:
+            return _patiently(partial(files.read_slots, folder / parts.files[partition], numbers))
+        if slots is None:
             raise LookupError("no copy is left")
+        return {}
+
+    countdowns = {}
+    if order.with_history and any(slot.feeds and slot.partition == COORDINATOR for slot in old.history):
+        stored = yield from read(COORDINATOR, COUNTDOWNS)
+        countdowns = {key: stored[key] for key in COUNTDOWNS if key in stored}
+    rechunk = Rechunk(
+        old, new, order.partitions, order.with_history, is_unchanged, countdowns, needs_the_same
+    )
+    for partition, numbers in rechunk.needs.items():
+        stored = yield from read(partition, numbers)
         classes = _classes_of(new)  # Opening the old state may have given one of them its old attributes.
         rechunk.take(partition, {n: stored_values.with_classes(each, classes) for n, each in stored.items()})
     for partition, state in rechunk.states():

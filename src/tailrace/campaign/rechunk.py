@@ -9,9 +9,9 @@ from msgspec.structs import replace
 
 from tailrace.campaign import earlier_lags, overlaps, stored_values
 from tailrace.campaign.earlier_lags import Match, SingleSteps
-from tailrace.executor.program import REMARK
+from tailrace.executor.program import BLANK_STEPS, REMARK, UNEVEN_STEPS
 from tailrace.protocol.control.jobs import COORDINATOR, StateMap, StateSlot, in_double
-from tailrace.protocol.state.snapshots import TWINS, Signature
+from tailrace.protocol.state.snapshots import UNKNOWN_CHUNKS, Signature
 
 WITHOUT_LAGS = (
     "leaves out this step and the others of this warm-up, since its earlier state lacks the lags or windows "
@@ -29,15 +29,29 @@ class Rechunk:
         partitions: Iterable[int],
         with_history: bool = False,
         is_unchanged: bool = False,
+        countdowns: Mapping[int, int] | None = None,
+        needs_the_same: bool = False,
     ) -> None:
-        """`is_unchanged` says that the old state is that of the very same analysis."""
+        """`is_unchanged` says that the old state is that of the very same analysis.
+
+        `countdowns` are the old state's. Lags with blanks serve only an analysis that `needs_the_same`.
+        """
         self._states: dict[int, dict[int, Any]] = {partition: {} for partition in partitions}
         """The new state so far, by new partition and slot number, as stored values."""
         old = _in_order_of(new, old)
         self._old, self._new, self._single_steps = old, new, SingleSteps(old)
-        lags = earlier_lags.matches(self._single_steps.map, new, is_unchanged) if with_history else []
-        if lags is None and COORDINATOR in self._states:
-            self._states[COORDINATOR][REMARK] = WITHOUT_LAGS
+        left = countdowns or {}
+        lags: list[Match] | None = []
+        if with_history and BLANK_STEPS in left and not (is_unchanged or needs_the_same):
+            lags = None if new.lags_feed_scans else []
+        elif with_history:
+            lags = earlier_lags.matches(
+                self._single_steps.map, new, is_unchanged, needs_the_same, UNEVEN_STEPS in left
+            )
+        if COORDINATOR in self._states:
+            self._states[COORDINATOR] |= (
+                {REMARK: WITHOUT_LAGS} if lags is None else _countdowns(left, lags, new)
+            )
         targets = [each for each in new.slots if each.partition in self._states]
         self._overlaps: dict[int, list[tuple[StateSlot, Match]]] = defaultdict(list)
         # A chunk that is only its neighbour's halo may share nothing with a partial state, and stays blank.
@@ -63,7 +77,7 @@ class Rechunk:
     def take(self, partition: int, slots: Mapping[int, Any]) -> None:
         """`slots` are stored values. One that is missing has yet to be given its first value."""
         slots = self._single_steps.joined(slots)
-        for source, (target, _, length) in self._overlaps[partition]:
+        for source, (target, _, length, has_blanks) in self._overlaps[partition]:
             if source.number not in slots:
                 self._lacking += [target] * (target.kind != "value")
                 continue
@@ -74,7 +88,7 @@ class Rechunk:
                 state[target.number] = value
                 continue
             if target.number not in state:  # The signature says which analyses may read what stays blank.
-                state[target.number] = stored_values.blank_like(value, target)
+                state[target.number] = stored_values.blank_like(value, target, has_blanks)
             if places := overlaps.shared(source, target):
                 stored_values.copy_elements(value, state[target.number], target, length, *places)
 
@@ -87,11 +101,22 @@ class Rechunk:
             yield partition, stored_values.to_carried(stored, self._new)
 
 
-def check_elements(old: StateMap, new: StateMap, saved: Signature) -> None:
+def _countdowns(old: Mapping[int, int], lags: list[Match], new: StateMap) -> dict[int, Any]:
+    """Those of the new state, which tell a later restart what it may do with these lags."""
+    found = dict(old) if lags else {}
+    if any(match.has_blanks for match in lags):
+        found[BLANK_STEPS] = new.past_steps
+    if lags and sum(match.length == match.target.length for match in lags) < len(new.history):
+        found[UNEVEN_STEPS] = new.past_steps
+    return found
+
+
+def check_elements(old: StateMap, new: StateMap, saved: Signature, is_format_1: bool = False) -> None:
     """Raises a LookupError if the old state, which has the signature `saved`, lacks what is needed now."""
     now = new.signature
-    may_be_swapped = now and now.reach.startswith(TWINS) and now.reach != saved.reach
-    if not now or not now.is_unchanged_since(saved) or may_be_swapped:
+    if now and now.is_held_in(set(saved.kept) - {UNKNOWN_CHUNKS}):
+        return
+    if is_format_1 or not (now and now.is_sure_to_need_the_same_as(saved)):
         check_overlap(old, new)
 
 

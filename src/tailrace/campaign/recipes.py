@@ -11,6 +11,8 @@ from msgspec.structs import replace
 from tailrace.campaign import sources
 from tailrace.campaign.definitions import Definition, Definitions, functions_among
 from tailrace.campaign.digests import Digests, counting_leftovers, digest, is_own_class, texts_behind
+from tailrace.campaign.partial import kept_chunks
+from tailrace.campaign.partial.trials import Compiler, Trials
 from tailrace.campaign.recipe_modules import OpenRecipe, pack_recipe
 from tailrace.executor import bytecode, own_modules
 from tailrace.graph import Analysis, VirtualArray, compile_job, source
@@ -24,7 +26,7 @@ from tailrace.graph.ir.tasks import Graph
 from tailrace.protocol.arrays.declaration import check_name
 from tailrace.protocol.control.jobs import FOREVER, AnalysisSpec, JobSpec, StateMap
 from tailrace.protocol.state.public_calls import observed_by
-from tailrace.protocol.state.snapshots import KEPT_CHECKPOINTS, TWINS, Signature, Snapshot
+from tailrace.protocol.state.snapshots import ANY_BLOCKS, KEPT_CHECKPOINTS, TWINS, Signature, Snapshot
 from tailrace.protocol.state_machine import Payload
 from tailrace.protocol.wire.campaign_messages import Compile
 from tailrace.protocol.wire.documents import Run
@@ -34,8 +36,6 @@ Recipe: TypeAlias = Callable[[Mapping[str, VirtualArray]], Mapping[str, Analysis
 ALL_VERSIONS = 2 * KEPT_CHECKPOINTS + 1
 """The most that a campaign retains of a state: its checkpoints, and those and the end of a superseded run."""
 COPIES = 2
-ANY_BLOCKS = "any"
-"""The `Signature.blocks` of a state whose version is the analyst's word that it goes on."""
 
 
 class _Arrays(dict[str, VirtualArray]):
@@ -94,6 +94,27 @@ def _renamed(states: list[Snapshot], job: JobSpec, earlier_job: JobSpec) -> list
     return [*map(renamed, states)]
 
 
+def with_trials(job: JobSpec, packed: Payload, run: Run, order: Compile) -> JobSpec:
+    """Notes in each signature which of the order's partial states hold all that the analysis needs."""
+
+    def trace() -> dict[str, list[Expression]]:
+        return {name: _expressions(each) for name, each in _traced(packed, run, order)[0].items()}
+
+    def trace_undivided() -> Compiler:
+        analyses, definitions = _traced(packed, _undivided(run), order)
+        return lambda name: _compile_as_earlier({name: analyses[name]}, definitions, run, order).analyses[0]
+
+    return replace(job, analyses=[*map(Trials(order.earlier, trace, trace_undivided).judged, job.analyses)])
+
+
+def _undivided(run: Run) -> Run:
+    layouts = {
+        name: replace(each, blocks={0: tuple((0, n, 1) for n in each.shape)}, more_blocks={})
+        for name, each in run.layouts.items()
+    }
+    return replace(run, layouts=layouts)
+
+
 def _traced(
     packed: Payload, run: Run, order: Compile, as_before: bool = False
 ) -> tuple[Mapping[str, Analysis], Definitions]:
@@ -127,14 +148,8 @@ def _with_blocks(job: JobSpec, packed: Payload, run: Run, order: Compile) -> Job
     } & shapes.keys()
     by_block = set()
     if doubted:
-        layouts = {
-            name: replace(each, blocks={0: tuple((0, n, 1) for n in each.shape)}, more_blocks={})
-            for name, each in run.layouts.items()
-        }
         with suppress(Exception):  # A recipe may refuse a single block, and then nothing is known.
-            here, undivided = (
-                _traced(packed, each, order)[0] for each in (run, replace(run, layouts=layouts))
-            )
+            here, undivided = (_traced(packed, each, order)[0] for each in (run, _undivided(run)))
             by_block = {
                 n for n in doubted if _shapes(_expressions(here[n])) != _shapes(_expressions(undivided[n]))
             }
@@ -267,6 +282,8 @@ def _signature(written: Analysis, analysis: AnalysisSpec, whole: Definition) -> 
         blocks=ANY_BLOCKS if all(each.is_versioned for each in own) else "",
         reach=_reach_of(whole, states),
         wiring=whole.wiring(),
+        pasts=digest(*sorted(whole.pasts), whole.wiring()),
+        kept=() if states.is_complete else (kept_chunks.describe(states),),
         order=tuple(
             call for _, call in sorted(whole.order.items()) if any(each.is_versioned for each in own)
         ),

@@ -19,6 +19,7 @@ from tailrace.executor.program import (
     ABSENT,
     ALWAYS,
     CALL,
+    COUNTDOWNS,
     PIECE,
     PUBLISH,
     RECALL,
@@ -437,6 +438,7 @@ class Runner:
             opened, afresh = arrived
             slots = packing.unpack(opened.packed, opened.blobs.values()) if opened.packed else {}
             step.remark += slots.pop(REMARK, "")
+            slots |= {key: left - 1 for key in COUNTDOWNS if (left := slots.pop(key, 0)) > 1}
             step.states[task.partition] = (
                 {slot: slots[slot] for slot in slots.keys() - afresh} if afresh else slots
             )

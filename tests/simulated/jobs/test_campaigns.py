@@ -26,7 +26,7 @@ def test_every_surviving_step_counts_once(seed):
     Campaign(seed).play()
 
 
-def _without_history(self, original, old, new, partitions, with_history, is_unchanged):
+def _without_history(self, original, old, new, partitions, *about_lags):
     original(self, old, new, partitions)
 
 

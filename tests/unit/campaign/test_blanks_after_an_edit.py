@@ -89,16 +89,6 @@ def test_an_edit_reads_no_new_part_of_a_long_lag_that_was_padded(edited, goes_on
     assert bool(past.origin) == goes_on
 
 
-def test_a_long_lag_is_not_padded_beside_a_partial_state_whose_chunks_stay_the_same():
-    def analysis(x, _):
-        row = long_change(x)[:, 1]
-        return tailrace.scan(lambda s, now: ((s[0] + now, s[1] + now), s[0]), (0.0, 0.0), row)
-
-    old, new = spec(analysis, 0).states, spec(analysis, 0, (2, 1)).states
-    assert old.coverage == new.coverage != ""
-    assert earlier_lags.matches(old, new, True) is None
-
-
 def test_two_functions_do_not_exchange_their_states_while_their_input_is_edited():
     def analysis(x, edit):
         functions = {"sum": lambda s, now: (s + now,) * 2, "squares": lambda s, now: (s + now**2,) * 2}
@@ -139,10 +129,7 @@ def test_the_fields_of_a_named_tuple_go_on_by_their_names(monkeypatch):
     assert_as_if_never_stopped(monkeypatch, restarted(monkeypatch, before, after), after)
 
 
-@pytest.mark.parametrize(
-    "lag",
-    [1, pytest.param(3, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1641"))],
-)
+@pytest.mark.parametrize("lag", [1, 3])
 def test_a_scan_misses_no_step_on_larger_blocks_beside_another_slice_of_its_lag(monkeypatch, lag):
     def analysis(x):
         return summed((x["a"] - x["a"].lag(1)).map(np.abs)[:, 1]) + x["a"].lag(lag)[:, 9]

@@ -248,14 +248,6 @@ def test_no_blank_reaches_a_result_beside_a_scan(monkeypatch):
         assert found.status != "ok" or np.allclose(found.value, true.value)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1641")
-def test_a_scan_misses_no_step_on_larger_blocks_behind_an_analysts_function_of_blocks(monkeypatch):
-    def analysis(x):
-        return total(change(x["a"]).map_blocks(lambda block: block**3)[:, 1])
-
-    assert_as_if_never_stopped(monkeypatch, restarted(monkeypatch, analysis, analysis, (10,)), analysis)
-
-
 def moments_by(keys, lag, x):
     def add(sums, now):
         sums = {key: sums[key] + now ** len(key) for key in sums}
@@ -288,10 +280,3 @@ def test_two_lags_keep_their_own_pasts_when_an_edit_changes_their_order(monkeypa
         return total(-other + one)
 
     assert_as_if_never_stopped(monkeypatch, restarted(monkeypatch, before, after), after)
-
-
-def test_a_long_lag_is_not_padded_since_a_checkpoint_would_save_its_blanks(monkeypatch):
-    def analysis(x):
-        return total(change(x["a"], 3).map(lambda step: step * 2)[:, 1])
-
-    assert [each.status for each in restarted(monkeypatch, analysis, analysis, (10,))[:3]] == ["warmup"] * 3

@@ -676,15 +676,6 @@ def test_a_file_counts_whose_name_depends_on_the_step(tmp_path):
     assert not restart(old, submitted(tmp_path / "new", head)).origin
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1647")
-def test_a_partial_state_that_was_cut_anew_outlasts_an_edit_to_a_map_after_its_slice():
-    def edited(n, split):
-        return compiled(lambda x: summed(x)[:, :2].map(lambda a: n * a), split).analyses[0]
-
-    later = history_of(restart(edited(2, (2, 1)), edited(2, (1, 2))).signature)
-    assert restore_sources.restore_source_of(3, edited(3, (1, 2)), later, None, 5).origin
-
-
 def two_scans(gains, factor, arrays):
     totals = {
         gain: tailrace.scan(lambda s, x: (s + factor * x,) * 2, 0.0, gain * arrays["phi"][:, 0], version=1)

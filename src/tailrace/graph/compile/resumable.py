@@ -61,13 +61,18 @@ def with_history(
     """Adds the slots of the lags and windows to the map, if they can go with a checkpoint."""
     inputs = _inputs_of_scans(expressions)
     # Any element of a chunk may count for an analyst's function of it.
-    sheds_blanks = all(
-        x.warmup.first <= 1 and not x.warmup.windowed for x in (*inputs, *expressions)
-    ) and not any(
+    meets_own_code = any(
         isinstance(field, Traced) and not field.trace.repeats and _looks_back(field.arguments)
         for field in fields_behind(inputs)
     )
-    states = replace(states, lags_feed_scans=bool(graph.scanned_lags), sheds_blanks=sheds_blanks)
+    warmups = [x.warmup for x in (*inputs, *expressions)]
+    states = replace(
+        states,
+        lags_feed_scans=bool(graph.scanned_lags),
+        sheds_blanks=not meets_own_code and all(x.first <= 1 and not x.windowed for x in warmups),
+        past_steps=max(x.first + x.period - 1 for x in warmups),
+        lags_meet="own code" if meets_own_code else "known code",
+    )
     slots = [(slot, slot.past_of) for slot in graph.slots if slot.past_of]
     behind = _fields_behind(graph, _inputs_of_scans(expressions)) | _fields_behind(graph, expressions)
     with_past = {_original(graph, past.field) for _, past in slots}

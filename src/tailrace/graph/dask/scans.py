@@ -1,11 +1,12 @@
 """State that is carried from step to step, one slot for each chunk."""
 
-from collections.abc import Callable, Iterator, Sequence
-from contextlib import suppress
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from contextlib import contextmanager, suppress
+from contextvars import ContextVar
 from dataclasses import dataclass, field, replace
 from itertools import count, product
 from operator import itemgetter
-from typing import Any
+from typing import Any, TypeAlias
 
 import dask.array as da
 import numpy as np
@@ -14,6 +15,7 @@ from dask.delayed import Delayed, delayed
 from tailrace.executor import nested
 from tailrace.executor.kernels import guards
 from tailrace.executor.program import ABSENT, ALWAYS, APPLY, CALL, INPUT, LITERAL, RECALL, Formula
+from tailrace.graph.dask.adapter import Chunks
 from tailrace.graph.dask.chunks import map_chunks
 from tailrace.graph.dask.tracing import LAZY, Shaped, Trace, Traced, is_sized, lazy_leaves, stand_in, tracing
 from tailrace.graph.ir.expressions import Expression, Region, cells
@@ -28,6 +30,9 @@ from tailrace.protocol.state.snapshots import REVISED
 
 SPARE_TRACES = 3
 """A scan may be traced this often, and once more for each array, since a delay line widens one at a time."""
+Grids: TypeAlias = Mapping[tuple[int, ...], Chunks]
+"""By an array's shape: the chunks that it is to have."""
+_GRIDS: ContextVar[Grids | None] = ContextVar("grids", default=None)
 
 
 class State(Shaped):
@@ -136,7 +141,7 @@ def trace_scan(f: Callable[[Any, Any], Any], initial: Any, value: Any) -> Any:
     ticks = Ticks(arguments)
     with tracing(arguments):
         if callable(initial) and not isinstance(initial, Delayed):
-            initial = initial(stand_in(value))
+            initial = initial(_recut(stand_in(value)))
         start, states, updates, output = _settle(f, initial, value, ticks.warmup)
         exact = _unsigned_parts(f, initial, value, ticks.warmup)
         for number, (key, update) in enumerate(zip(_keys(start), updates, strict=True)):
@@ -160,11 +165,11 @@ def _settle(
     """
     start = nested.apply(_lazy, initial)
     for _ in range(SPARE_TRACES + len(nested.split(start, LAZY)[1])):
-        skeleton, firsts = nested.split(start, LAZY)
+        skeleton, firsts = nested.split(start := _recut(start), LAZY)
         initials = Trace(firsts)
         states = [State(initials, number, warmup) for number in range(len(firsts))]
         before = nested.fill(skeleton, *(state.view() for state in states))
-        returned = f(stand_in(before), stand_in(value))
+        returned = f(stand_in(before), _recut(stand_in(value)))
         if not isinstance(returned, tuple) or len(returned) != 2:
             raise TypeError("the function given to scan must return a pair: (new_state, output)")
         updates: list[Any] = []
@@ -187,6 +192,22 @@ def _unsigned_parts(f: Callable[[Any, Any], Any], initial: Any, value: Any, warm
             parts = zip(_keys(start), updates, strict=True)
             return {key for key, update in parts if is_sized(update) and update.dtype == np.uint64}
     return set()
+
+
+@contextmanager
+def cut_into(grids: Grids) -> Iterator[None]:
+    """Meanwhile those inputs and states of scans that have one of these shapes get its chunks."""
+    token = _GRIDS.set(grids)
+    try:
+        yield
+    finally:
+        _GRIDS.reset(token)
+
+
+def _recut(value: Any) -> Any:
+    if not (grids := _GRIDS.get()):
+        return value
+    return nested.apply(lambda x: x.rechunk(grids.get(x.shape, x.chunks)) if is_sized(x) else x, value)
 
 
 def _keys(state: Any, path: str = "") -> Iterator[str]:

@@ -184,6 +184,13 @@ class StateMap(Struct, frozen=True):
     """A pickle of the recipe's modules and classes, to which the objects of an earlier state may belong."""
     keys: dict[str, str] = {}
     """By array: the number of its scan, and the keys that lead to it in that scan's state."""
+    past_steps: int = 0
+    """After this many steps, its lags and windows hold nothing that comes from before them."""
+    lags_meet: Literal["known code", "own code", "mixing"] = "known code"
+    """What runs on the chunks of its scans' lags.
+
+    That may be an analyst's function that no trial has cleared, or one that is seen to mix their elements.
+    """
 
     @property
     def coverage(self) -> str:

@@ -46,9 +46,46 @@ class Signature(Struct, frozen=True):
     """For each scan that has a `version=`: digests of its call, its input and the rest. Format 2 lacks it."""
     wiring: str = ""
     """A digest of where the analysis uses which of several calls that are alike. Format 2 lacks it."""
+    kept: tuple[str, ...] = ()
+    """For a partial state: its chunks under each decomposition so far. It has what they have in common."""
+    pasts: str = ""
+    """A digest of its lags and its operands without state. With `reach`, it says what is needed of lags."""
+    held_in: tuple[tuple[str, str], ...] = ()
+    """Each `kept` of an earlier state that is shown to hold all that it needs, and the part that it needs.
+
+    This and the next field are found anew for each run, and are not saved.
+    """
+    lacking_in: tuple[str, ...] = ()
+    """Each `kept` that is shown to lack elements which a function of the present blocks would mix in."""
 
     def is_unchanged_since(self, old: "Signature") -> bool:
         return self.whole == old.whole and old.wiring in ("", self.wiring)
+
+    def needs_the_same_as(self, old: "Signature") -> bool:
+        """Whether the digests say so. Format 1 has none, and is taken on trust."""
+        is_the_same = (not old.whole or self.is_unchanged_since(old)) and not old.reach.startswith(TWINS)
+        return is_the_same or old.reach == self.reach != ""
+
+    def needs_the_same_lags_as(self, old: "Signature") -> bool:
+        return self.pasts == old.pasts and self.reach == old.reach
+
+    def is_sure_to_need_the_same_as(self, old: "Signature") -> bool:
+        """Whether it is the very same analysis, down to which of two equal scans it uses where."""
+        return self.is_unchanged_since(old) and (old.reach == self.reach or not self.reach.startswith(TWINS))
+
+    def is_held_in(self, kept: Iterable[str]) -> bool:
+        return set() < set(kept) <= dict(self.held_in).keys()
+
+    def has_chunks_for(self, new: "Signature") -> bool:
+        """Whether its state is whole, or has no blanks and just the chunks that the other carries."""
+        return not self.coverage or self.coverage == new.coverage != PADDED
+
+    def going_on_from(self, old: "Signature") -> "Signature":
+        """What it becomes once it has taken up that state."""
+        if old.has_chunks_for(self):
+            return self
+        kept = {*self.kept, *(dict(self.held_in).get(each, each) for each in old.kept or [UNKNOWN_CHUNKS])}
+        return replace(self, coverage=PADDED, kept=tuple(sorted(kept)))
 
 
 REVISED = "revised because "
@@ -57,6 +94,10 @@ TWINS = "twins "
 """`Signature.reach` begins with this if two scans are alike. The same `whole` may then need other parts."""
 PADDED = "padded"
 """The coverage of a partial state that was cut into other chunks. Those have zeros where it had nothing."""
+ANY_BLOCKS = "any"
+"""The `Signature.blocks` of a state whose version is the analyst's word that it goes on."""
+UNKNOWN_CHUNKS = "unknown"
+"""In `Signature.kept`, this stands for decompositions of which an older format has no record."""
 
 
 class Times(NamedTuple):

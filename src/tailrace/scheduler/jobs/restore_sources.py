@@ -10,9 +10,7 @@ from tailrace.protocol.state import lineage, snapshots
 from tailrace.protocol.state.snapshots import (
     FIRST_TIME,
     KEPT_CHECKPOINTS,
-    PADDED,
     REVISED,
-    TWINS,
     History,
     RestoreSource,
     Signature,
@@ -116,7 +114,8 @@ def awaiting(past: RestoreSource, late: Pipeline) -> RestoreSource:
     if late.past is None or not past.signature.shapes or _change(late.past.signature, past.signature):
         return past
     note = "waits for its state from the run before, in which it hangs"
-    return replace(past, awaits=late.id, note=note, is_whole=True)
+    signature = past.signature.going_on_from(late.past.signature)
+    return replace(past, signature=signature, awaits=late.id, note=note, is_whole=True)
 
 
 def awaiting_first_time(by_predecessor: dict[str, RestoreSource | None]) -> RestoreSource | None:
@@ -146,10 +145,9 @@ def _afresh(fresh: RestoreSource, cause: str) -> RestoreSource:
 def _going_on(fresh: RestoreSource, old: Signature, line: int, note: str) -> RestoreSource:
     new = fresh.signature
     is_whole = not old.scans or new.optional in ("", old.optional)
-    is_padded = old.coverage not in ("", new.coverage)
     return replace(
         fresh,
-        signature=replace(new, coverage=PADDED) if is_padded else new,
+        signature=new.going_on_from(old),
         line=line,
         note=note if is_whole else f"fits its {new.optional} to the steps from here on, and {note}",
         is_whole=is_whole,
@@ -172,7 +170,7 @@ def _resumed(
     if not origin.signature.scans:
         note += ". That was saved in format 1, and is taken up by its name, shape and type alone"
         note += ", with an estimate of its first step"
-        signature = replace(fresh.signature, coverage=origin.signature.coverage)
+        signature = _adopted(fresh.signature, origin.signature)
         since = analysis.steps.between(origin.since or 0).start
         origin = replace(origin, signature=signature, since=since)
         past = replace(past, is_whole=False)
@@ -189,11 +187,14 @@ def _with_definitions(usable: list[Snapshot], own: list[Snapshot]) -> list[Snaps
     signed = []
     for each in usable:
         if not each.signature.scans and each.line in known:
-            adopted = replace(known[each.line], coverage=each.signature.coverage)
-            signed.append(replace(each, signature=adopted))
+            signed.append(replace(each, signature=_adopted(known[each.line], each.signature)))
         elif each.signature.scans or each.line == usable[-1].line:
             signed.append(each)
     return [_completed(each, complete.get(each.line)) for each in signed]
+
+
+def _adopted(definition: Signature, own: Signature) -> Signature:
+    return replace(definition, coverage=own.coverage, kept=own.kept)
 
 
 def _completed(state: Snapshot, later: Signature | None) -> Snapshot:
@@ -237,10 +238,12 @@ def _change(old: Signature, new: Signature) -> str:
     # Earlier versions left some arithmetic in float32 that is now widened, and with it the states after it.
     if not only_widens(old.shapes, new.shapes):
         return f"its state had the shape {old.shapes}, and now has {new.shapes}"
+    if old.has_chunks_for(new):
+        return ""
+    if not set(old.kept).isdisjoint(new.lacking_in):
+        return "only a part of its state was kept, and map_blocks would mix in other parts of the new blocks"
     # An analysis that needs the same elements reads nothing that a partial state lacks, however that is cut.
     # Format 1 does not say which analysis it served, so there `Rechunk` looks for what is lacking.
-    is_the_same = (not old.whole or new.is_unchanged_since(old)) and not old.reach.startswith(TWINS)
-    needs_the_same = is_the_same or (old.reach and old.reach == new.reach)
-    if old.coverage not in ("", new.coverage) and not needs_the_same:
+    if not (new.needs_the_same_as(old) or new.is_held_in(old.kept)):
         return "only a part of its state was kept, and it may now need other parts"
     return ""

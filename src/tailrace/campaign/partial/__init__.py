@@ -1,0 +1,1 @@
+"""States of which only some chunks are carried, since the analysis needs no others."""

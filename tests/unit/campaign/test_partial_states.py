@@ -1,0 +1,287 @@
+"""A partial state goes on whenever it holds all that the analysis needs, and never otherwise."""
+
+from types import SimpleNamespace
+
+import dask.array as da
+import numpy as np
+import pytest
+
+from tailrace import derivative, scan, time_average
+from tailrace.campaign.rechunk import WITHOUT_LAGS
+from tailrace.scheduler.jobs import restore_sources
+from tests.unit.campaign.chain import Chain, never_stopped
+from tests.unit.campaign.test_campaign_states import compiled
+from tests.unit.campaign.test_identity import history_of
+
+
+@pytest.fixture
+def chain(tmp_path):
+    return Chain(tmp_path)
+
+
+def total(x, **options):
+    return scan(lambda old, new: (old + new,) * 2, 0.0, x, **options)
+
+
+def blurred(x):
+    def blur(block):
+        return block + np.roll(block, 1, 0) + np.roll(block, -1, 0)
+
+    return x.map(lambda step: step.map_overlap(blur, depth={0: 1}, boundary="reflect"))
+
+
+def assert_goes_on(chain, analysis, split, steps=3):
+    results = chain.run(analysis, split, steps)
+    assert "afresh" not in chain.remark and "cannot be read" not in chain.remark
+    expected = never_stopped(analysis, split, chain.step)[-len(results) :]
+    assert [(each.status, each.reason) for each in results] == [("ok", "")] * len(results)
+    np.testing.assert_allclose([each.value for each in results], [each.value for each in expected])
+
+
+def assert_starts_afresh(chain, analysis, split):
+    chain.run(analysis, split)
+    assert "only a part" in chain.remark
+
+
+def assert_leaves_out_steps(chain, analysis, split):
+    first, *_ = chain.run(analysis, split)
+    assert (first.status, first.reason) == ("warmup", WITHOUT_LAGS)
+
+
+HALOS = {
+    "one scan": lambda u: blurred(time_average(u))[:, 1, 0],
+    "equal scans": lambda u: blurred(time_average(u))[:, 1, 0] + time_average(u)[:, 30, 0],
+    "another shape": lambda u: blurred(scan(lambda old, new: (old + new[2:],) * 2, 0.0, u[:, 1:]))[:, 1, 0],
+}
+
+
+@pytest.mark.parametrize("release", ["0.4.0", "0.5.0"])
+@pytest.mark.parametrize("name", HALOS)
+def test_an_older_state_with_a_halo_goes_on_on_larger_blocks(chain, name, release):
+    chain.run(HALOS[name], (6,))
+    chain.as_saved_by(release)
+    assert_goes_on(chain, HALOS[name], (2,))
+    assert_goes_on(chain, HALOS[name], (3, 2))
+
+
+def test_equal_scans_that_0_5_0_has_padded_go_on_on_larger_blocks_again(chain):
+    chain.run(analysis := HALOS["equal scans"], (9,))
+    chain.run(analysis, (6,))
+    chain.as_saved_by("0.5.0")
+    assert_goes_on(chain, analysis, (2,))
+
+
+@pytest.mark.parametrize("release", ["0.4.0", "0.5.0"])
+def test_an_edit_reads_no_blank_that_an_older_release_may_have_left(chain, release):
+    chain.run(lambda u: total(u)[:, 1, 0], (6,))
+    chain.run(lambda u: total(u)[:, 1, 0], (2,))
+    chain.as_saved_by(release)
+    assert_goes_on(chain, lambda u: total(u)[:, 1, 0], (3,))
+    assert_starts_afresh(chain, lambda u: total(u)[:, 9, 0], (3,))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1647")
+def test_a_state_that_0_5_0_has_padded_outlasts_an_edit_to_a_map_after_its_slice(chain):
+    for split in (6,), (2,):
+        chain.run(lambda u: total(u)[:, :2].map(lambda a: 2 * a), split)
+    chain.as_saved_by("0.5.0")
+    assert_goes_on(chain, lambda u: total(u)[:, :2].map(lambda a: 3 * a), (2,))
+
+
+def variance(u, edit):
+    return (time_average(u * u) - time_average(u) * time_average(u))[:, 3, 0] * (1 + edit)
+
+
+def after_another_version(u, edit):
+    if edit:
+        time_average(2 * u, version=1)
+    return time_average(u, version=1)[:, 1, 0] * (1 + edit)
+
+
+def squared_curvature(u, edit):
+    first = derivative(u, order=2)
+    return time_average(first * (first if edit else derivative(u, order=2)))[:, 13, 0]
+
+
+def shifting(u, edit):
+    return scan(lambda old, new: (old + new, da.roll(old + new, -edit, 0)), 0.0, u, version=1)[:, 1, 0]
+
+
+EDITS = {
+    "a factor beside equal scans": variance,
+    "another call with a version": after_another_version,
+    "a name for a repeated call": squared_curvature,
+    "a map after the slice": lambda u, edit: total(u)[:, :2].map(lambda a: (2 + edit) * a),
+    "a call before the slice": lambda u, edit: np.abs(total(u) - edit).map(lambda a: a + edit)[:, 1],
+    "the function under a version": shifting,
+    "an operand beside a long lag": lambda u, edit: total(u - u.lag(3))[:, 1, 0] + u[:, 9 + edit, 0],
+    "a factor after a derivative": lambda u, edit: time_average(derivative(u))[:, 1, 0] * (1 + edit),
+    "a factor after a halo": lambda u, edit: blurred(total(u))[:, 1, 0] * (1 + edit),
+    "a row that was kept too": lambda u, edit: total(u)[:, 1 + edit, 0],
+}
+
+
+@pytest.mark.parametrize("name", EDITS)
+def test_a_state_that_was_cut_anew_outlasts_an_edit_that_needs_no_more_of_it(chain, name):
+    chain.run(lambda u: EDITS[name](u, 0), (6,), steps=4)
+    assert_goes_on(chain, lambda u: EDITS[name](u, 0), (2,))
+    assert_goes_on(chain, lambda u: EDITS[name](u, 1), (2,))
+
+
+@pytest.mark.parametrize("name", [name for name in EDITS if name.startswith("a factor")])
+def test_an_edit_may_come_together_with_other_ranks(chain, name):
+    chain.run(lambda u: EDITS[name](u, 0), (6,))
+    assert_goes_on(chain, lambda u: EDITS[name](u, 1), (2,))
+
+
+@pytest.mark.parametrize("splits", [[(6,), (2,)], [(2,), (6,), (2,)], [(6,), (1,), (2,)]])
+def test_an_edit_cannot_have_a_row_that_any_decomposition_has_dropped(chain, splits):
+    for split in splits:
+        chain.run(lambda u: total(u).map(lambda a: a[1]), split)
+    assert_goes_on(chain, lambda u: total(u).map(lambda a: a[5]), (2,))
+    chain.run(lambda u: total(u).map(lambda a: a[6]), (2,))
+    assert ("after step 2, since it has none" if splits[0] == (2,) else "only a part") in chain.remark
+
+
+def doubled_change(u, lag):
+    return (u - u.lag(lag)).map(lambda step: step * 2)
+
+
+LAGS = {
+    "a long lag": lambda u: total(doubled_change(u, 3)[:, 1]),
+    "a window": lambda u: total(u.window(3).map(lambda a: a.sum(axis=0))[:, 1]),
+    "an analyst's function": lambda u: total((u - u.lag(1)).map_blocks(lambda block: block**3)[:, 1]),
+    "a halo": lambda u: total(blurred(derivative(u, order=2))[:, 1]),
+    "a longer lag beside": lambda u: total(doubled_change(u, 1)[:, 1]) + u.lag(3)[:, 9],
+    "a shorter lag beside": lambda u: total(u - u.lag(3))[:, 1] + u.lag(1)[:, 9],
+    "two scans": lambda u: total(u - u.lag(3))[:, 1] + time_average(derivative(u))[:, 9],
+}
+
+
+@pytest.mark.parametrize("name", LAGS)
+def test_a_scan_misses_no_step_on_larger_blocks_though_its_lags_were_kept_in_part(chain, name):
+    chain.run(LAGS[name], (6,), steps=4)
+    assert_goes_on(chain, LAGS[name], (3,), steps=1)
+    assert_goes_on(chain, LAGS[name], (2,))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1641")
+def test_a_scan_misses_no_step_on_larger_blocks_behind_a_function_that_cannot_be_tried(chain):
+    def analysis(u):
+        return total((u - u.lag(1)).map_blocks(lambda b, block_id=None: b + block_id[1], dtype=float)[:, 1])
+
+    chain.run(analysis, (6,))
+    assert_goes_on(chain, analysis, (2,))
+
+
+@pytest.mark.parametrize("steps_since", [3, 4])
+@pytest.mark.parametrize("is_partial", [False, True])
+def test_an_edit_takes_up_a_padded_lag_only_once_its_blanks_are_gone(chain, is_partial, steps_since):
+    def analysis(u, edit=False):
+        change = doubled_change(u, 4)
+        row = total(change)[:, 1] if is_partial else total(change[:, 1])
+        return row + change[:, 9] if edit else row
+
+    chain.run(analysis, (6,), steps=5)
+    assert_goes_on(chain, analysis, (2,), steps=2)
+    assert_goes_on(chain, analysis, (2,), steps=steps_since - 2)
+    check = assert_goes_on if steps_since == 4 else assert_leaves_out_steps
+    check(chain, lambda u: analysis(u, edit=True), (2,))
+
+
+def test_a_scan_misses_no_step_unnoticed_beside_a_lag_that_has_yet_to_fill(chain):
+    def analysis(u, edit=True):
+        row = total(doubled_change(u, 3)[:, 1])
+        return row + u.lag(3)[:, 9] if edit else row
+
+    chain.run(lambda u: analysis(u, edit=False), (6,), steps=4)
+    chain.run(analysis, (6,), steps=1)
+    assert_leaves_out_steps(chain, analysis, (2,))
+
+
+def centred(block):
+    return block - block.mean()
+
+
+def with_next_row(block):
+    return block + np.pad(block[1:], [(0, 1), (0, 0)])
+
+
+MIXING = {
+    "the mean": lambda u: total(u).map_blocks(centred)[:, 1, 0],
+    "Dask's method": lambda u: total(u).map(lambda a: a.map_blocks(centred))[:, 1, 0],
+    "Dask's function": lambda u: total(u).map(lambda a: da.map_blocks(np.sort, a, axis=0))[:, 1, 0],
+    "a value a block": lambda u: total(u).map_blocks(lambda b: b.max(keepdims=True), chunks=(1, 1))[:, 0, 0],
+    "the row after the last": lambda u: total(u).map_blocks(with_next_row)[:, 5, 0],
+}
+
+
+@pytest.mark.parametrize("name", MIXING)
+def test_no_blank_is_mixed_into_a_larger_block(chain, name):
+    chain.run(MIXING[name], (6,))
+    assert_starts_afresh(chain, MIXING[name], (2,))
+
+
+@pytest.mark.parametrize("name", MIXING)
+def test_a_function_that_mixes_its_block_goes_on_in_blocks_that_were_kept(chain, name):
+    chain.run(MIXING[name], (3,))
+    assert_goes_on(chain, MIXING[name], ([8, 16, 24],))
+
+
+@pytest.mark.parametrize(
+    "function",
+    [
+        lambda block: block**3,
+        lambda block: block - block.mean(axis=1, keepdims=True),
+        lambda block: np.cumsum(block, axis=0),
+        with_next_row,
+    ],
+)
+def test_a_function_of_blocks_that_takes_in_no_blank_goes_on_from_0_5_0(chain, function):
+    chain.run(lambda u: total(u).map_blocks(function)[:, 4, 0], (6,))
+    chain.as_saved_by("0.5.0")
+    assert_goes_on(chain, lambda u: total(u).map_blocks(function)[:, 4, 0], (2,))
+
+
+@pytest.mark.parametrize(
+    "analysis",
+    [
+        lambda u: total((u - u.lag(1)).map_blocks(centred))[:, 1, 0],
+        lambda u: total((u - u.lag(1)).map_blocks(np.sort, axis=0)[:, 1, 0], version=1),
+    ],
+)
+def test_no_blank_of_a_lag_is_mixed_into_a_state(chain, analysis):
+    chain.run(analysis, (6,))
+    assert_leaves_out_steps(chain, analysis, (2,))
+
+
+def centred_in_place(block, block_id=None):
+    return centred(block) + block_id[1]
+
+
+def test_no_blank_of_a_lag_reaches_a_function_that_cannot_be_tried(chain):
+    def analysis(u):
+        return total((u - u.lag(1)).map_blocks(centred_in_place, dtype=float)[:, 1])
+
+    chain.run(analysis, (6,))
+    assert_leaves_out_steps(chain, analysis, (2,))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 2001")
+def test_no_blank_of_a_state_reaches_a_function_that_cannot_be_tried(chain):
+    def analysis(u):
+        return total(u).map_blocks(centred_in_place, dtype=float)[:, 1]
+
+    chain.run(analysis, (6,))
+    assert_starts_afresh(chain, analysis, (2,))
+
+
+def test_the_state_that_a_hung_analysis_hands_on_to_other_blocks_is_marked_as_padded():
+    old, new, wider = (
+        compiled(lambda x, row=row: total(x)[:, row], split).analyses[0]
+        for row, split in [(1, (6, 1)), (1, (2, 1)), (9, (2, 1))]
+    )
+    hung = SimpleNamespace(id=1, past=restore_sources.without_state(1, old, ""))
+    past = restore_sources.awaiting(restore_sources.without_state(2, new, ""), hung)
+    assert past.awaits == hung.id
+    assert not restore_sources.restore_source_of(3, wider, history_of(past.signature), None, 5).origin
