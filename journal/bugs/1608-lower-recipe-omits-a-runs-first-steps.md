@@ -1,6 +1,6 @@
 # 1608: Beside an alert, a recipe omits the first steps of every run
 
-State: partly fixed. Harm: lost. Found by the third core tester.
+State: fixed. Harm: lost. Found by the third core tester.
 
 ## How it showed
 
@@ -9,23 +9,26 @@ An alert ran at priority 1, beside a recipe that read 16 MB a rank and compiled 
 ## Cause
 
 The alert's steps were promised at once, 8 ahead, since they need no buffer. A job cannot join more promised steps than it has room for, so the recipe's began after them.
-Its state was chosen before that was known, and was judged against the run's first step.
+One range said both which steps the ranks cut for it and which steps it has results for.
 
 ## Fix
 
-While `wait_for_analysis` still waits for a recipe, only the first step is offered. Every job has room for one.
-
-The state is chosen after the job has been planned, and judged against the step at which it really begins. So a recipe that takes longer than that wait says which steps it leaves out. It still has no rows for them.
+- **Until a run's first put, a recipe that is being compiled is planned for as if it read all of every step.** The higher job's offers go as far ahead as they would beside such a job, so the recipe can join them all.
+  If that plan is tight, only the first step is offered while `wait_for_analysis` waits for the recipe. See [1662](1662-lower-recipe-costs-the-second-step.md).
+- **A recipe that came before the first put has a result for each step.** `Pipeline.since` now says from where the ranks cut for it. Earlier steps are `skipped`, with the reason that the recipe was not ready.
 
 ## Test
 
-`test_a_late_recipe_says_which_steps_were_promised_without_it` in `tests/cluster/campaign/test_two_priorities.py`, and `test_the_first_step_waits_for_no_recipe_of_a_lower_priority` in `tests/unit/scheduler/test_admission.py`. That one expected two offers at once, which is now [1662](1662-lower-recipe-costs-the-second-step.md)'s expected failure.
-The test that the late recipe has a row for each step is expected to fail.
+`tests/simulated/jobs/test_late_recipes.py`, also with the loss of a worker or the scheduler. `tests/cluster/campaign/test_two_priorities.py` has the case on real processes.
 
 ## Cost
 
-A simulation that does not call `wait_for_analysis` gets the offer of its second step only once it has put its first, for the first 2 s and only while a recipe is compiled.
+A recipe that is ready only after the first put skips the steps that were promised by then, except for the last few. The higher job's offers do not wait for it any longer.
+The plan knows the states that a recipe has kept, but not its lags or a new state. If those leave it too little room, it skips a run's first step or steps.
 
 ## What did not work
 
-Reporting the cut-off steps as `skipped` was rejected on paper. The ranks learn a job's steps from the same range, and would cut larger pieces for steps that were promised without it.
+The first fix offered only one step, and only for 2 s. A slower recipe still had no rows, and the alert could skip the second step.
+
+Recalling the promised steps and offering them again was rejected on paper. A rank that put one in between would skip it for the alert too.
+Holding the offers back until the recipe has started was rejected too, since a recipe may wait for its last run's job for a long time.

@@ -1,6 +1,6 @@
 # 1662: A lower recipe that is being compiled costs an alert a run's second step
 
-State: open. Harm: promise. Found by the [review of the changed fault tests](../changed-fault-tests.md). The fix of [1608](1608-lower-recipe-omits-a-runs-first-steps.md) caused it.
+State: partly fixed. Harm: promise. Found by the [review of the changed fault tests](../changed-fault-tests.md). The first fix of [1608](1608-lower-recipe-omits-a-runs-first-steps.md) caused it.
 
 ## How it showed
 
@@ -10,18 +10,22 @@ Without the recipe, it skipped nothing in eight runs. The machine was overloaded
 
 ## Cause
 
-For up to 2 s, while a recipe is compiled, only the first step is offered. The next offers need a round trip after the first `put`.
+For up to 2 s, while a recipe was compiled, only the first step was offered. The next offers needed a round trip after the first `put`.
 
 ## Fix
 
-None. A simulation that calls `wait_for_analysis` before its first step waits until that time is over.
+The offers go as far ahead as they would beside a job that reads all of every step, as 1608 tells. That is 8 steps in a small run, and at least 2.
+
+**What remains.** If the workers or the ranks could not hold four whole steps, with their second copies, one step is still offered for those 2 s.
+A simulation that calls `wait_for_analysis` before its first step waits until that time is over.
 
 ## Test
 
-`test_the_second_step_waits_for_no_recipe_of_a_lower_priority` in `tests/unit/scheduler/test_admission.py` has what 0.5.0's test demanded, and is expected to fail.
+`test_the_alert_is_promised_as_many_steps_as_it_would_be_beside_the_recipe` in `tests/simulated/jobs/test_late_recipes.py`.
+`test_the_second_step_waits_for_no_recipe_of_a_lower_priority` in `tests/unit/scheduler/test_admission.py` is expected to fail with room for two steps.
 
 ## What did not work
 
-Offering two steps was rejected on paper. A recipe with room for one would then omit the first step of every run, though its simulation waits. A missing row is worse than a skip.
+Always offering two steps was rejected. A recipe on lean memory can join only one promised step, so it would skip the first of every run, though its simulation waits.
 
-The scheduler could offer one step only while a rank is in `wait_for_analysis`, if ranks told it so. There was no time to build that.
+Offering one step only while a rank is in `wait_for_analysis` was rejected on paper. A simulation opens its bridge some time before it calls that, and the offers are out by then.

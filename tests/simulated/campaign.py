@@ -190,16 +190,16 @@ class SimulatedDirectory:
 class Run:
     """Ranks that put each step together, and mark every fourth as a checkpoint."""
 
-    def __init__(self, world, name, first_step, period_s, clock=0, edges=None):
+    def __init__(self, world, name, first_step, period_s, clock=0, edges=None, slots=8, dtype="int64"):
         """The simulation's time is `clock` more than the step's number. Blocks are drawn if not given."""
-        self.clock = clock
+        self.clock, self._places = clock, PLACES.astype(dtype)
         self.world, self.period_s, self.position, self.stop = world, period_s, first_step, None
         self.weights, self.checkpoints, self.nodes, self.receipts = {}, [], [], {}
         cuts = world.rng.sample(range(1, LENGTH), world.rng.choice([0, 1, 2, 4]))
         self._edges = edges or [0, *sorted(cuts), LENGTH]
         for rank, (start, stop) in enumerate(pairwise(self._edges)):
-            blocks = {"x": tailrace.Block((LENGTH,), (start,), (stop - start,), "int64")}
-            size, buffer_bytes = len(self._edges) - 1, 8 * 8 * LENGTH
+            blocks = {"x": tailrace.Block((LENGTH,), (start,), (stop - start,), dtype)}
+            size, buffer_bytes = len(self._edges) - 1, slots * 8 * LENGTH
             join = m.Join(f"{name}-{rank}", "", rank, size, blocks, buffer_bytes, 0.2, "sim", first_step)
             self.nodes.append(world.start(join.instance, Rank(join)))
 
@@ -217,7 +217,7 @@ class Run:
             receipt, reservation = node.machine.begin(checkpoint)
             self.receipts.setdefault(step, []).append(receipt)
             if reservation:
-                arrays = {"x": weight * PLACES[self._edges[rank] : self._edges[rank + 1]]}
+                arrays = {"x": weight * self._places[self._edges[rank] : self._edges[rank + 1]]}
                 piece = reservation.cut.copy(arrays, reservation.piece, step, rank)
                 node.machine.finish(step, self.clock + step, piece)
             self.world.flush_soon(node)

@@ -33,7 +33,7 @@ def restart(tmp_path_factory):
         step = 0
         for run in 1, 2:
             with tailrace.Bridge(cluster.address, rank=0, size=1, arrays=blocks, first_step=step) as bridge:
-                assert bridge.wait_for_analysis(60)  # It gives the recipe up, and further steps are promised.
+                assert bridge.wait_for_analysis(60)  # It gives the recipe up.
                 gate.touch()
                 eventually(lambda run=run: len(job.runs()) == run)
                 first = step
@@ -45,13 +45,7 @@ def restart(tmp_path_factory):
     return first, results
 
 
-def test_a_late_recipe_says_which_steps_were_promised_without_it(restart):
-    first, results = restart
-    value = next(each for each in results if each.status == "ok")
-    assert results[0].step == first or "left out" in value.reason
-
-
-@pytest.mark.xfail(strict=False, reason="bug 1608")  # How many steps are promised by then is a race.
 def test_a_late_recipe_has_a_row_for_each_step(restart):
     first, results = restart
-    assert results[0].step == first
+    assert [each.step for each in results] == [*range(first, first + 12)]
+    assert results[0].status == "ok"

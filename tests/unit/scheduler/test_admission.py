@@ -279,7 +279,7 @@ def test_a_rank_that_has_yet_to_report_in_a_new_epoch_is_not_said_to_be_at_step_
     assert "'job2' is behind" in driven.run_state.why_skipped(42, 2)[0]
 
 
-@pytest.mark.parametrize(("priority", "offers"), [(0, [0]), (1, []), (2, [])])
+@pytest.mark.parametrize(("priority", "offers"), [(0, [0, 1]), (1, []), (2, [])])
 def test_the_first_step_waits_for_no_recipe_of_a_lower_priority(priority, offers):
     admission = Admission(RunState())
     admission.install(Placement(1, run=RUN.id, jobs=[job(1, 1)], revision=1), budget([job(1)]))
@@ -292,11 +292,14 @@ def test_the_first_step_waits_for_no_recipe_of_a_lower_priority(priority, offers
     assert admission.run_state.schedule.offers == ([0, 1] if offers else [])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1662")
-def test_the_second_step_waits_for_no_recipe_of_a_lower_priority():
+@pytest.mark.parametrize(
+    "room",
+    [64, pytest.param(2, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1662"))],
+)
+def test_the_second_step_waits_for_no_recipe_of_a_lower_priority(room):
     admission = Admission(RunState())
     admission.install(Placement(1, run=RUN.id, jobs=[job(1, 1)], revision=1), budget([job(1)]))
-    admission.await_recipes([0])
+    admission.await_recipes([0], budget([job(1), job(2)], room=room))
     admission.absorb(altered(ProgressReport(1, ranks=PUTTING), revision=1, adopted=1, low=0), 0.0)
     assert admission.publish(0.0).schedule.offers == [0, 1]
 

@@ -69,6 +69,8 @@ class Admission:
         """Whether there is room for a recalled step that only a new epoch may offer again."""
         self._awaited_priority: int | None = None
         """The highest priority among the recipes that are still being made ready for the run's first step."""
+        self._with_recipes: Budget | None = None
+        """Until the run's first put: the budget that the recipes which are being compiled may leave."""
         self._first_offer_at: float | None = None
         self._sent, self._sent_at = run_state, 0.0
         self._offered, self._offered_at = run_state, 0.0
@@ -344,9 +346,13 @@ class Admission:
         }:
             self._run_state = replace(self.run_state, cursors=cursors | freed)
 
-    def await_recipes(self, priorities: Iterable[int]) -> None:
-        """Delays the run's first step for recipes of these priorities, unless a higher job is ready."""
-        self._awaited_priority = max(priorities, default=None)
+    def await_recipes(self, priorities: Iterable[int], budget: Budget | None = None) -> None:
+        """Delays the run's first step for recipes of these priorities, unless a higher job is ready.
+
+        A job cannot join more promised steps than it has room for. So the higher job's offers go only as far
+        ahead as they would under `budget`, which has room for the recipes that are still being compiled.
+        """
+        self._awaited_priority, self._with_recipes = max(priorities, default=None), budget
 
     def publish(self, now: float) -> RunState | None:
         """Makes offers. Returns the run state if it should go out: rarely, while verdicts are far ahead."""
@@ -423,8 +429,10 @@ class Admission:
             self._first_offer_at = now
         listed, rate = {*schedule.offers, *schedule.admitted}, self._pace.steps_per_s(now) or 0
         ahead = min(self.budget.ahead, max(MIN_AHEAD, int(rate * AHEAD_S)))
-        if self._is_preparing(now):  # A recipe could not join more promised steps than it has room for.
-            ahead = 1
+        if room_left := self._with_recipes:
+            ahead = min(
+                ahead, 1 if room_left.is_tight and self._is_preparing(now) else max(2, room_left.ahead)
+            )
         # An unbroken row of offers is simply extended. Only a new row has to lead the ranks.
         unbroken = schedule.reached in listed and schedule.reached + 1 in listed
         start = schedule.reached + (0 if unbroken else self._pace.lead(now))

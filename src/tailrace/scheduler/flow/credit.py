@@ -349,7 +349,7 @@ class Credit:
         return (
             self._run_state.asks(pipeline, step)
             if pipeline.id in self._run_state.cursors
-            else step in pipeline.steps
+            else pipeline.may_get(step)
         )
 
     def _open_steps(self, pipeline: Pipeline) -> list[int]:
@@ -363,7 +363,7 @@ class Credit:
         return [
             step
             for step in coming
-            if step in pipeline.steps and pipeline.id not in schedule.withheld.get(step, ())
+            if pipeline.may_get(step) and pipeline.id not in schedule.withheld.get(step, ())
         ]
 
     def _unreserved_lags(self, pipeline: Pipeline, active: Mapping[int, list[Pipeline]]) -> list[int]:

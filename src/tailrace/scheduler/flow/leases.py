@@ -24,7 +24,7 @@ def start_jobs(run_state: RunState, jobs: Sequence[JobEntry], progress: Progress
             continue
         if progress.ranks.active and not ids.isdisjoint(progress.pipelines.loading):
             continue
-        first = max(schedule.reached, progress.contracts.since)
+        first = max(schedule.reached, progress.contracts.since, job.pipelines[0].since)
         replaced = [
             pipeline.id
             for old in jobs

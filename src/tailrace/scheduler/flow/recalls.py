@@ -92,7 +92,7 @@ def _goes_to_nobody(step: int, run_state: RunState, running: Sequence[JobEntry])
     may_get = (
         run_state.gives(pipeline, step)
         if pipeline.id in run_state.cursors
-        else pipeline.id not in run_state.schedule.withheld[step]
+        else pipeline.may_get(step) and pipeline.id not in run_state.schedule.withheld[step]
         for pipeline in pipelines
     )
     return any(run_state.asks(pipeline, step) for pipeline in pipelines) and not any(may_get)

@@ -258,7 +258,10 @@ class Campaigns:
         self._drop_orphans(placement)
         self._held_until = {pipeline: until for pipeline, until in self._held_until.items() if ticks < until}
         admission.release_states(keep=self._held_until.keys())
-        admission.await_recipes(self._unready_priorities() if may_wait else ())
+        unready = self._unready_priorities() if may_wait else []
+        compiling = [each.priority for each in self._table.campaigns.values() if each.awaits(run)]
+        is_overtaken = unready and compiling and any(n.priority > min(compiling) for n in placement.fed())
+        admission.await_recipes(unready, registry.budget_with_recipes(placement) if is_overtaken else None)
 
     def _note_run(self) -> None:
         """Enters the run in the history of each recipe that came before it, without waiting for a job.

@@ -27,7 +27,7 @@ from tailrace.scheduler.flow.admission import Admission
 from tailrace.scheduler.jobs import drain, resumption, validation
 from tailrace.scheduler.jobs.table import NAME_TAKEN, NUMBER_TAKEN, JobTable
 from tailrace.scheduler.placement import assignment, memory_plan, quotas
-from tailrace.scheduler.placement.demand import Bytes, Claim, Demand
+from tailrace.scheduler.placement.demand import Bytes, Claim, Demand, reading_all
 from tailrace.scheduler.placement.stranded import SpareRoom
 
 RETAINED_JOBS = 32
@@ -46,6 +46,9 @@ class _Plan(NamedTuple):
     """What taking a job on would come to."""
 
     first_step: int
+    """The first step that it has a result for."""
+    since: int
+    """As in `Pipeline`."""
     rooms: dict[int, Room]
     """By pipeline: the room for its captures."""
     emptied: list[JobEntry]
@@ -64,6 +67,8 @@ class JobRegistry:
         """By job id, the specification of each running job that receives this run's steps."""
         self._barred: Mapping[str, Set[int]] = {}
         self._latest_demand: Demand | None = None
+        self._presumed: tuple[tuple[int, int], memory_plan.Budget] | None = None
+        """The latest `budget_with_recipes`, with the epoch and the revision that it is for."""
         self._quotas = quotas.Quotas()
         self._result_bytes: Mapping[int, int] = {}
         """The workers' latest `PipelineSummary.result_bytes`."""
@@ -194,9 +199,11 @@ class JobRegistry:
         past = [each.name for each in spec.analyses if not each.steps.between(first)]
         if past and not campaign:
             return f"it could start at step {first}, which is past all the steps that {past[0]!r} asks for."
-        if campaign and first == reached and not statics_wait:
-            first = self.run.first_step  # No promised step is in the way, so none is cut off.
-        return _Plan(first, rooms, emptied, plan, is_light)
+        since = first if first > reached or statics_wait else 0
+        # A recipe that came before the run's first put has a result for each step, if only `skipped`.
+        if campaign and not (since and self.table.campaigns[campaign].joined == self.run.id):
+            first = self.run.first_step
+        return _Plan(first, since, rooms, emptied, plan, is_light)
 
     def _first_step(self, claims: Sequence[Claim], plan: memory_plan.Budget, placement: Placement) -> int:
         """The step from which new pipelines fit into the steps that have been promised already."""
@@ -234,6 +241,7 @@ class JobRegistry:
                 room=plan.rooms.get(pipeline),
                 lender=each.loan.pipeline if each.loan else None,
                 ranks=self.run.size,
+                since=plan.since,
             )
             for pipeline, each in enumerate(spec.analyses, request.job)
         ]
@@ -340,6 +348,16 @@ class JobRegistry:
         better = self._arrange(placement, placement.members)
         return better, memory_plan.plan(better, self._demand())
 
+    def budget_with_recipes(self, placement: Placement) -> memory_plan.Budget:
+        """The room that would be left if the recipes that have yet to be compiled read all of every step."""
+        assert self.run
+        version = (placement.epoch, self.table.revision)
+        if self._presumed is None or self._presumed[0] != version:
+            demand = self._with_waiting_states(self._demand([Claim(0, PEEK_PRIORITY, reading_all(self.run))]))
+            arranged = assignment.arrange(placement, placement.members, demand, self._barred)
+            self._presumed = version, memory_plan.plan(arranged, demand)
+        return self._presumed[1]
+
     def amend(self, before: Placement) -> Placement:
         """The same placement with the present jobs."""
         placement = self._with_jobs(before, list(range(len(before.members))))
@@ -407,10 +425,12 @@ class JobRegistry:
         """Spreads the ranks and the standbys, with room also for the states that wait for a recipe's job."""
         if self.run is None:
             return assignment.arrange(before, members, None, self._barred)
-        demand = self._demand()
-        reserved = demand.reserved + self._waiting_state_bytes() / demand.run.size
-        demand = demand.with_reserved(reserved, demand.draining_bytes, demand.backlogs)
+        demand = self._with_waiting_states(self._demand())
         return assignment.arrange_for_backlog(before, members, demand, self._barred, self._backlog(demand))
+
+    def _with_waiting_states(self, demand: Demand) -> Demand:
+        reserved = demand.reserved + self._waiting_state_bytes() / demand.run.size
+        return demand.with_reserved(reserved, demand.draining_bytes, demand.backlogs)
 
     def _backlog(self, demand: Demand) -> Bytes:
         """By rank: one copy of the uncommitted steps. What earlier runs have left is spread evenly."""

@@ -134,7 +134,7 @@ class RequestHandler:
             [
                 step
                 for step, left_out in schedule.withheld.items()
-                if any(step in each.steps and each.id not in left_out for each in job.pipelines)
+                if any(each.may_get(step) and each.id not in left_out for each in job.pipelines)
             ]
             if progress.contracts.adopted >= job.revision
             else schedule.offers + schedule.admitted

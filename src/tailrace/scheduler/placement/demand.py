@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 
 from tailrace.protocol.arrays import boxes
 from tailrace.protocol.arrays.boxes import Box
-from tailrace.protocol.control.jobs import COORDINATOR, AnalysisSpec, Read, Steps
+from tailrace.protocol.control.jobs import COORDINATOR, AnalysisSpec, Program, Read, Steps
 from tailrace.protocol.control.placement import Backlog
 from tailrace.protocol.wire import documents, pushdown, tiles
 from tailrace.protocol.wire.documents import Run
@@ -155,6 +155,16 @@ class Demand:
     def pinned_by(self, claims: Sequence[Claim]) -> Bytes:
         """The tiles of a step that stay alive while only these pipelines lease it."""
         return np.minimum(self.whole, sum(self.pinned[claim.pipeline] for claim in claims))
+
+
+def reading_all(run: Run) -> AnalysisSpec:
+    """An analysis that reads all of every step, and keeps nothing."""
+    changing = {name: layout for name, layout in run.layouts.items() if not layout.static}
+    reads = {
+        rank: [Read(name, box) for name, layout in changing.items() for box in layout.boxes_of(rank)]
+        for rank in range(run.size)
+    }
+    return AnalysisSpec("", Steps(), 0, reads, [], {}, {}, Program({}, {}, {}))
 
 
 class _Effort(NamedTuple):

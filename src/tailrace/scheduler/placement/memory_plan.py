@@ -101,6 +101,11 @@ class Budget:
     def is_lean(self) -> bool:
         return self.copy_cost > 0
 
+    @property
+    def is_tight(self) -> bool:
+        """Whether it has room for fewer steps than a rank holds by default, with their second copies."""
+        return self.is_lean or min(self.slots, self.credits) < LEAST_SLOTS
+
     def has_room_for_statics(self, job: int, in_use: float) -> bool:
         """Whether a job's static arrays fit beside this many steps, which a larger budget may have let in."""
         has_room = self.room > 0 and in_use <= self.room

@@ -326,7 +326,7 @@ class TaskDriver:
     def _uses(self, step: int) -> bool:
         withheld = self._run_state.schedule.withheld.get(step, ())
         started = self._first is not None and step >= self._first
-        return started and step in self._pipeline.steps and self._pipeline.id not in withheld
+        return started and self._pipeline.may_get(step) and self._pipeline.id not in withheld
 
     def _due(self) -> int | None:
         """Returns the next step whose starting state is known.

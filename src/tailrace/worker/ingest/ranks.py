@@ -6,6 +6,8 @@ control link and no worker has another, or once the run state says that ranks li
 
 from collections.abc import Set
 
+from msgspec.structs import replace
+
 from tailrace.protocol.control.progress_report import ProgressReport
 from tailrace.protocol.control.run_state import GivenUp
 from tailrace.protocol.state_machine import TICK_S, Ending, Link, Machine, Message, Payload
@@ -312,9 +314,8 @@ class Ranks:
             if reads := spec.reads.get(rank):
                 lists = {each: spec.index_lists[each] for each in sorted(documents.lists_of(reads) - brought)}
                 brought.update(lists)
-                terms.append(
-                    Term(pipeline.id, static_step, pipeline.steps, reads, priority, pipeline.depth, lists)
-                )
+                steps = replace(pipeline.steps, start=pipeline.steps.between(pipeline.since).start)
+                terms.append(Term(pipeline.id, static_step, steps, reads, priority, pipeline.depth, lists))
         return m.Assignment(view.epoch, view.placement.revision, terms, self._is_run_small())
 
     def _is_run_small(self) -> bool:

@@ -1,0 +1,118 @@
+"""A recipe that reads every element, and is compiled later than an alert of a higher priority."""
+
+import random
+from functools import partial
+
+import pytest
+
+from tailrace.campaign import recipes
+from tailrace.protocol.state_machine import SCHEDULER
+from tailrace.protocol.wire.campaign_messages import Propose
+from tailrace.scheduler.flow.admission import MIN_AHEAD, PREPARING_S
+from tailrace.scheduler.jobs.recipes import Campaigns
+from tests.simulated.campaign import LENGTH, PLACES, Run, WorldWithHelpers
+from tests.simulated.jobs.test_neighbours import data_room
+from tests.simulated.scenario import Cluster
+from tests.simulated.users import Submitter
+
+ALERT, TOTAL = 1000, 2000
+STEPS = 12
+
+
+def recipe(number, arrays):
+    x = arrays["x"]
+    return {"value": x[:, :2].max(axis=1) if number == ALERT else (x * PLACES).sum(axis=1)}
+
+
+class Proposer(Submitter):
+    def question(self):
+        request = Propose(self.job, str(self.job), priority=int(self.job == ALERT))
+        return SCHEDULER, request, recipes.pack(partial(recipe, self.job))
+
+
+class Late:
+    """A run whose first step is admitted for the alert. The other recipe waits for `compile`."""
+
+    def __init__(self, monkeypatch, slots):
+        self.world = world = WorldWithHelpers(random.Random(0), 0.0005, 0.001)
+        self.cluster, self._held = Cluster(world, 2), []
+        self._note = note = Campaigns.note_compiled
+
+        def hold(campaigns, compiled, *rest):
+            if compiled.campaign == ALERT:
+                note(campaigns, compiled, *rest)
+            else:
+                self._held.append((campaigns, compiled, *rest))
+
+        monkeypatch.setattr(Campaigns, "note_compiled", hold)
+        self._monkeypatch = monkeypatch
+        for number in ALERT, TOTAL:
+            proposer = world.start(f"proposer{number}", Proposer(world, number, None)).machine
+            assert world.run(20, lambda proposer=proposer: proposer.done)
+        self.run = Run(world, "run", 0, 1.0, edges=[0, LENGTH], slots=slots, dtype="float64")
+        self.run.stop = STEPS
+        assert world.run(20, self.run.is_admitted)
+
+    def compile(self):
+        self._monkeypatch.setattr(Campaigns, "note_compiled", self._note)
+        for arguments in self._held[-1:]:
+            self._note(*arguments)
+
+    def finish(self):
+        """Returns each recipe's results, the alert's first."""
+        self.world.run(STEPS + 1)
+        self.run.end(killed=False)
+        jobs = sorted(self.cluster.scheduler.machine.placement.jobs, key=lambda job: job.campaign)
+        readers = [self.cluster.read(job.id, ("value",))[0] for job in jobs]
+        assert self.world.run(60, lambda: all(each.done for each in readers))
+        return [each.reading.results for each in readers]
+
+
+@pytest.mark.parametrize("slots", [4, 64])
+@pytest.mark.parametrize("late_s", [0.5, 2 * PREPARING_S])
+def test_it_gets_every_step_if_it_is_ready_by_the_first_put(monkeypatch, late_s, slots):
+    late = Late(monkeypatch, slots)
+    late.world.run(late_s)
+    late.compile()
+    late.world.run(1)
+    late.run.put()
+    for results in late.finish():
+        assert [(got.step, got.status) for got in results] == [(step, "ok") for step in range(STEPS)]
+
+
+def test_it_gets_the_first_step_on_workers_with_room_for_one(monkeypatch):
+    with data_room(1.5 * 8 * LENGTH):
+        late = Late(monkeypatch, 64)
+        late.world.run(0.5)
+        late.compile()
+        assert late.world.run(1, lambda: late.run.nodes[0].machine.is_ready)
+        late.run.put()
+        assert late.finish()[1][0].status == "ok"
+
+
+@pytest.mark.parametrize("fault", [None, "scheduler", "worker"])
+def test_the_steps_that_were_promised_without_it_are_skipped(monkeypatch, fault):
+    late = Late(monkeypatch, 4)
+    late.run.put()
+    late.world.run(0.5)
+    late.compile()
+    late.world.run(1)
+    if fault == "scheduler":
+        late.world.kill(late.cluster.scheduler)
+        late.cluster.restart_scheduler()
+    elif fault:
+        late.world.kill(late.cluster.workers[0])
+    alert, total = late.finish()
+    assert [got.status for got in alert] == ["ok"] * STEPS
+    assert [got.step for got in total] == [*range(STEPS)]
+    skipped = [got for got in total if got.status != "ok"]
+    assert 2 < len(skipped) <= MIN_AHEAD + 1
+    assert all("before the recipe was ready" in got.reason for got in skipped)
+    assert all(got.value == late.run.weights[got.step] * PLACES @ PLACES for got in total[len(skipped) :])
+
+
+@pytest.mark.parametrize(("slots", "promised"), [(4, 2), (64, MIN_AHEAD)])
+def test_the_alert_is_promised_as_many_steps_as_it_would_be_beside_the_recipe(monkeypatch, slots, promised):
+    late = Late(monkeypatch, slots)
+    late.world.run(0.1)
+    assert late.run.nodes[0].machine.session.schedule.admitted == [*range(promised)]
