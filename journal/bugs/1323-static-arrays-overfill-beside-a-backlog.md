@@ -26,7 +26,7 @@ The case peaked at 616 MB.
 
 ## Cost
 
-The new job skips steps while the backlog has its room, even if it needs only summaries besides. If it needs elements, so do its equals and the jobs below it: see [1741](1741-waiting-statics-starve-an-alert.md).
+The new job skips steps while the backlog has its room, even if it needs only summaries besides. [1744](1744-equal-newcomer-starves-an-alert.md) says when its equals skip with it.
 
 ## What did not work
 

@@ -12,7 +12,7 @@ While one job waited for room for its static arrays, its whole priority and all 
 
 ## Fix
 
-A waiting pipeline that is sent only summaries is left out by itself, like a recipe that is not ready. One that is sent elements still has its priority refused, as it would for any other lack of memory.
+A waiting pipeline that is sent only summaries is left out by itself, like a recipe that is not ready. [1744](1744-equal-newcomer-starves-an-alert.md) has since replaced that rule.
 
 In the case, the alert has all 60 steps.
 

@@ -1,4 +1,4 @@
-"""A new job whose static arrays have to wait for the room that another job's backlog takes."""
+"""A new job that has to wait for the room that another job's backlog takes."""
 
 import pytest
 
@@ -11,38 +11,42 @@ from tests.simulated.story import SIZE, Story
 STEP_BYTES = 32_000
 
 
+@pytest.fixture
+def story(monkeypatch):
+    """A job of priority 0 has just hung, and its steps fill the workers."""
+    monkeypatch.setattr(memory_plan, "LIGHT_STATE_BYTES", 1000)
+    with users.rows_by_rank(STEP_BYTES // SIZE // 8), users.in_floats(), data_room(2.5 * STEP_BYTES):
+        story = Story(buffer_bytes=STEP_BYTES)
+        story.world.hung.add(100)
+        story.world.run(2)
+        yield story
+
+
+def submit_with_mesh(story, needs, priority):
+    layouts = users.declaration.assemble(users.declarations(SIZE))
+    x, mesh = (users.source("", layouts[name]) for name in ("x", "mesh"))
+    value = x.max(axis=1) if needs == "summaries" else x[:, 0]
+    spec = users.compile_job("", {"peak": value + 0 * mesh.sum()}, None)
+    story.world.start("newcomer", users.Submitter(story.world, 300, spec, priority))
+    story.world.run(2)
+    return story.cluster.read(300, ("peak",))[0]
+
+
+@pytest.mark.parametrize("needs", ["summaries", "elements"])
 @pytest.mark.parametrize("priority", [1, 2])
-def test_its_wait_costs_an_alert_no_step(monkeypatch, priority):
-    monkeypatch.setattr(memory_plan, "LIGHT_STATE_BYTES", 1000)
-    with users.rows_by_rank(STEP_BYTES // SIZE // 8), users.in_floats(), data_room(2.5 * STEP_BYTES):
-        story = Story(buffer_bytes=STEP_BYTES)
-        story.world.hung.add(100)
-        story.world.run(2)
-        alert = story.submit(200, "peak", priority=1)
-        layouts = users.declaration.assemble(users.declarations(SIZE))
-        x, mesh = (users.source("", layouts[name]) for name in ("x", "mesh"))
-        spec = users.compile_job("", {"peak": x.max(axis=1) + 0 * mesh.sum()}, None)
-        story.world.start("newcomer", users.Submitter(story.world, 300, spec, priority))
-        story.world.run(2)
-        (newcomer,) = story.cluster.read(300, ("peak",))
-        story.world.run(10)
-        assert (statuses(alert), statuses(newcomer)) == ({"ok"}, {"skipped"})
-        story.world.hung.clear()
-        assert story.world.run(5, lambda: "ok" in statuses(newcomer))
-        assert statuses(alert) == {"ok"}
+def test_its_wait_costs_an_alert_no_step(story, priority, needs):
+    alert = story.submit(200, "peak", priority=1)
+    newcomer = submit_with_mesh(story, needs, priority)
+    story.world.run(10)
+    assert (statuses(alert), statuses(newcomer)) == ({"ok"}, {"skipped"})
+    story.world.hung.clear()
+    assert story.world.run(5, lambda: "ok" in statuses(newcomer))
+    assert statuses(alert) == {"ok"}
 
 
-@pytest.mark.xfail(strict=True, reason="bug 1744")
-def test_an_equal_job_that_needs_elements_costs_an_alert_no_step_either(monkeypatch):
-    monkeypatch.setattr(memory_plan, "LIGHT_STATE_BYTES", 1000)
-    with users.rows_by_rank(STEP_BYTES // SIZE // 8), users.in_floats(), data_room(2.5 * STEP_BYTES):
-        story = Story(buffer_bytes=STEP_BYTES)
-        story.world.hung.add(100)
-        story.world.run(2)
-        alert = story.submit(200, "peak", priority=1)
-        layouts = users.declaration.assemble(users.declarations(SIZE))
-        x, mesh = (users.source("", layouts[name]) for name in ("x", "mesh"))
-        spec = users.compile_job("", {"first": x[:, 0] + 0 * mesh.sum()}, None)
-        story.world.start("newcomer", users.Submitter(story.world, 300, spec, 1))
-        story.world.run(10)
-        assert statuses(alert) == {"ok"}
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 2041")
+def test_an_equal_job_that_has_no_room_for_its_steps_costs_an_alert_none(story):
+    alert = story.submit(200, "peak", priority=1)
+    story.submit(300, "total", priority=1)
+    story.world.run(10)
+    assert statuses(alert) == {"ok"}

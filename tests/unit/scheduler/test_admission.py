@@ -87,6 +87,17 @@ def test_a_suspended_pipeline_gets_no_step_and_fills_no_window():
     assert (grant.pipelines, grant.withheld) == ([1], {2: SUSPENDED})
 
 
+@pytest.mark.parametrize("summarised", [{1}, {1, 2}])
+@pytest.mark.parametrize(("lowest_holder", "pipelines"), [(-1, [1]), (0, []), (1, [])])
+def test_a_job_that_awaits_its_static_arrays_skips_alone_only_for_a_lower_one(
+    summarised, lowest_holder, pipelines
+):
+    jobs, cursors = [job(1), job(2)], dict.fromkeys((1, 2), Cursor(0, Watermark(100)))
+    limits = Budget(summarised=frozenset(summarised), static_bytes={2: 1e9})
+    window = Credit(RunState(Schedule(reached=100), cursors=cursors), jobs, limits, 8)
+    assert window.grant(100, 100, lowest_holder=lowest_holder).pipelines == pipelines
+
+
 def test_the_last_credit_is_kept_for_a_pipeline_that_asks_for_fewer_steps():
     window = credit([job(1), job(2, steps=Steps(2, stride=10))], {1: 3, 2: 0})
     assert grants(window, 3) == [[], [], [1, 2]]

@@ -4,6 +4,7 @@ A step is offered to the pipelines that have a credit for it, and admitted once 
 """
 
 from collections.abc import Collection, Iterable, Sequence, Set
+from math import inf
 
 from msgspec.structs import replace
 
@@ -446,6 +447,7 @@ class Admission:
         most_steps = ahead + max(MIN_BACKLOG, int(rate * BACKLOG_S))
         credit = Credit(self.run_state, running, self.budget, most_steps, self._budgets)
         late_before = progress.low - max(1, int(rate * COMMITTING_S))
+        lowest_holder = self._lowest_holder()
         for step in candidates:
             taken_slots = credit.taken_slots(progress, late_before)
             # Ranks that have yet to report the latest step may have freed a slot since their last report.
@@ -453,7 +455,7 @@ class Admission:
             if room <= 0 or (may_wait and taken_slots >= self.budget.slots >= LEAST_SLOTS):
                 break
             slowest_rank = progress.low if progress.present else None
-            grant = credit.grant(step, slowest_rank, taken_slots=taken_slots)
+            grant = credit.grant(step, slowest_rank, taken_slots=taken_slots, lowest_holder=lowest_holder)
             if grant.is_offered and step in schedule.recalled:
                 self.needs_new_epoch = True
                 break
@@ -465,6 +467,17 @@ class Admission:
         if in_the_way := self._in_the_way(credit.full):
             self._suspend(in_the_way)
             self._refused_before = min(self._refused_before, schedule.reached)  # The cause may be gone.
+
+    def _lowest_holder(self) -> float:
+        """The lowest priority that holds steps, of this run or an earlier one. A halted one is below all."""
+        cursors, halted = self.run_state.cursors, self.hung | self.held_up
+        holders = (
+            -inf if pipeline.id in halted else job.priority
+            for job in self._jobs
+            for pipeline in job.pipelines
+            if pipeline.id in cursors and cursors[pipeline.id].leased
+        )
+        return min(holders, default=inf)
 
     def _admit_copies(self) -> None:
         """Lets the workers make the second copies that they have room for, while some rank is left."""

@@ -18,6 +18,7 @@ the ranks must be rid of them as soon as the top level is done.
 from collections import defaultdict
 from collections.abc import Collection, Mapping, Sequence, Set
 from enum import Enum, auto
+from math import inf
 from typing import NamedTuple
 
 from tailrace.protocol.control.placement import JobEntry, Pipeline
@@ -201,10 +202,13 @@ class Credit:
             needed.update(run_state.cursors[pipeline].leased)
         return sum(step >= progress.low or step in progress.in_slots for step in needed)
 
-    def grant(self, step: int, slowest_rank: int | None, *, taken_slots: int = 0) -> Grant:
+    def grant(
+        self, step: int, slowest_rank: int | None, *, taken_slots: int = 0, lowest_holder: float = inf
+    ) -> Grant:
         """Takes the credits of the pipelines that get the step.
 
         `slowest_rank` is that rank's next step, or None while some rank has yet to say where it is.
+        `lowest_holder` is the lowest priority that holds steps, where a hung pipeline is below all.
         """
         run_state, cursors = self._run_state, self._run_state.cursors
         asking = {pipeline.id for pipeline in self._pipelines if self._asks(pipeline, step)}
@@ -214,9 +218,9 @@ class Credit:
             if cursors[n].suspended
         }
         withheld |= {n: UNREADY for n in asking & cursors.keys() if step < cursors[n].since}
-        # Levels that are sent only summaries need no memory, so a newcomer's wait must not stop them.
-        for n in sorted(asking.intersection(self._budget.summarised).difference(withheld)):
-            if self._awaits_statics(job := self._jobs[n]):
+        # A newcomer cannot have the room that a lower or hung job holds, but its equals need not wait too.
+        for n in sorted(asking.difference(withheld)):
+            if self._awaits_statics(job := self._jobs[n]) and job.priority > lowest_holder:
                 withheld[n] = AWAITS_STATICS
                 self.full.add(job.priority)
         if self._budget.is_lean:
