@@ -17,7 +17,7 @@ A function's digest leaves out what its own text proves that it cannot read, of 
 
 | The function | What counts |
 |---|---|
-| Only stores in it or adds to it, or first assigns it. | Nothing. |
+| First assigns it, or only stores in it or adds to it. | Nothing, unless it stores in an array, which compiled code may read, or catches that write's errors. |
 | Reads a dict only by keys that it spells. | Those items. |
 | First fills the whole array, by `W[:] =`, `fill` or NumPy's `out=`. | Its shape, type and order. |
 
@@ -30,7 +30,7 @@ What remains is a leftover that differs between batch jobs and that the text may
 
 ## Test
 
-`tests/unit/campaign/test_leftovers.py` has ten forms that go on, fifteen changes that must count, the earlier states, and an expected failure for a timing in an object.
+`tests/unit/campaign/test_leftovers.py` has ten forms that go on, seventeen changes that must count, the earlier states, and an expected failure for a timing in an object.
 The tester's case is in `tests/unit/campaign/test_needless_fresh_starts.py`.
 
 ## Cost

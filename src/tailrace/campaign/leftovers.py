@@ -7,6 +7,7 @@ what its own text proves is left out. Any function that does read such a variabl
 import ast
 from collections import Counter, defaultdict, deque
 from collections.abc import Iterator, Mapping
+from enum import Enum, auto
 from types import CodeType, FunctionType, SimpleNamespace
 from typing import Any, TypeAlias
 
@@ -15,14 +16,25 @@ import numpy as np
 from tailrace.executor import sharing
 from tailrace.executor.variables import MOST_STEPS, is_special
 
-Reads: TypeAlias = dict[str, tuple[str, ...] | None]
-"""By variable: the keys that are read, which may be none. None for an array that is first written whole."""
+
+class First(Enum):
+    """What a function does to the whole of a variable before it reads that."""
+
+    FILLED = auto()
+    REPLACED = auto()
+
+
+Reads: TypeAlias = dict[str, tuple[str, ...] | First]
+"""By variable: what comes before any read, or else the keys that are read, which may be none."""
 
 
 def reads_in(function: Any, code: CodeType) -> Reads:
     """It has only the outer variables that the function writes, and needs less of than their values."""
     nodes = list(ast.walk(function))
-    written = {each for node in nodes for each in _only_written(node)}
+    # Whether a write fails tells something of the variable.
+    tried = (x for node in nodes if isinstance(node, ast.Try) and node.handlers for x in node.body)
+    caught = {each for statement in tried for each in ast.walk(statement)}
+    written = {each for node in nodes if node not in caught for each in _only_written(node)}
     keys = dict(pair for node in nodes for pair in _key_read(node))
     found: Reads = {}
     for name in {each.id for each in written}:
@@ -30,9 +42,9 @@ def reads_in(function: Any, code: CodeType) -> Reads:
             found[name] = tuple(sorted({keys[each] for each in read}))
     earlier: set[str] = set()
     for statement in function.body if isinstance(function, ast.FunctionDef) else ():
-        name, is_replaced = _overwritten(statement)
+        name, how = _overwritten(statement)
         if name not in earlier and len(_mentions(statement, name)) == 1:
-            found[name] = () if is_replaced else found.get(name)
+            found[name] = how
         earlier |= {each.id for each in ast.walk(statement) if isinstance(each, ast.Name)}
     return {name: found[name] for name in sorted(found.keys() - {*code.co_varnames, *code.co_cellvars})}
 
@@ -42,11 +54,12 @@ def needed(reads: Reads, variables: Mapping[str, Any], scope: Mapping[str, Any])
     found: dict[str, Any] = {}
     for name in reads.keys() & variables.keys():
         unread, keys = (value := variables[name]), reads[name]
-        if keys is None and type(value) is np.ndarray:
+        if keys is First.FILLED and type(value) is np.ndarray:
             stand_in: Any = "overwritten", value.shape, value.dtype, value.flags.f_contiguous
-        elif keys == ():
+        # Compiled code may read an array that Python only writes to.
+        elif keys is First.REPLACED or (keys == () and type(value) is not np.ndarray):
             stand_in = ("unread",)
-        elif keys and type(value) is dict:
+        elif isinstance(keys, tuple) and type(value) is dict:
             stand_in = "read by keys", {key: value[key] for key in keys if key in value}
             unread = {key: each for key, each in value.items() if key not in keys}
         else:
@@ -100,19 +113,19 @@ def _key_read(node: ast.AST) -> Iterator[tuple[ast.Name, str]]:
             yield name, key
 
 
-def _overwritten(statement: ast.stmt) -> tuple[str, bool]:
-    """The variable that it writes whole, if any, and whether that is replaced or else filled."""
+def _overwritten(statement: ast.stmt) -> tuple[str, First]:
+    """The variable that it writes whole. The name is empty if there is none."""
     match statement:
         case ast.Assign([ast.Name(name)]):
-            return name, True
+            return name, First.REPLACED
         case ast.Assign([ast.Subscript(ast.Name(name), index)]):
             is_whole = all(ast.unparse(each) in (":", "...") for each in getattr(index, "elts", [index]))
-            return name if is_whole else "", False
+            return name if is_whole else "", First.FILLED
         case ast.Expr(ast.Call(ast.Attribute(ast.Name(name), "fill"))):
-            return name, False
+            return name, First.FILLED
         case ast.Expr(ast.Call(ast.Attribute(ast.Name("np")), _, [ast.keyword("out", ast.Name(name))])):
-            return name, False
-    return "", False
+            return name, First.FILLED
+    return "", First.FILLED
 
 
 def _is_data(value: Any, depth: int = 0) -> bool:

@@ -66,6 +66,9 @@ def test_what_a_function_can_read_is_a_change(tmp_path, case):
     [
         "T = dict(g=#, t=0)\ndef f(x):\n    T['t'] += 1\n    return T['g'] * x[1]",
         "W = np.zeros((#, 4))\ndef f(x):\n    W[:] = x\n    return W.sum()",
+        # A library may have kept its address.
+        "P = np.array([0.0, #])\ndef f(x):\n    P[0] = x[0]\n    return x[1]",
+        "T = {#: 0}\ndef f(x):\n    try: T[int(x[0])] += 1\n    except KeyError: return 0\n    return x[1]",
         "A, B = [1], [2]\nT = (0, A, B)[#]\ndef f(x):\n    T.append(x[0])\n    return A[-1] - B[-1]",
     ],
 )
