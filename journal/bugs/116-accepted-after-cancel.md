@@ -1,6 +1,6 @@
 # 116: Steps are accepted for a job that has been cancelled
 
-State: partly fixed, and no fix is possible for the rest. Harm: wrong. Found by the record tester.
+State: partly fixed. Harm: wrong. Found by the record tester.
 
 ## How it showed
 
@@ -20,8 +20,11 @@ releases it, and it is skipped once all have. A mere offer is withdrawn at once.
 A solver that holds the GIL reads nothing between puts, so its first step after the cancel was still `accepted`. Such a `put` already read its messages first if it had not voted.
 It now does so too if the step is withheld from some pipeline, since only such a step can be recalled (`Rank.needs_news`).
 
-**What cannot be fixed.** A rank that the recall does not reach, because it is cut off or its worker is lost, has seen just what it would have seen without a cancel. `put` may not wait for the network, so the rank puts the step as admitted,
-and may hear `accepted` from its holders. All ranks must get that one verdict, and the slow job has no room for the step. A rank that leaves during the recall cannot say whether it did the same. `cancel` returns the last step of which this can be true.
+**What remains.** A rank that the recall does not reach, because it is cut off or its worker is lost, puts the step as admitted. It says so once it is back, and all ranks get `accepted`.
+In the simulator, a cut of 4 s had 20 steps accepted for nobody. `cancel` returns the last step of which this can be true.
+
+A rank that leaves or dies during the recall cannot say whether it was told `accepted`, so for that rank no fix exists. For one that returns a fix can exist, since it hears `accepted` only from a worker, and `put` has only said `pending`.
+The attempt is told below.
 
 ## Test
 
@@ -39,3 +42,12 @@ While a lower priority skips steps, a solver that holds the GIL gives the backgr
 
 Three simpler rules were rejected before they were written. A rank cannot decide alone by its new contract, because another may have put the step under the old one.
 Giving the step to the slow job overfills the memory that it was refused for. Reusing the yes votes for the release fails because a vote from before the recall may still be on its way.
+
+A prototype had a rank release a recalled step that it had put, if the step was still `pending` and no second copy had been asked for. With cuts of 0.2 to 4 s, no step was then accepted for nobody, unless the rank waited for each verdict.
+But it caused a worse bug. The scheduler may recall a step that the cancelled job has just published, and the ranks were then not told `accepted`. That showed in 5 of 12 seeds, and in none without the prototype.
+
+A whole fix needs three changes to how verdicts are reached, and was not built:
+
+- A recall must be decided only once the cancelled job has stopped, and must keep the steps that it has published.
+- A second copy must no longer prove to a new scheduler that a recalled step was admitted. A rank that waits could then release its steps too.
+- In a new epoch, a rank must vouch only for the recalled steps that it was told are `accepted`.
