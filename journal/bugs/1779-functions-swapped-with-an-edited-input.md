@@ -14,7 +14,7 @@ A scan was known by a digest of its whole call and one of its input. The edit ch
 
 A third digest has the call without its inputs. The tester's case now starts afresh, and says why.
 
-An edit that swaps two scans and also changes all that tells them apart still goes on. It is the same text as an edit of each scan in its place, which a `version` promises to outlast.
+An edit that swaps two scans and also changes all that tells them apart is seen by the order of their uses, as [1646](1646-scans-of-one-version-exchange-states.md) describes.
 
 ## Test
 

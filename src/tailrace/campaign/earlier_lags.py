@@ -74,6 +74,15 @@ def matches(
     return found if new.history or not new.lags_feed_scans else None
 
 
+def may_be_exchanged(old: StateMap, new: StateMap) -> bool:
+    """Whether two of the scans' lags are known by their order alone, which an edit can change."""
+    known = _outlines(old) & _outlines(new)
+    fields = {in_double(slot.role).partition(" of ")[2] for slot in new.history if slot.feeds}
+    unknown = [each for each in fields if " #" in each and each.partition(" #")[2] not in known]
+    kinds = Counter(each.partition(": ")[2].partition(" #")[0] for each in unknown)
+    return any(count > 1 for count in kinds.values())
+
+
 def _name(slot: StateSlot) -> str:
     """A field and its float64 twins have one name, since earlier versions kept only the field."""
     return in_double(slot.array).removesuffix(IN_RANGE)

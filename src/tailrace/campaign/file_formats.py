@@ -62,6 +62,7 @@ class _Identity(Struct):
     wiring: str = ""
     kept: tuple[str, ...] = ()
     pasts: str = ""
+    uses: tuple[int, ...] = ()
 
 
 class _State(Struct):

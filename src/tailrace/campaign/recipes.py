@@ -246,11 +246,14 @@ def _can_be_sent(kind: type) -> bool:
     return False
 
 
+def _uses(whole: Definition) -> list[int]:
+    return [sorted(whole.order).index(number) for number in whole.order]
+
+
 def _reach_of(whole: Definition, states: StateMap) -> str:
     """Two scans that are alike have states by the order of their calls, which no digest of theirs shows."""
     if len({call[0] for call in whole.order.values()}) < len(whole.order):
-        ranks = [sorted(whole.order).index(number) for number in whole.order]
-        return TWINS + digest(whole.exact, whole.wiring(), ranks)
+        return TWINS + digest(whole.exact, whole.wiring(), _uses(whole))
     may_save_blank_lags = states.lags_feed_scans and not states.sheds_blanks
     return digest(
         *sorted({*whole.reach, *whole.pasts, whole.wiring()} if may_save_blank_lags else whole.reach)
@@ -282,6 +285,7 @@ def _signature(written: Analysis, analysis: AnalysisSpec, whole: Definition) -> 
         blocks=ANY_BLOCKS if all(each.is_versioned for each in own) else "",
         reach=_reach_of(whole, states),
         wiring=whole.wiring(),
+        uses=tuple(_uses(whole)),
         pasts=digest(*sorted(whole.pasts), whole.wiring()),
         kept=() if states.is_complete else (kept_chunks.describe(states),),
         order=tuple(

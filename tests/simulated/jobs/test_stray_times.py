@@ -30,6 +30,14 @@ def put(run, times):
         run.world.run(1)
 
 
+def replace_workers(campaign):
+    for node in campaign.cluster.live_workers():
+        campaign.cluster.add_worker()
+        campaign.world.run(8)
+        campaign.world.kill(node)
+        campaign.world.run(8)
+
+
 def results(campaign, run, name):
     run.end(killed=False)
     world, pipeline = campaign.world, campaign.placement.jobs[-1].by_name()[name]
@@ -47,33 +55,32 @@ def campaign(monkeypatch):
     return campaign
 
 
-@pytest.mark.parametrize(
-    "restarts",
-    [
-        False,
-        pytest.param(True, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1725")),
-    ],
-)
-def test_no_carried_slope_is_taken_against_a_stray_time_that_fell_on_a_warmup(campaign, restarts):
-    put(run := begin(campaign, 0), [1, 2, 3, 4, 4, 0])
-    if restarts:
-        run.end(killed=False)
-        run = begin(campaign, 6)
+@pytest.mark.parametrize("event", ["", "move before", "move after"])
+def test_no_carried_slope_is_taken_against_a_stray_time_that_fell_on_a_warmup(campaign, event):
+    put(run := begin(campaign, 0), [1, 2, 3, 4, 4])
+    if event == "move before":
+        replace_workers(campaign)
+    put(run, [0])
+    if event == "move after":
+        replace_workers(campaign)
     put(run, [7, 8, 9])
     got = results(campaign, run, "of a number")
     assert got[8].status == "ok"
     assert got[6].status != "ok"
 
 
+def test_a_stray_time_that_fell_on_a_warmup_is_not_in_the_state_that_a_restart_takes_up(campaign):
+    put(run := begin(campaign, 0), [1, 2, 3, 4, 4, 0])
+    assert results(campaign, run, "of a number")[5].status == "failed"
+    put(run := begin(campaign, 6), [7, 8, 9])
+    assert results(campaign, run, "of a number")[8].status == "ok"
+
+
 def test_workers_that_join_after_a_stray_time_take_no_leased_slope_against_it(campaign, monkeypatch):
     monkeypatch.setattr(expressions, "SMALL_BYTES", 0)  # So no lag counts as small enough to be carried.
     monkeypatch.setattr(expressions, "CARRY_RATIO", math.inf)
     put(run := begin(campaign, 0), [0, 1, 2, 0])
-    for node in campaign.cluster.live_workers():
-        campaign.cluster.add_worker()
-        campaign.world.run(8)
-        campaign.world.kill(node)
-        campaign.world.run(8)
+    replace_workers(campaign)
     put(run, [4, 5])
     got = results(campaign, run, "of a field")
     assert "a derivative takes no " in got[4].reason

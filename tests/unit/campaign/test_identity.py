@@ -719,7 +719,30 @@ def test_two_scans_that_are_alike_never_take_up_each_others_parts():
     assert "only a part" in restart(twins((1, 30)), twins((30, 1))).note
 
 
+@pytest.mark.parametrize(("gains", "goes_on"), [((20, 10), False), ((10, 20), True)])
+def test_scans_of_one_version_never_exchange_their_states_if_all_else_changes_too(gains, goes_on):
+    old, new = (analysis_of(recipes.pack(partial(two_scans, *each))) for each in [((1, 2), 1), (gains, 3)])
+    assert bool(restart(old, new).origin) == goes_on
+
+
+@pytest.mark.parametrize(("gains", "factor"), [((1, 2), 1), ((1, 2), 3), ((1, 5), 3)])
+def test_scans_of_one_version_that_can_be_told_apart_may_be_used_in_another_order(gains, factor):
+    def recipe(gains, factor, is_turned, arrays):
+        a, b = (
+            tailrace.scan(lambda s, x: (s + factor * x,) * 2, 0.0, gain * arrays["phi"][:, 0], version=1)
+            for gain in gains
+        )
+        return {"x": -b + a if is_turned else a - b}
+
+    old, new = (
+        analysis_of(recipes.pack(partial(recipe, *each)))
+        for each in [((1, 2), 1, False), (gains, factor, True)]
+    )
+    assert restart(old, new).origin
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1646")
-def test_scans_of_one_version_never_exchange_their_states_if_all_else_changes_too():
-    old, new = (analysis_of(recipes.pack(partial(two_scans, *each))) for each in [((1, 2), 1), ((20, 10), 3)])
-    assert not restart(old, new).origin
+def test_scans_of_one_version_that_0_5_0_saved_never_exchange_their_states():
+    old, new = (analysis_of(recipes.pack(partial(two_scans, gains, 1))) for gains in [(1, 2), (2, 1)])
+    history = history_of(replace(old.states.signature, order=(), uses=(), wiring="", reach="", pasts=""))
+    assert not restore_sources.restore_source_of(2, new, history, None, 5).origin

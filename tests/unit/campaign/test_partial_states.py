@@ -199,6 +199,20 @@ def test_a_scan_misses_no_step_unnoticed_beside_a_lag_that_has_yet_to_fill(chain
     assert_leaves_out_steps(chain, analysis, (2,))
 
 
+@pytest.mark.parametrize("edit", ["a factor after", "the order", "the order of lags that differ"])
+def test_two_lags_under_a_version_never_exchange_their_pasts(chain, edit):
+    differ = edit.endswith("differ")
+
+    def analysis(u, edit=""):
+        made = u.map(np.sin), (u + 1 if differ else u).map(np.cos)
+        one, other = (x.sum(axis=1) - x.sum(axis=1).lag(1) for x in made)
+        return total(-other + one if "order" in edit else one - other, version=1) * (1 + bool(edit))
+
+    chain.run(analysis, (2,))
+    check = assert_leaves_out_steps if edit == "the order" else assert_goes_on
+    check(chain, lambda u: analysis(u, edit), (2,))
+
+
 def centred(block):
     return block - block.mean()
 

@@ -50,6 +50,8 @@ class Signature(Struct, frozen=True):
     """For a partial state: its chunks under each decomposition so far. It has what they have in common."""
     pasts: str = ""
     """A digest of its lags and its operands without state. With `reach`, it says what is needed of lags."""
+    uses: tuple[int, ...] = ()
+    """The places in `order` of its scans, as they come in its expression. Older formats lack it."""
     held_in: tuple[tuple[str, str], ...] = ()
     """Each `kept` of an earlier state that is shown to hold all that it needs, and the part that it needs.
 
@@ -68,6 +70,9 @@ class Signature(Struct, frozen=True):
 
     def needs_the_same_lags_as(self, old: "Signature") -> bool:
         return self.pasts == old.pasts and self.reach == old.reach
+
+    def has_new_input_since(self, old: "Signature") -> bool:
+        return any(before[1] != now[1] for before, now in zip(old.order, self.order, strict=False))
 
     def is_sure_to_need_the_same_as(self, old: "Signature") -> bool:
         """Whether it is the very same analysis, down to which of two equal scans it uses where."""

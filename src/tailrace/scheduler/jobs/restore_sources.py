@@ -214,6 +214,21 @@ def _have_changed_places(old: Sequence[tuple[str, ...]], new: Sequence[tuple[str
     return False
 
 
+def _have_changed_uses(old: Signature, new: Signature) -> bool:
+    """Whether edited scans, which nothing else tells apart, come in another order in the expression."""
+    if not old.uses or len(old.order) != len(new.order):
+        return False
+
+    def is_known(place: int) -> bool:
+        """Its call is the same, or else its input or its function is, and no other scan has had that."""
+        before, now = old.order[place], new.order[place]
+        same = [n for n, each in enumerate(before) if each == now[n]]
+        return 0 in same or any([call[n] for call in old.order].count(before[n]) == 1 for n in same)
+
+    unknown = {place for place in range(len(old.order)) if not is_known(place)}
+    return [n for n in old.uses if n in unknown] != [n for n in new.uses if n in unknown]
+
+
 def _change(old: Signature, new: Signature) -> str:
     """Why a state that was made under one signature does not serve the other. Empty if it does."""
     if old.grid != new.grid:
@@ -224,7 +239,7 @@ def _change(old: Signature, new: Signature) -> str:
         if doubt := new.doubt or old.doubt:
             return f"{doubt}, so it may have changed: version= lets such an analysis go on"
         return "its definition has changed"
-    if _have_changed_places(old.order, new.order):
+    if _have_changed_places(old.order, new.order) or _have_changed_uses(old, new):
         return "its scans of one version= have changed places, so their states cannot be told apart"
     if old.inputs not in ("", new.inputs):
         return "a file or an environment variable that it reads has changed"
