@@ -636,6 +636,7 @@ class Campaigns:
                 history,
                 replaced.get(analysis.name),
                 _begins_at(pipeline, analysis, first_step),
+                is_in_replacement=bool(replaced),
             )
             for pipeline, analysis in zip(self._registry.jobs[job_id].pipelines, spec.analyses, strict=True)
         ]

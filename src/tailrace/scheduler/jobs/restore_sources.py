@@ -58,7 +58,12 @@ def with_saved(history: History, saved: History) -> History:
 
 
 def restore_source_of(
-    pipeline: int, analysis: AnalysisSpec, history: History, replaced: Pipeline | None, first_step: int
+    pipeline: int,
+    analysis: AnalysisSpec,
+    history: History,
+    replaced: Pipeline | None,
+    first_step: int,
+    is_in_replacement: bool = False,
 ) -> RestoreSource | None:
     """Chooses the state that an analysis goes on from. Returns None if it carries none.
 
@@ -85,12 +90,9 @@ def restore_source_of(
         latest = max(each.state_version for each in own)
         cause = f"it has no state from before step {first_step}; its latest is from after step {latest}"
         return _afresh(fresh, cause)
-    segment = history.segments[-1]
-    return (
-        _afresh(fresh, f"it has no state from before step {segment.first_step}")
-        if segment.first_step
-        else fresh
-    )
+    # An earlier recipe of this run may have had the analysis, and its state went when it was removed.
+    start = first_step if is_in_replacement else history.segments[-1].first_step
+    return _afresh(fresh, f"it has no state from before step {start}") if start else fresh
 
 
 def taking_over(
