@@ -79,12 +79,26 @@ def surviving(runs: Sequence[RecordedRun]) -> dict[str, int]:
 
 def with_segments(runs: Sequence[RecordedRun], segments: Sequence[Segment]) -> list[RecordedRun]:
     """The runs, with what a campaign's history says of them and of others."""
+    ends = {segment.run: segment.end for segment in segments}
+    lacking = [run for run in runs if run.id not in ends]
     by_id, segments = {run.id: run for run in runs}, lineage.without_strangers(segments)
     order = lineage.interleaved(list(by_id), [segment.run for segment in segments])
     for segment in segments:
         follows = segment.follows or (by_id[segment.run].follows if segment.run in by_id else "")
+        if follows in ends:
+            between = [run for run in lacking if ends[follows] <= run.first_step < segment.first_step]
+            follows = _last_descendant(follows, between)
         by_id[segment.run] = RecordedRun(segment.run, segment.first_step, follows)
     return [by_id[run] for run in order]
+
+
+def _last_descendant(ancestor: str, runs: Sequence[RecordedRun]) -> str:
+    """States that were put back from a backup lack the later runs, whose rows must not be hidden for that."""
+    line = [ancestor]
+    for run in runs:
+        if run.follows in line:
+            line.append(run.id)
+    return line[-1]
 
 
 def read(directory: Path) -> Contents:

@@ -1,0 +1,29 @@
+# 1944: States that are put back from a backup hide the later rows
+
+State: fixed. Harm: lost. Found by the fourth tester of the operator's tools.
+
+## How it showed
+
+`job.save` made a backup after steps 0 to 19. A second batch job recorded steps 20 to 39. Then the backup took the place of the directory's `states`, and a third job went on from step 40.
+`open_results` now showed steps 20 to 39 as `missed`, even for an analysis without a state.
+
+## Cause
+
+The backup's history lacks the second run, so the third was noted as following the first. The recording took that over, which made the second an abandoned branch.
+
+## Fix
+
+Where a run begins after a gap in the history, the recording has it follow its own runs that fill that gap (`recording/manifest.py`). A run that had rolled the known steps back stays hidden.
+
+## Test
+
+`tests/unit/campaign/test_restored_states.py`. Three of its six cases fail without the fix. The tester's case passes.
+
+## Cost
+
+None. The states still lack those steps, and say so.
+
+## What did not work
+
+Following every run that the history lacks was rejected on paper. A trial that the backup was meant to undo would then supersede the real rows.
+So if a backup is from the middle of a run, and the next run began before that point, its rows still count as a trial's.
