@@ -97,14 +97,11 @@ def _renamed(states: list[Snapshot], job: JobSpec, earlier_job: JobSpec) -> list
 def with_trials(job: JobSpec, packed: Payload, run: Run, order: Compile) -> JobSpec:
     """Notes in each signature which of the order's partial states hold all that the analysis needs."""
 
-    def trace() -> dict[str, list[Expression]]:
-        return {name: _expressions(each) for name, each in _traced(packed, run, order)[0].items()}
-
     def trace_undivided() -> Compiler:
         analyses, definitions = _traced(packed, _undivided(run), order)
         return lambda name: _compile_as_earlier({name: analyses[name]}, definitions, run, order).analyses[0]
 
-    return replace(job, analyses=[*map(Trials(order.earlier, trace, trace_undivided).judged, job.analyses)])
+    return replace(job, analyses=[*map(Trials(order.earlier, trace_undivided).judged, job.analyses)])
 
 
 def _undivided(run: Run) -> Run:

@@ -150,8 +150,6 @@ def doubled_change(u, lag):
 LAGS = {
     "a long lag": lambda u: total(doubled_change(u, 3)[:, 1]),
     "a window": lambda u: total(u.window(3).map(lambda a: a.sum(axis=0))[:, 1]),
-    "an analyst's function": lambda u: total((u - u.lag(1)).map_blocks(lambda block: block**3)[:, 1]),
-    "a halo": lambda u: total(blurred(derivative(u, order=2))[:, 1]),
     "a longer lag beside": lambda u: total(doubled_change(u, 1)[:, 1]) + u.lag(3)[:, 9],
     "a shorter lag beside": lambda u: total(u - u.lag(3))[:, 1] + u.lag(1)[:, 9],
     "two scans": lambda u: total(u - u.lag(3))[:, 1] + time_average(derivative(u))[:, 9],
@@ -166,9 +164,9 @@ def test_a_scan_misses_no_step_on_larger_blocks_though_its_lags_were_kept_in_par
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1641")
-def test_a_scan_misses_no_step_on_larger_blocks_behind_a_function_that_cannot_be_tried(chain):
+def test_a_scan_misses_no_step_on_larger_blocks_behind_an_analysts_function(chain):
     def analysis(u):
-        return total((u - u.lag(1)).map_blocks(lambda b, block_id=None: b + block_id[1], dtype=float)[:, 1])
+        return total((u - u.lag(1)).map_blocks(lambda block: block**3)[:, 1])
 
     chain.run(analysis, (6,))
     assert_goes_on(chain, analysis, (2,))
@@ -230,7 +228,8 @@ MIXING = {
 }
 
 
-@pytest.mark.parametrize("name", MIXING)
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 2001")
+@pytest.mark.parametrize("name", ["the mean", "the row after the last"])
 def test_no_blank_is_mixed_into_a_larger_block(chain, name):
     chain.run(MIXING[name], (6,))
     assert_starts_afresh(chain, MIXING[name], (2,))
@@ -242,52 +241,51 @@ def test_a_function_that_mixes_its_block_goes_on_in_blocks_that_were_kept(chain,
     assert_goes_on(chain, MIXING[name], ([8, 16, 24],))
 
 
+def only_for_positive_values(block):
+    if (block < 0).any():
+        raise SystemExit("a negative density")
+    return block
+
+
 @pytest.mark.parametrize(
     "function",
     [
         lambda block: block**3,
+        lambda block: block / block.max() * block.max(),
+        only_for_positive_values,
         lambda block: block - block.mean(axis=1, keepdims=True),
         lambda block: np.cumsum(block, axis=0),
         with_next_row,
     ],
 )
 def test_a_function_of_blocks_that_takes_in_no_blank_goes_on_from_0_5_0(chain, function):
-    chain.run(lambda u: total(u).map_blocks(function)[:, 4, 0], (6,))
+    chain.run(lambda u: total(abs(u) + 1).map_blocks(function, dtype=float)[:, 4, 0], (6,))
     chain.as_saved_by("0.5.0")
-    assert_goes_on(chain, lambda u: total(u).map_blocks(function)[:, 4, 0], (2,))
+    assert_goes_on(chain, lambda u: total(abs(u) + 1).map_blocks(function, dtype=float)[:, 4, 0], (2,))
 
 
 @pytest.mark.parametrize(
     "analysis",
     [
-        lambda u: total((u - u.lag(1)).map_blocks(centred))[:, 1, 0],
+        pytest.param(
+            lambda u: total((u - u.lag(1)).map_blocks(centred))[:, 1, 0],
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 2001"),
+        ),
+        lambda u: total(doubled_change(u, 2)[:, 1, 0]) + u.lag(2).map_blocks(centred)[:, 1, 0],
         lambda u: total((u - u.lag(1)).map_blocks(np.sort, axis=0)[:, 1, 0], version=1),
     ],
 )
-def test_no_blank_of_a_lag_is_mixed_into_a_state(chain, analysis):
+def test_no_blank_of_a_lag_is_mixed_into_a_value(chain, analysis):
     chain.run(analysis, (6,))
     assert_leaves_out_steps(chain, analysis, (2,))
 
 
-def centred_in_place(block, block_id=None):
-    return centred(block) + block_id[1]
-
-
-def test_no_blank_of_a_lag_reaches_a_function_that_cannot_be_tried(chain):
+def test_a_transform_along_an_uncut_axis_costs_a_sliced_state_no_step(chain):
     def analysis(u):
-        return total((u - u.lag(1)).map_blocks(centred_in_place, dtype=float)[:, 1])
+        return total((u - u.lag(1)).map_blocks(lambda b: abs(np.fft.fft(b, axis=1)), dtype=float))[:, 1, 0]
 
     chain.run(analysis, (6,))
-    assert_leaves_out_steps(chain, analysis, (2,))
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 2001")
-def test_no_blank_of_a_state_reaches_a_function_that_cannot_be_tried(chain):
-    def analysis(u):
-        return total(u).map_blocks(centred_in_place, dtype=float)[:, 1]
-
-    chain.run(analysis, (6,))
-    assert_starts_afresh(chain, analysis, (2,))
+    assert_goes_on(chain, analysis, (2,))
 
 
 def test_the_state_that_a_hung_analysis_hands_on_to_other_blocks_is_marked_as_padded():

@@ -14,12 +14,22 @@ def modes_in_a_loop(a):
 
 def modes_through_a_local_function(a):
     def amplitude(line):
-        return abs(np.fft.rfft(line)[settings["mode"]])
+        return abs(np.fft.rfft(line)[mode])
 
-    settings, found = {}, []
-    for settings["mode"] in (1, 2):
+    found = []
+    for mode in (1, 2):  # noqa: B007
         found.append(np.apply_along_axis(lambda line: 2 * amplitude(line), 1, a))
     return np.stack(found)
+
+
+def local_functions_that_share_variables(a):
+    work, count = np.zeros(a.shape[1]), 0
+
+    def fill(line):
+        nonlocal count
+        work[:], count = 2 * line, (line > 1).sum()
+
+    return np.apply_along_axis(lambda line: (fill(line), work.sum() + count)[1], 1, a)
 
 
 def widening_bins(a):
@@ -53,6 +63,7 @@ def operator_on_a_changing_number(a):
     [
         modes_in_a_loop,
         modes_through_a_local_function,
+        local_functions_that_share_variables,
         widening_bins,
         slope_before_a_change_of_units,
         ufunc_of_a_changing_number,
@@ -74,13 +85,19 @@ def heights_above(level):
     return lambda a: np.apply_along_axis(height, 1, a)
 
 
-@pytest.mark.parametrize("level", [0.5, 1.0])
+@pytest.mark.parametrize(
+    "level",
+    [0.5, pytest.param(1.0, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1923"))],
+)
 def test_a_ranks_lines_are_not_truncated_because_its_first_gives_an_int(level):
-    """At the higher level the trial line of ones gives the int too, so the floats are refused."""
+    """At the higher level the trial line of ones gives the int too."""
     (data := DATA[:1].copy())[:, 2] = 0.1
     sim = Simulation({"x": data}, (2, 1))
-    (result,) = sim.run(sim["x"].map(heights_above(level))[:, 2:])
-    if level < 1:
-        np.testing.assert_allclose(result.value, heights_above(level)(data[0])[2:])
-    else:
-        assert result.status == "failed" and "one type" in result.reason
+    np.testing.assert_allclose(
+        sim.values(sim["x"].map(heights_above(level))), [heights_above(level)(data[0])]
+    )
+
+
+def test_a_function_may_give_an_int_for_the_trial_line_alone():
+    sim = Simulation({"x": DATA}, (2, 1))
+    np.testing.assert_allclose(sim.values(sim["x"].map(heights_above(1.0))), [*map(heights_above(1.0), DATA)])

@@ -4,7 +4,7 @@ import base64
 import json
 import zlib
 from collections import defaultdict
-from collections.abc import Collection, Iterable, Mapping
+from collections.abc import Iterable, Mapping
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -75,18 +75,13 @@ def holds(kept: str, needed: str) -> bool:
     )
 
 
-def grids(kept: Iterable[str], margins: Collection[int]) -> Grids:
-    """By an array's shape: the lengths of chunks that never cross an edge of any of these descriptions.
-
-    They are also cut at each of the `margins` from where what is kept ends.
-    """
+def grids(kept: Iterable[str]) -> Grids:
+    """By an array's shape: the lengths of chunks that never cross an edge of any of these descriptions."""
     found: dict[tuple[int, ...], list[set[int]]] = {}
-    for edges, is_kept in (cells for each in kept for cells in _read(each).values()):
+    for edges, _ in (cells for each in kept for cells in _read(each).values()):
         shape = tuple(axis[-1] for axis in edges)
         for axis, cuts in enumerate(found.setdefault(shape, [set() for _ in shape])):
-            rims = {edges[axis][n + 1] for n in np.nonzero(np.diff(is_kept, axis=axis))[axis]}
-            near = {rim + sign * margin for rim in rims for margin in margins for sign in (-1, 1)}
-            cuts.update(edges[axis], (each for each in near if 0 < each < shape[axis]))
+            cuts.update(edges[axis])
     return {
         shape: tuple(tuple(np.diff(sorted(cuts)).tolist()) for cuts in axes) for shape, axes in found.items()
     }

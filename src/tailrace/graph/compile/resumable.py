@@ -55,23 +55,26 @@ def _inputs_of_scans(expressions: Sequence[Expression]) -> list[Expression]:
     return [x for scan in scans_behind(expressions) for x in scan.arguments]
 
 
+def _meets_own_code(expressions: Sequence[Expression]) -> bool:
+    """Whether a lag behind them reaches an analyst's function, for which any element of a chunk may count."""
+    return any(
+        isinstance(field, Traced) and not field.trace.repeats and _looks_back(field.arguments)
+        for field in fields_behind(expressions)
+    )
+
+
 def with_history(
     states: StateMap, graph: Graph, tasks: Sequence[Task], expressions: Sequence[Expression]
 ) -> StateMap:
     """Adds the slots of the lags and windows to the map, if they can go with a checkpoint."""
     inputs = _inputs_of_scans(expressions)
-    # Any element of a chunk may count for an analyst's function of it.
-    meets_own_code = any(
-        isinstance(field, Traced) and not field.trace.repeats and _looks_back(field.arguments)
-        for field in fields_behind(inputs)
-    )
     warmups = [x.warmup for x in (*inputs, *expressions)]
     states = replace(
         states,
         lags_feed_scans=bool(graph.scanned_lags),
-        sheds_blanks=not meets_own_code and all(x.first <= 1 and not x.windowed for x in warmups),
+        sheds_blanks=not _meets_own_code(inputs) and all(x.first <= 1 and not x.windowed for x in warmups),
         past_steps=max(x.first + x.period - 1 for x in warmups),
-        lags_meet="own code" if meets_own_code else "known code",
+        lags_meet_own_code=_meets_own_code(expressions),
     )
     slots = [(slot, slot.past_of) for slot in graph.slots if slot.past_of]
     behind = _fields_behind(graph, _inputs_of_scans(expressions)) | _fields_behind(graph, expressions)

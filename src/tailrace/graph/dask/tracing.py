@@ -158,17 +158,6 @@ class Trace:
         """Whether it runs code of the analyst's on the workers."""
         return any(isinstance(call, _Call) and call.foreign for call in self._calls.values())
 
-    @property
-    def names(self) -> set[Hashable]:
-        """Dask's names for the arrays in it."""
-        return {key[0] for key in self._calls if isinstance(key, tuple)}
-
-    @property
-    def analysts_names(self) -> set[Hashable]:
-        """Those of the arrays and objects that an analyst's function makes."""
-        own = (key for key, call in self._calls.items() if isinstance(call, _Call) and call.is_analysts)
-        return {key[0] if isinstance(key, tuple) else key for key in own}
-
     @cached_property
     def _chunk_sizes(self) -> dict[str, adapter.ChunkSize]:
         return adapter.chunk_sizes(self.collections)

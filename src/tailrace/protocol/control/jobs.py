@@ -186,11 +186,8 @@ class StateMap(Struct, frozen=True):
     """By array: the number of its scan, and the keys that lead to it in that scan's state."""
     past_steps: int = 0
     """After this many steps, its lags and windows hold nothing that comes from before them."""
-    lags_meet: Literal["known code", "own code", "mixing"] = "known code"
-    """What runs on the chunks of its scans' lags.
-
-    That may be an analyst's function that no trial has cleared, or one that is seen to mix their elements.
-    """
+    lags_meet_own_code: bool = False
+    """Whether an analyst's function runs on chunks that come from a lag, and so may mix their elements."""
 
     @property
     def coverage(self) -> str:

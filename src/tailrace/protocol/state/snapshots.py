@@ -55,10 +55,8 @@ class Signature(Struct, frozen=True):
     held_in: tuple[tuple[str, str], ...] = ()
     """Each `kept` of an earlier state that is shown to hold all that it needs, and the part that it needs.
 
-    This and the next field are found anew for each run, and are not saved.
+    This is found anew for each run, and is not saved.
     """
-    lacking_in: tuple[str, ...] = ()
-    """Each `kept` that is shown to lack elements which a function of the present blocks would mix in."""
 
     def is_unchanged_since(self, old: "Signature") -> bool:
         return self.whole == old.whole and old.wiring in ("", self.wiring)

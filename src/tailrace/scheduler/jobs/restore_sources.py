@@ -257,8 +257,6 @@ def _change(old: Signature, new: Signature) -> str:
         return f"its state had the shape {old.shapes}, and now has {new.shapes}"
     if old.has_chunks_for(new):
         return ""
-    if not set(old.kept).isdisjoint(new.lacking_in):
-        return "only a part of its state was kept, and map_blocks would mix in other parts of the new blocks"
     # An analysis that needs the same elements reads nothing that a partial state lacks, however that is cut.
     # Format 1 does not say which analysis it served, so there `Rechunk` looks for what is lacking.
     if not (new.needs_the_same_as(old) or new.is_held_in(old.kept)):
