@@ -17,15 +17,13 @@ The lag of an unchanged analysis is padded with zeros, by the rule of [1651](165
 Lags and windows of any length are padded. The state then counts down the steps until the blanks are gone, and that count is saved with it. Meanwhile its lags serve only an analysis that needs the same of them ([1778](1778-padded-lag-is-saved.md)).
 An edit that leaves those needs alone, such as a new factor, may come together with other ranks. Lags of several lengths merge into one chunk, as in [1783](1783-lag-sliced-beside-its-scan.md).
 
-An analyst's function of blocks gets a padded lag if the trial of [2001](2001-blanks-mixed-into-a-block.md) shows that it mixes no elements, or if `map_overlap` runs it.
-One like `lambda b: b - b.mean()` needs all of the new block at the step before the restart, which no worker ever had. So that step is left out, and the `reason` says so.
-
-**What remains:** the same happens for a function that the trial cannot judge, and if a lag beside the scan is still warming up at the checkpoint.
+**What remains:** a lag that reaches an analyst's function of blocks is not padded, unless the scan itself is partial. One like `lambda b: b - b.mean()` needs all of the new block at the step before the restart, which no worker ever had.
+So that step is left out, and the `reason` says so. The same happens if a lag beside the scan is still warming up at the checkpoint. A trial that told harmless functions apart was undone ([2001](2001-blanks-mixed-into-a-block.md)).
 
 ## Test
 
 `test_a_scan_misses_no_step_on_larger_blocks_though_only_a_part_was_kept` and `test_no_blank_reaches_a_result_beside_a_scan` in `tests/unit/campaign/test_earlier_lags.py`.
-`test_a_scan_misses_no_step_on_larger_blocks_though_its_lags_were_kept_in_part` and the tests after it are in `tests/unit/campaign/test_partial_states.py`. The one for a function that cannot be tried is expected to fail.
+`test_a_scan_misses_no_step_on_larger_blocks_though_its_lags_were_kept_in_part` and the tests after it are in `tests/unit/campaign/test_partial_states.py`. The one for an analyst's function is expected to fail.
 
 ## Cost
 

@@ -17,7 +17,7 @@ Digests of the recipe stood in for both, and where those could not tell, every n
 A signature lists the chunks that its state was carried in, under each decomposition so far (`kept`). For an older format they are read from `parts.json`.
 
 An analysis gives the same values on any chunks. So where the digests cannot tell, the recipe is compiled once more with its scans cut as the old state was. If it then carries no chunk that the state lacks, it reads no blank on the new blocks either.
-The trial only adds states that go on, except for [2001](2001-blanks-mixed-into-a-block.md). If the recipe fails on those chunks, the digests decide as before.
+The trial only adds states that go on. If the recipe fails on those chunks, the digests decide as before.
 
 ## Test
 

@@ -12,18 +12,20 @@ Dask keeps a reference to such arguments, and the tracer copied them only once t
 
 ## Fix
 
-A NumPy function or ufunc gets copies of the arrays among its arguments, and of the variables of its local functions (`graph/dask/arguments.py`).
+A NumPy function or ufunc gets copies of the arrays among its arguments. If one of those is a local function, that keeps what its variables refer to instead (`graph/dask/arguments.py`).
 
-**What remains:** an operator or a method does not pass through NumPy, so `a + z` sees a later change in place to an array `z` of no axes. A function's global variables, and objects of the analyst's own classes, are also taken as they are when `map` returns. So are the arguments of Dask's own functions.
+**What remains:** an operator or a method does not pass through NumPy, so `a + z` sees a later change in place to an array `z` of no axes. A function's global variables, its further arguments, and the contents of whatever it refers to are also taken as they are when `map` returns. So are the arguments of Dask's own functions.
 
 ## Test
 
-`test_a_call_does_not_see_what_its_arguments_become_later` in `tests/unit/graph/test_calls_inside_map.py`. Its five calls fail without the fix, and the operator is expected to fail. The tester's case passes.
+`test_a_call_does_not_see_what_its_arguments_become_later` in `tests/unit/graph/test_calls_inside_map.py`. Five of its calls fail without the fix, and the operator is expected to fail. The tester's case passes.
 
 ## Cost
 
 One more copy of each such array while the function is traced.
 
 ## What did not work
+
+Copying the contents of a function's variables cut the tie between two functions ([1975](1975-local-functions-lose-their-shared-array.md)).
 
 Freezing each function whole, as `apply` does, was rejected on paper. The search for changed settings in helpers would then start from a copy, and that search has had many regressions.

@@ -1,6 +1,6 @@
 # 1923: Inside `map`, `np.apply_along_axis` truncates some ranks' values
 
-State: fixed. Harm: wrong. Found by the fourth tester of the clients. 0.5.0 has it too.
+State: partly fixed. Harm: wrong. Found by the fourth tester of the clients. 0.5.0 has it too.
 
 ## How it showed
 
@@ -12,16 +12,18 @@ Dask calls NumPy on each chunk, and NumPy takes the result's type from the first
 
 ## Fix
 
-Each line's result is cast to the declared type, and a value that does not fit fails the step.
+If the declared type is a float, each line's result is widened to one.
+
+**What remains** is a function that also gives the int for the trial line of ones. Its floats are still truncated on a rank whose first line gives the int.
 
 ## Test
 
-`test_a_ranks_lines_are_not_truncated_because_its_first_gives_an_int` in `tests/unit/graph/test_calls_inside_map.py` fails without the fix. The tester's case passes.
+`test_a_ranks_lines_are_not_truncated_because_its_first_gives_an_int` in `tests/unit/graph/test_calls_inside_map.py` fails without the fix. Its second case is expected to fail. The tester's case passes.
 
 ## Cost
 
-One more Python call for each line. If the trial line of ones gives the integer, a step with floats fails, and the reason says to return `0.0`.
+One more Python call for each line.
 
 ## What did not work
 
-Nothing else was tried.
+Failing each line that does not fit the declared type broke functions that had worked ([1976](1976-line-of-ones-decides-the-type.md)).

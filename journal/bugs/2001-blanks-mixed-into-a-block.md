@@ -1,6 +1,6 @@
 # 2001: `map_blocks` mixes a partial state's blanks into its result
 
-State: partly fixed. Harm: wrong. Found by the developer of saved states, from a tester's lead. 0.4.0 and 0.5.0 pad in the same way.
+State: open. Harm: wrong. Found by the developer of saved states, from a tester's lead. 0.4.0 and 0.5.0 pad in the same way.
 
 ## How it showed
 
@@ -13,22 +13,24 @@ Padding rests on the rule that an analysis needs the same elements on any blocks
 
 ## Fix
 
-Before a state is padded, each function of `map_blocks` behind it is tried on a random block. One half is changed, to see how far into the other half the answer changes, along each axis and in each direction.
-In the trial of [1861](1861-older-state-with-a-halo.md), the call then depends on all that it would be mixed with in the new blocks. If the old state lacks some of that, it is not used, and the `reason` says why.
-A function that mixes only along an uncut axis, or only with kept rows, still goes on. No lag is padded for a function that mixes, so those steps are left out, with their `reason`.
-
-**What remains:** a function that the trial cannot judge still meets a state's blanks. That is one which takes `block_id` or `block_info`, adds or drops an axis, draws noise, raises on the trial's numbers, or mixes only for other numbers.
-So does one that runs through `map_chunks`, `da.blockwise` or a `map_blocks` that was imported by name, or that reaches beyond the `depth` of its `map_overlap`.
+None. One was built and undone. A lag of a whole state is not padded for an analyst's function, but a partial state and its lags are, and so is any lag for a library's function such as `np.sort`.
+Since [1861](1861-older-state-with-a-halo.md) that also holds after an edit that needs no more of the state.
 
 ## Test
 
-`test_no_blank_is_mixed_into_a_larger_block` and the tests after it in `tests/unit/campaign/test_partial_states.py`. `test_no_blank_of_a_state_reaches_a_function_that_cannot_be_tried` is expected to fail.
-
-## Cost
-
-At such a restart, the function is called some times for each axis, on a block of up to a million elements.
-A lag behind a function that mixes loses its steps on larger blocks even if the mixed axis is uncut.
+`test_no_blank_is_mixed_into_a_larger_block` and `test_no_blank_of_a_lag_is_mixed_into_a_value` in `tests/unit/campaign/test_partial_states.py` have the expected failures.
 
 ## What did not work
 
-Starting afresh for every function that cannot be judged was rejected on paper. Most of those mix nothing, and their states of 0.5.0 must resume.
+Each function of `map_blocks` was tried on random blocks before a state was padded. One half of the block was changed, to see how far into the other half the answer changed. A state that would be mixed with blanks started afresh.
+That caught `b - b.mean()` and `np.sort`, but the tester of that fix showed three new bugs within minutes, all in functions that mix nothing across ranks:
+
+| Bug | The function | What the trial did |
+|---|---|---|
+| 1972 | An FFT along an uncut axis | It left a step out of the state. |
+| 1973 | Newton's method, or scaling by the block's maximum and back | It took rounding for mixing, and started the state afresh. |
+| 1974 | A solver that expects positive densities | It hung or ended the whole recipe on the trial's numbers. |
+
+Those functions are ordinary, while one that mixes across a cut gives other values on other ranks anyway. A tolerance would mend 1973, but no sample is safe for every solver. So the trial was removed, and tests now guard those three kinds.
+
+Starting afresh for every function of an analyst's was rejected on paper. Most mix nothing, and their states of 0.5.0 must resume.

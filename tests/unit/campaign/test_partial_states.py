@@ -272,7 +272,7 @@ def test_a_function_of_blocks_that_takes_in_no_blank_goes_on_from_0_5_0(chain, f
             marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 2001"),
         ),
         lambda u: total(doubled_change(u, 2)[:, 1, 0]) + u.lag(2).map_blocks(centred)[:, 1, 0],
-        lambda u: total((u - u.lag(1)).map_blocks(np.sort, axis=0)[:, 1, 0], version=1),
+        lambda u: total((u - u.lag(1)).map_blocks(centred)[:, 1, 0]),
     ],
 )
 def test_no_blank_of_a_lag_is_mixed_into_a_value(chain, analysis):

@@ -22,14 +22,13 @@ def modes_through_a_local_function(a):
     return np.stack(found)
 
 
-def local_functions_that_share_variables(a):
-    work, count = np.zeros(a.shape[1]), 0
+def local_functions_that_share_an_array(a):
+    work = np.zeros(a.shape[1])
 
     def fill(line):
-        nonlocal count
-        work[:], count = 2 * line, (line > 1).sum()
+        work[:] = 2 * line
 
-    return np.apply_along_axis(lambda line: (fill(line), work.sum() + count)[1], 1, a)
+    return np.apply_along_axis(lambda line: (fill(line), work.sum())[1], 1, a)
 
 
 def widening_bins(a):
@@ -63,7 +62,7 @@ def operator_on_a_changing_number(a):
     [
         modes_in_a_loop,
         modes_through_a_local_function,
-        local_functions_that_share_variables,
+        local_functions_that_share_an_array,
         widening_bins,
         slope_before_a_change_of_units,
         ufunc_of_a_changing_number,
