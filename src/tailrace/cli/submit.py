@@ -8,7 +8,7 @@ from typing import NamedTuple
 from tailrace import storage
 from tailrace.campaign import files
 from tailrace.cli.recipe_file import RecipeFile
-from tailrace.cli.text import note, say
+from tailrace.cli.text import note, say, say_if_possible
 from tailrace.client import Client, saving
 from tailrace.client.client import wait_for_run
 from tailrace.client.recipe_job import RecipeJob
@@ -58,7 +58,10 @@ def submit(client: Client, wanted: Submission, resume: Path | None = None) -> Re
     except TypeError as error:
         raise ValueError(str(error)) from None
     assert isinstance(job, RecipeJob)
-    say(job.name)
+    if resume is None:
+        say(job.name)
+    else:
+        say_if_possible(job.name)  # The output may lie on a full disk, and the recorder has to outlast that.
     return job
 
 

@@ -1,7 +1,9 @@
 """Text for the terminal. Names and reasons come from users, so they pass through `plain`."""
 
 import logging
+import os
 import sys
+from contextlib import suppress
 
 
 def plain(text: object) -> str:
@@ -11,6 +13,12 @@ def plain(text: object) -> str:
 
 def say(text: object) -> None:
     print(plain(text), flush=True)
+
+
+def say_if_possible(text: object) -> None:
+    """It passes by the buffer, in which a line that cannot be written would stay and fail the exit too."""
+    with suppress(OSError):
+        os.write(1, f"{plain(text)}\n".encode(sys.stdout.encoding if sys.stdout else "utf-8", "replace"))
 
 
 def note(text: object) -> None:
