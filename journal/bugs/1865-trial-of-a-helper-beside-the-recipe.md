@@ -21,7 +21,7 @@ A function's digest leaves out what its own text proves that it cannot read, of 
 | Reads a dict only by keys that it spells. | Those items. |
 | First fills the whole array, by `W[:] =`, `fill` or NumPy's `out=`. | Its shape, type and order. |
 
-The variable must be plain data that no other variable of its module shares. The rule needs no view of the whole program, since a function that does read the variable counts it in its own digest. The values still travel as they are, so no answer changes.
+A plain dict's keys count in any case ([1964](1964-edit-of-a-written-dict-is-missed.md)). The variable must be plain data that no other variable of its module shares. The rule needs no view of the whole program, since a function that does read the variable counts it in its own digest. The values still travel as they are, so no answer changes.
 It holds for every function, so it also narrows [1454](1454-trial-call-still-resets-a-state.md) and [1864](1864-memos-go-along-with-a-namesake.md).
 
 A state whose digest counted those values is recognised by tracing the recipe once more in the earlier way.
@@ -30,7 +30,7 @@ What remains is a leftover that differs between batch jobs and that the text may
 
 ## Test
 
-`tests/unit/campaign/test_leftovers.py` has ten forms that go on, seventeen changes that must count, the earlier states, and an expected failure for a timing in an object.
+`tests/unit/campaign/test_leftovers.py` has ten forms that go on, the changes that must count, the earlier states, and an expected failure for a timing in an object.
 The tester's case is in `tests/unit/campaign/test_needless_fresh_starts.py`.
 
 ## Cost

@@ -26,11 +26,15 @@ class First(Enum):
 
 Reads: TypeAlias = dict[str, tuple[str, ...] | First]
 """By variable: what comes before any read, or else the keys that are read, which may be none."""
+_BY_TEXT = {"eval", "evaluate", "exec", "globals", "locals", "vars"}
+"""Through these calls a function can read a variable that its text does not name."""
 
 
 def reads_in(function: Any, code: CodeType) -> Reads:
     """It has only the outer variables that the function writes, and needs less of than their values."""
-    nodes = list(ast.walk(function))
+    nodes, mentions = list(ast.walk(function)), _mentions(function)
+    if not _BY_TEXT.isdisjoint(getattr(each, "id", getattr(each, "attr", "")) for each in nodes):
+        return {}
     # Whether a write fails tells something of the variable.
     tried = (x for node in nodes if isinstance(node, ast.Try) and node.handlers for x in node.body)
     caught = {each for statement in tried for each in ast.walk(statement)}
@@ -38,14 +42,15 @@ def reads_in(function: Any, code: CodeType) -> Reads:
     keys = dict(pair for node in nodes for pair in _key_read(node))
     found: Reads = {}
     for name in {each.id for each in written}:
-        if (read := _mentions(function, name) - written) <= keys.keys():
+        if (read := mentions[name] - written) <= keys.keys():
             found[name] = tuple(sorted({keys[each] for each in read}))
     earlier: set[str] = set()
     for statement in function.body if isinstance(function, ast.FunctionDef) else ():
         name, how = _overwritten(statement)
-        if name not in earlier and len(_mentions(statement, name)) == 1:
+        own = _mentions(statement)
+        if name not in earlier and len(own.get(name, ())) == 1:
             found[name] = how
-        earlier |= {each.id for each in ast.walk(statement) if isinstance(each, ast.Name)}
+        earlier.update(own)
     return {name: found[name] for name in sorted(found.keys() - {*code.co_varnames, *code.co_cellvars})}
 
 
@@ -58,9 +63,9 @@ def needed(reads: Reads, variables: Mapping[str, Any], scope: Mapping[str, Any])
             stand_in: Any = "overwritten", value.shape, value.dtype, value.flags.f_contiguous
         # Compiled code may read an array that Python only writes to.
         elif keys is First.REPLACED or (keys == () and type(value) is not np.ndarray):
-            stand_in = ("unread",)
+            stand_in = "unread", _keys_of(value) if keys == () else []
         elif isinstance(keys, tuple) and type(value) is dict:
-            stand_in = "read by keys", {key: value[key] for key in keys if key in value}
+            stand_in = "read by keys", {key: value[key] for key in keys if key in value}, _keys_of(value)
             unread = {key: each for key, each in value.items() if key not in keys}
         else:
             continue
@@ -70,8 +75,17 @@ def needed(reads: Reads, variables: Mapping[str, Any], scope: Mapping[str, Any])
     return found
 
 
-def _mentions(whole: ast.AST, name: str) -> set[ast.Name]:
-    return {each for each in ast.walk(whole) if isinstance(each, ast.Name) and each.id == name}
+def _keys_of(value: Any) -> list[str]:
+    """Adding to an item that a plain dict lacks raises an error, which a caller may catch."""
+    return sorted(map(repr, value)) if type(value) is dict else []
+
+
+def _mentions(whole: ast.AST) -> dict[str, set[ast.Name]]:
+    found: dict[str, set[ast.Name]] = {}
+    for each in ast.walk(whole):
+        if isinstance(each, ast.Name):
+            found.setdefault(each.id, set()).add(each)
+    return found
 
 
 def _only_written(statement: ast.AST) -> Iterator[ast.Name]:

@@ -4,6 +4,7 @@ import os
 import subprocess
 import sys
 from functools import cache
+from pathlib import Path
 
 VARIABLE = "PYTHONHASHSEED"
 FIXED = "0"
@@ -11,8 +12,13 @@ FIXED = "0"
 
 
 def restart_with_fixed() -> None:
-    """Runs this process' command again in its place, unless the user has chosen a seed."""
-    if not os.environ.get(VARIABLE, "").isdigit():
+    """Runs this process' command again in its place, unless the user has chosen a seed.
+
+    A user's own program that calls the command is left alone, since it would run twice.
+    """
+    program = Path(getattr(sys.modules["__main__"], "__file__", ""))
+    is_command = "tailrace" in (program.name, program.parent.name if program.stem == "__main__" else "")
+    if is_command and not os.environ.get(VARIABLE, "").isdigit():
         os.execve(sys.executable, [sys.executable, *sys.orig_argv[1:]], os.environ | {VARIABLE: FIXED})
 
 

@@ -1,12 +1,13 @@
 """What a trial call leaves in a variable resets no state if no function can read it, and else it does."""
 
+import ast
 import runpy
 import sys
 
 import pytest
 from msgspec.structs import replace
 
-from tailrace.campaign import digests, recipes
+from tailrace.campaign import digests, leftovers, recipes
 from tailrace.protocol.state.snapshots import History
 from tailrace.scheduler.jobs import restore_sources
 from tests.unit.campaign.test_identity import RECIPE, analysis_of, history_of, restart, submitted
@@ -69,6 +70,9 @@ def test_what_a_function_can_read_is_a_change(tmp_path, case):
         # A library may have kept its address.
         "P = np.array([0.0, #])\ndef f(x):\n    P[0] = x[0]\n    return x[1]",
         "T = {#: 0}\ndef f(x):\n    try: T[int(x[0])] += 1\n    except KeyError: return 0\n    return x[1]",
+        "T = dict(g=#, t=0)\ndef f(x):\n    T['t'] += 1\n    return eval('T')['g'] * x[1]",
+        # Its caller may catch the KeyError.
+        "T = {#: 0}\ndef f(x):\n    T[int(x[0])] += 1\n    return x[1]",
         "A, B = [1], [2]\nT = (0, A, B)[#]\ndef f(x):\n    T.append(x[0])\n    return A[-1] - B[-1]",
     ],
 )
@@ -100,6 +104,19 @@ def test_a_state_goes_on_whose_digest_counted_leftovers(tmp_path, monkeypatch, a
     job = compile_recipe(packed, run, order)
     saved = History(saved.segments, recipes.with_present_digests(saved.snapshots, job, packed, run, order))
     assert bool(restore_sources.restore_source_of(2, new, saved, None, 5).origin) == (gain == 1)
+
+
+def test_a_long_formula_is_not_walked_again_for_each_of_its_names(monkeypatch):
+    def nodes_walked(lines):
+        text = "def f(x):\n" + "".join(f"    x{n} = x + {n}\n" for n in range(lines))
+        exec(text, scope := {})
+        seen.clear()
+        leftovers.reads_in(ast.parse(text).body[0], scope["f"].__code__)
+        return len(seen)
+
+    seen, walk = [], ast.walk
+    monkeypatch.setattr(ast, "walk", lambda node: (seen.append(each) or each for each in walk(node)))
+    assert nodes_walked(200) < 3 * nodes_walked(100)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1865")

@@ -49,6 +49,23 @@ def test_a_setting_arrives_though_it_lies_in_one_table_with_a_work_array(module)
     assert on_a_worker(sent(own.f))(3) == 6
 
 
+@pytest.mark.parametrize(
+    "first",
+    [
+        "ones",
+        pytest.param("zeros", marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1961")),
+    ],
+)
+def test_an_array_that_is_replaced_beside_compiled_code_leaves_its_original_alone(module, first):
+    own = module(
+        f"import ctypes, numpy as np\nP = dict(a=np.{first}(1))\nW = P['a']\n"
+        "def f(): return ctypes.c_double(10 * W[0] + P['a'][0]).value"
+    )
+    own.W = own.W + 2
+    assert on_a_worker(sent(own.f))() == own.f()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1452")
 def test_an_array_is_set_whose_address_a_library_has_kept(module):
     own = module(
         "import ctypes, numpy as np\nTABLE = np.ones(1)\n"

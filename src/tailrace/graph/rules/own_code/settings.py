@@ -226,7 +226,9 @@ class Settings:
         if sharing.layout_of(variable) is None:
             return False
         value = variable.get()
-        is_addressed = self._has_compiled_code or (
+        whole = variable._replace(inner=())
+        fresh = _fresh(whole, 0) if self._has_compiled_code else None
+        is_addressed = (fresh is not None and _began_blank(whole, variable.inner, fresh)) or (
             not (variable.owner or variable.inner) and variable.name in text_of(variable.module).addressed
         )
         return is_addressed or sharing.is_lent(value) or id(sharing.base_of(value)) in held
