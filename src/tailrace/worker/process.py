@@ -408,7 +408,11 @@ class _StoreShell(Shell[Store]):
         data_bytes = min(shares.data_bytes, self._arena.resident_bytes - self._arena.idle_bytes)
         share_bytes = min(shares.task_bytes, shares.common_bytes - data_bytes)
         if self._executor_bytes > share_bytes:
-            left_bytes = self._limit_bytes - (self._memory_bytes() - self._executor_bytes)
+            if self._memory_bytes() > self._limit_bytes:
+                self._arena.release_idle()
+            # Idle buffers are no reason to kill, even if there are more than one call gives back.
+            store_bytes = self._memory_bytes() - self._executor_bytes - self._arena.idle_bytes
+            left_bytes = self._limit_bytes - store_bytes
             for executor in memory_shares.victims(usages, max(share_bytes, left_bytes)):
                 executor.kill(f"ran out of memory at {usages[executor].size_bytes >> 20} MiB")
 

@@ -5,12 +5,14 @@ from unittest import mock
 
 import pytest
 
+from tailrace.protocol.control.memory import BASE_BYTES
 from tailrace.protocol.control.placement import Campaign, Placement
 from tailrace.protocol.state_machine import SCHEDULER
 from tailrace.protocol.wire import campaign_messages as cm
 from tailrace.protocol.wire import messages as m
 from tailrace.worker import process
 from tailrace.worker.execution.memory_shares import Usage, priority_of, victims
+from tailrace.worker.storage.arena import fault_in
 from tests.unit.machines import DrivenStore, job, job_document
 
 
@@ -51,3 +53,26 @@ def test_a_worker_over_its_limit_spares_the_largest_executor_if_that_has_the_hig
         return [executor.kill.called for executor in shell._executors.values()]
 
     assert asyncio.run(check()) == [False, True]
+
+
+@pytest.mark.parametrize(("is_idle", "share"), [(True, 0.5), (False, 0.5), (True, 1.1)])
+def test_idle_buffers_go_before_any_executor_is_killed(is_idle, share):
+    """The buffers take 60% of the usable memory, and an executor has grown since the last look."""
+    store, usable_bytes = DrivenStore(), 100 << 20
+    executor = mock.Mock(**{"own_bytes.return_value": int(share * usable_bytes)})
+
+    async def check():
+        shell = process._StoreShell(store.machine, scheduler="scheduler:1", token="")
+        shell._executors[1], buffers = executor, [shell._arena.take(20 << 20) for _ in range(3)]
+        await asyncio.gather(*map(fault_in, buffers))
+        if is_idle:
+            buffers.clear()
+        shell._check_memory()
+        resident_bytes = shell._arena.resident_bytes
+        shell._arena.close()
+        return resident_bytes
+
+    with mock.patch.object(process._StoreShell, "_limit_bytes", BASE_BYTES + usable_bytes):
+        resident_bytes = asyncio.run(check())
+    assert executor.kill.called == (not is_idle or share > 1)
+    assert (resident_bytes == 0) == is_idle

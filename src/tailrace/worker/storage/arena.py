@@ -109,9 +109,15 @@ class Arena:
             for size_bytes, pool in self._pools.items():
                 self._needless[pool] = min(self._spare.get(size_bytes, 0), len(pool) - self._wanted[pool])
                 self._spare[size_bytes] = len(pool.idle)
-        over, released_bytes = self.resident_bytes > budget_bytes, 0
+        self.release_idle(needless_only=self.resident_bytes <= budget_bytes)
+
+    def release_idle(self, *, needless_only: bool = False) -> None:
+        """Gives idle buffers back to the system, up to about `RELEASE_BYTES` of them."""
+        released_bytes = 0
         for size_bytes, pool in self._pools.items():
-            while pool.idle and (over or self._needless[pool] > 0) and released_bytes < RELEASE_BYTES:
+            while pool.idle and released_bytes < RELEASE_BYTES:
+                if needless_only and self._needless[pool] <= 0:
+                    break
                 self._needless[pool] -= 1
                 released_bytes += size_bytes
                 self._release(pool)
