@@ -17,10 +17,15 @@ SYSTEM_PATH = os.pathsep.join(folder for folder in os.get_exec_path() if Path(fo
 """Without this Python environment, whose MPICH wheel has no Fortran."""
 
 
-def eventually(condition: Callable[[], object], what: str = "a condition"):
-    give_up_at = time.monotonic() + PATIENCE_S
+def eventually(
+    condition: Callable[[], object], what: str = "a condition", is_excused: Callable[[], bool] = lambda: False
+):
+    """The time during which `is_excused` holds does not count against the patience."""
+    waited_s, looked_at = 0.0, time.monotonic()
     while not (outcome := condition()):
-        assert time.monotonic() < give_up_at, f"waited {PATIENCE_S} s for {what}"
+        before, looked_at = looked_at, time.monotonic()
+        waited_s += 0 if is_excused() else looked_at - before
+        assert waited_s < PATIENCE_S, f"waited {PATIENCE_S} s for {what}"
         time.sleep(0.05)
     return outcome
 

@@ -2,6 +2,7 @@
 
 import signal
 import time
+from collections import deque
 from collections.abc import Callable, Sequence
 from contextlib import ExitStack, contextmanager
 from itertools import pairwise
@@ -21,6 +22,7 @@ from tests.system import eventually
 FIELD = Field(size=12, chunk_bytes=32 << 10)
 PERIOD_S = 0.05
 STATEFUL = ("total", "carried", "modes", "pod", "slow")
+NO_MEMORY = "overload: the workers' memory is taken up by other steps"
 TOLERANT = Excuses(queueing=True)
 """A test shares its cores with a whole cluster, so a put's measured wait for one does not count."""
 
@@ -102,7 +104,18 @@ class Run(ExitStack):
             ]
             return min(counts, default=0) >= 3
 
-        eventually(computed, f"results from step {first} on")
+        eventually(computed, f"results from step {first} on", self._is_outranked)
+
+    def _is_outranked(self) -> bool:
+        """Whether the job is skipping steps for memory while one of a higher priority runs.
+
+        The higher job may leave it none. If that one stops getting results, its own reader raises.
+        """
+        latest = [got for path in self.out.glob("live-*") for got in logs.load_reading(path).results[-1:]]
+        if not latest or any(got.reason != NO_MEMORY for got in latest):
+            return False
+        jobs = [job for poll in deque(logs.entries(self.out / "status.jsonl"), 1) for job in poll.status.jobs]
+        return any(job.state == "running" and job.priority > 0 for job in jobs)
 
     def shows(self, condition: Callable, what: str):
         """Waits for a status, asked for after this call, that meets `condition`."""
