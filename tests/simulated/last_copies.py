@@ -4,6 +4,8 @@ What is needed is taken from the schedulers and the coordinators, and never from
 """
 
 from tailrace.bridge.state_machine import Rank
+from tailrace.client.cluster_status import degradation_of
+from tailrace.protocol.control import memory
 from tailrace.protocol.wire.messages import Kind
 from tailrace.scheduler.state_machine import Running
 
@@ -52,12 +54,30 @@ class LastCopies:
         """Call it once the cluster has recovered: no machine alone has something that is needed."""
         stores = [node.machine for node in self._cluster.live_workers() if node.machine.view.serving]
         for store in stores if len({each.member.machine for each in stores}) > 1 else ():
+            if self._outgrows_other_machines(store, stores):
+                continue
             elsewhere = [each._replicas for each in stores if each.member.machine != store.member.machine]
             for key, item in store._replicas.items.items():
                 if item.waiting or not self._is_needed(key, store.view.placement.run):
                     continue
                 is_safe = self._is_on_a_rank(key) or any(replicas.get(key) for replicas in elsewhere)
                 self._require(is_safe, "saved", key.step, f"only {store.member.machine} has {key}")
+
+    def _outgrows_other_machines(self, store, stores):
+        """Whether the needed pieces would not fit elsewhere, and the status says that they have one machine.
+
+        The bytes are counted here, so a plan that gives up too soon is still caught.
+        """
+        needed = {
+            key: len(item.payload)
+            for each in stores
+            for key, item in each._replicas.items.items()
+            if key.kind is Kind.PIECE and self._is_needed(key, each.view.placement.run)
+        }
+        others = [each for each in store.view.placement.members if each.machine != store.member.machine]
+        room_bytes = sum(memory.divide(each.memory_limit_bytes).data_bytes for each in others)
+        said = degradation_of(store.view.placement, store.view.run_state)
+        return sum(needed.values()) > room_bytes and "have too little memory" in said
 
     def _check_exit(self, store):
         self._retired.add(store)

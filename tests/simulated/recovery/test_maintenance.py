@@ -14,9 +14,12 @@ from tests.simulated.invariants import Invariants
 from tests.simulated.story import Story
 
 
-@pytest.mark.parametrize("seed", [*maintenance.SEEDS[:8], 1_803_149])
+@pytest.mark.parametrize("seed", [*maintenance.SEEDS[:8], 1_803_149, 1_850_787])
 def test_the_promises_hold(seed):
-    """In the last seed, steps are offered too late just after a suspension."""
+    """In the last seed but one, steps are offered too late just after a suspension.
+
+    In the last, an earlier run's backlog is larger than the second machine's memory.
+    """
     assert maintenance.run(seed) == []
 
 
