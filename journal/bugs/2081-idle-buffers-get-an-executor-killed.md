@@ -28,6 +28,7 @@ Executors are still killed if what is really in use passes the limit, as in the 
 
 `test_idle_buffers_go_before_any_executor_is_killed` in `tests/unit/worker/test_memory_shares.py`.
 The check with `--period 2` had one kill and failed. It now has none and passes, with a gap of 106 s. Two runs of 70 s with faults had 8 kills before, and 1 after.
+The original command passes, with 26 faults and no failed step. It still logs 21 kills, which were not traced.
 
 ## Cost
 
