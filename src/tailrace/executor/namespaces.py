@@ -5,7 +5,7 @@ import sys
 from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from functools import lru_cache
-from types import CodeType, FunctionType, ModuleType
+from types import CellType, CodeType, FunctionType, ModuleType
 from typing import Any
 from weakref import WeakSet
 
@@ -21,6 +21,8 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
     def __init__(self, *arguments: Any) -> None:
         super().__init__(*arguments)
         self._namespaces: dict[int, _Namespace] = {}
+        self._cells: dict[int, tuple[CellType, CellType]] = {}
+        """By its id: each variable of an enclosing function, and the empty cell that loads as its copy."""
 
     def reducer_override(self, item: Any) -> Any:
         if type(item) is ModuleType and is_copied(item):
@@ -29,14 +31,19 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         reduced = super().reducer_override(item)
         if not isinstance(item, FunctionType) or reduced is NotImplemented:
             return reduced
-        make, (code, scope, *arguments), (attributes, slots), *rest = reduced
+        make, (code, scope, *arguments, _), (attributes, slots), *rest = reduced
         variables = item.__globals__
         slots["__globals__"] |= {name: variables[name] for name in read_in_classes(code) if name in variables}
         used = [*slots["__globals__"].values(), *closure_of(item).values()]
         slots["_cloudpickle_submodules"] += _submodules(used, names_in(code))
         if _belongs_to_a_copy(variables):
             scope = self._namespace(variables)
-        return make, (code, scope, *arguments), (attributes, slots), *rest
+        cells = tuple(map(self._copy_of, item.__closure__ or ()))
+        return make, (code, scope, *arguments, cells or None), (attributes, slots), *rest
+
+    def _copy_of(self, cell: CellType) -> CellType:
+        """Cloudpickle would give each function cells of its own, and so cut the ties of `nonlocal`."""
+        return self._cells.setdefault(id(cell), (cell, CellType()))[1]
 
     def _namespace(self, variables: dict[str, Any]) -> "_Namespace":
         return self._namespaces.setdefault(id(variables), _Namespace(variables))

@@ -172,7 +172,9 @@ class _Pickled(namespaces.Pickler):
             self.classes.append(item)
             return self._reduce_class(item, reduced)
         if isinstance(item, FunctionType) and is_unfinished(item):
-            return _blank_copy, (_Original(item),), _variables(item), None, None, _set_variables
+            # The copy shares the cells that are still empty.
+            cells = [_Original(x) if x == CellType() else self._copy_of(x) for x in item.__closure__ or ()]
+            return _blank_copy, (_Original(item), tuple(cells)), _variables(item), None, None, _set_variables
         return reduced
 
     def load(self) -> Any:
@@ -213,9 +215,7 @@ class _Globals(dict[str, Any]):
         return super().__contains__(name) or name in self._later
 
 
-def _blank_copy(function: FunctionType) -> FunctionType:
-    """It shares the cells that are still empty."""
-    cells = tuple(cell if cell == CellType() else CellType() for cell in function.__closure__ or ())
+def _blank_copy(function: FunctionType, cells: tuple[CellType, ...]) -> FunctionType:
     return FunctionType(function.__code__, _Globals(function.__globals__), function.__name__, None, cells)
 
 
