@@ -73,3 +73,12 @@ A further model checked the tests that changed with the last fixes of the campai
 | `test_slurm.py` kills the scheduler too, between the recorder and the script. | Stricter: every old kill, wait and assertion is still there. It passed in 103 s on two cores of an overloaded machine, and once reached pytest's 300 s on one. It now has 900 s in all, and each of its waits still has 60 s. |
 | `test_slurm.py`: the test of a forgotten link has a form with `sacct`, which must pass. | Stricter. The form without it is the old test, and is still expected to fail. The other uses a stand-in, so no test meets a real accounting database. |
 It read the later changes to `test_benching.py`, `test_lost_workers.py`, `test_membership.py` and the test of a save that fails. They drop an expected failure, add cases or demand a narrower error, and keep their assertions.
+
+The lead checked these changes, which others wrote.
+
+| Change | Verdict |
+|---|---|
+| `Run.flows` stops its clock while a higher job runs and the lasting job skips for memory ([2081](bugs/2081-idle-buffers-get-an-executor-killed.md)). | The old test was wrong, since promise 6 lets a higher job take all the memory. The new one can wait longer than 60 s in all. It still counts all time in which no higher job runs, or in which any analysis gives another reason or none. |
+| `check_machines` accepts a backlog that does not fit on the other machines. | The old check demanded more than the manual promises. The new one counts the bytes itself, and demands that the status says so. |
+| `test_idle_lower_job.py` gave way to a unit test ([1882](bugs/1882-lower-job-costs-steps-as-it-starts.md)). | The old test passed without the fix where fresh pages are quick. The new one shows the cause on any machine, but no test now has that story on real processes. |
+| `test_fuzz.py` draws one more kind of message. | Stricter. |

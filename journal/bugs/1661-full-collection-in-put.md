@@ -7,6 +7,9 @@ State: open. Harm: promise. Found by the [review of the changed fault tests](../
 A Python solver held 1.2 million lists of 40 items, and kept the receipt of each of 1.2 million puts. Five of those puts took 0.8 to 1.3 s, on a busy machine.
 Another such solver, which made 70 lists in each step, had none of its nine full passes in a `put`.
 
+It is also the likely reason why the long check `traffic` once failed, with one put of 0.58 s. That check holds 512 bridges in one process, whose full passes took 0.3 to 0.5 s on a busy machine.
+In four of six repeats such a pass fell into a `put`, and no put without one took over 0.18 s. The check is unchanged, so it can fail that way again.
+
 ## Cause
 
 Python makes a full pass over all objects when the old ones have grown by a quarter. It does so in whichever thread next makes an object, and holds the GIL meanwhile.
