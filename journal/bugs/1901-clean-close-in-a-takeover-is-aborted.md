@@ -16,7 +16,7 @@ The end marker goes to every holder that has an open control link.
 
 ## Test
 
-`tests/simulated/recovery/test_clean_end_in_a_takeover.py` fails without the fix. The tester's case passes.
+The first test in `tests/simulated/recovery/test_clean_ends.py` fails without the fix. The tester's case passes.
 
 ## Cost
 
