@@ -82,3 +82,11 @@ The lead checked these changes, which others wrote.
 | `check_machines` accepts a backlog that does not fit on the other machines. | The old check demanded more than the manual promises. The new one counts the bytes itself, and demands that the status says so. |
 | `test_idle_lower_job.py` gave way to a unit test ([1882](bugs/1882-lower-job-costs-steps-as-it-starts.md)). | The old test passed without the fix where fresh pages are quick. The new one shows the cause on any machine, but no test now has that story on real processes. |
 | `test_fuzz.py` draws one more kind of message. | Stricter. |
+
+Another model checked the tests that changed with the fixes of partial states and of carried times.
+
+| Change | Verdict |
+|---|---|
+| `test_campaigns.py`: the planted bug that drops the lags takes any number of arguments. | As strict. It plants the same bug, and the seeds and assertions are unchanged. |
+| `test_stray_times.py`: the story of a restart asked that the stray step fail, and no longer that the next have no value. | Weaker by itself, since only a unit test then checked the slope after the restart. That fix was undone ([1977](bugs/1977-clock-reset-costs-an-average-two-steps.md)), and the old test is back word for word. |
+| Two unit tests demanded that a long lag is never padded, in `test_earlier_lags.py` and `test_blanks_after_an_edit.py`. | They asserted a means, which cost steps. Their aim, that no edit reads a saved blank, is now checked through files and on values, one step before and just when the blanks are gone. As strict about that. The second one's analysis, a partial state whose own chunks stay the same, has no test of its own any more. |

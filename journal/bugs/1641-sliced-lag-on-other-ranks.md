@@ -17,7 +17,7 @@ The lag of an unchanged analysis is padded with zeros, by the rule of [1651](165
 Lags and windows of any length are padded. The state then counts down the steps until the blanks are gone, and that count is saved with it. Meanwhile its lags serve only an analysis that needs the same of them ([1778](1778-padded-lag-is-saved.md)).
 An edit that leaves those needs alone, such as a new factor, may come together with other ranks. Lags of several lengths merge into one chunk, as in [1783](1783-lag-sliced-beside-its-scan.md).
 
-**What remains:** a lag that reaches an analyst's function of blocks is not padded, unless the scan itself is partial. One like `lambda b: b - b.mean()` needs all of the new block at the step before the restart, which no worker ever had.
+**What remains:** a lag that reaches an analyst's function of blocks is not padded, unless the scan itself is partial and the analysis is unchanged. One like `lambda b: b - b.mean()` needs all of the new block at the step before the restart, which no worker ever had.
 So that step is left out, and the `reason` says so. The same happens if a lag beside the scan is still warming up at the checkpoint. A trial that told harmless functions apart was undone ([2001](2001-blanks-mixed-into-a-block.md)).
 
 ## Test

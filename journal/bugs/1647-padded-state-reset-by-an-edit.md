@@ -15,7 +15,7 @@ Such a state has blanks, and serves only an analysis with the same reach. That w
 The reach now names just which elements of which state are needed (`Definition.places`). It passes through slices, and leaves out the input of a scan with a `version`.
 `apply` and `alert` need all of their input, so nothing after them changes it. `map_blocks`, `window` and NumPy's reductions join the list. Both of the tester's cases pass.
 
-Any other edit is settled by the trial of [1861](1861-older-state-with-a-halo.md). It goes on if it needs only elements that were carried under every decomposition so far.
+Any other edit is settled by the trial of [1861](1861-older-state-with-a-halo.md). It goes on if it needs only elements that were carried under every decomposition so far, unless the state reaches an analyst's function of blocks ([2011](2011-edit-mixes-blanks-into-a-block.md)).
 
 **What remains:** a state that 0.5.0 has padded, or one of 0.4.0 that has been on other ranks since. Those releases did not save which elements are blanks, so only the digests can speak for such a state.
 An edit in Dask code after it, in a call before its slice, or in the function of a scan with a `version` starts it afresh, and says why.

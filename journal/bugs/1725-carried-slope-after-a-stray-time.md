@@ -1,6 +1,6 @@
 # 1725: A carried derivative takes its slope against a stray time
 
-State: fixed. Harm: wrong. Found by a tester of the campaigns' fixes.
+State: partly fixed. Harm: wrong. Found by a tester of the campaigns' fixes.
 
 ## How it showed
 
@@ -12,18 +12,19 @@ The fix of [874](874-derivative-after-a-stray-time.md) assumed that a step whose
 
 ## Fix
 
-Where a derivative's times are carried, a step whose time goes back fails even if it has no slope yet. So no state holds a stray time, and none changes its format.
+A carried lag gets the time before its interval from the executor's own list of times, if the time went back there.
+
+**What remains:** a new executor lacks that list. So the slope is still taken if the analysis crashes, moves or restarts between such a stray step and the next.
 
 ## Test
 
-`test_no_slope_is_taken_against_a_stray_time_that_fell_on_a_warmup` in `tests/unit/campaign/test_carried_times.py` checks the values across a restart. `tests/simulated/jobs/test_stray_times.py` has moves and a restart.
-Its expected failure asked that the step after the restart have no value. That step now has the slope against the last good step, so the test asks instead that the stray step fail.
+`test_nor_is_a_carried_slope_taken_against_a_stray_time_that_fell_on_a_warmup` in `tests/unit/graph/test_rates.py`. What remains is an expected failure in `tests/simulated/jobs/test_stray_times.py`, for a restart.
 
 ## Cost
 
-Such a step is `failed` where it was `warmup`.
+None that was measured.
 
 ## What did not work
 
-The first fix gave a carried lag the time before its interval from the executor's own list, which a new executor lacks.
+Failing every step whose time goes back, even on a warm-up, closed that gap. It was undone, since it cost an average a step at every new clock ([1977](1977-clock-reset-costs-an-average-two-steps.md)).
 Carrying that time too was rejected on paper, since it would change the states that 0.5.0 saved.

@@ -14,7 +14,8 @@ Padding rests on the rule that an analysis needs the same elements on any blocks
 ## Fix
 
 None. One was built and undone. A lag of a whole state is not padded for an analyst's function, but a partial state and its lags are, and so is any lag for a library's function such as `np.sort`.
-Since [1861](1861-older-state-with-a-halo.md) that also holds after an edit that needs no more of the state.
+Since [1861](1861-older-state-with-a-halo.md) that also holds for a library's function after an edit that needs no more of the state, and for an unchanged analysis whose older state has a halo.
+For an analyst's function after an edit, see [2011](2011-edit-mixes-blanks-into-a-block.md).
 
 ## Test
 

@@ -72,6 +72,8 @@ class Definition:
     """For a call, the virtual arrays that it was given, and for an array, the call that made it."""
     pasts: frozenset[str] = frozenset()
     """Digests that decide what it needs of lags: of its operands without state, and of its own lags."""
+    lags: tuple[str, ...] = ()
+    """The exact digests of the calls behind it that look back, as they come in its expression."""
 
     def wiring(self) -> str:
         """A digest of where it uses which of several calls that are alike, which `exact` does not show."""
@@ -191,6 +193,7 @@ class Definitions:
         fed_by = digest(*(each.exact for each in exact.inputs))
         order = {number: call for each in exact.inputs for number, call in each.order.items()}
         pasts = frozenset([exact_digest] * (name in LOOKING_BACK)).union(*(x.pasts for x in exact.inputs))
+        lags = [each for x in exact.inputs for each in x.lags] + [exact_digest] * (name in LOOKING_BACK)
         if version is not None:
             return Definition(
                 exact_digest,
@@ -202,6 +205,7 @@ class Definitions:
                 order=order,
                 uses=tuple(exact.inputs),
                 pasts=pasts,
+                lags=tuple(dict.fromkeys(lags)),
             )
         if any(each.exact != each.declared for each in exact.inputs):
             declared = _Arguments(self._texts, self._as_before, self._at_call, is_exact=False)
@@ -228,6 +232,7 @@ class Definitions:
             order=order,
             uses=tuple(exact.inputs),
             pasts=pasts,
+            lags=tuple(dict.fromkeys(lags)),
         )
 
     def _places_of_state(self, name: str, given: Mapping[Any, Any]) -> str:

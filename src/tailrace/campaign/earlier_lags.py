@@ -50,8 +50,8 @@ def matches(
     # An earlier release may have carried other lags for it, and then a longer one cannot be padded.
     has_same_lags = _longest(old) == _longest(new)
     is_trusted = new.sheds_blanks or old.coverage not in ("", new.coverage)
-    is_harmless = has_same_lags and not new.lags_meet_own_code
-    may_pad = (is_unchanged or needs_the_same) and (is_trusted or is_harmless)
+    is_harmless = (is_trusted or has_same_lags) and not new.lags_meet_own_code
+    may_pad = (is_unchanged and is_trusted) or ((is_unchanged or needs_the_same) and is_harmless)
     are_all_full = not has_roles or (is_unchanged and not is_uneven)
     by_name = {
         (name(slot), _precision(slot), slot.length): slot

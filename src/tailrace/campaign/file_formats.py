@@ -63,6 +63,7 @@ class _Identity(Struct):
     kept: tuple[str, ...] = ()
     pasts: str = ""
     uses: tuple[int, ...] = ()
+    lags: tuple[str, ...] = ()
 
 
 class _State(Struct):

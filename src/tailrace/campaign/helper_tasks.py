@@ -142,7 +142,7 @@ def _resume(order: e.Resume) -> _Work:
     new = yield from _state_map(order.job, order.pipeline)
     is_unchanged = new.signature is not None and new.signature.is_unchanged_since(origin.signature)
     needs_the_same = new.signature is not None and new.signature.needs_the_same_lags_as(origin.signature)
-    has_new_input = new.signature is not None and new.signature.has_new_input_since(origin.signature)
+    has_moved_lags = new.signature is not None and new.signature.has_moved_lags_since(origin.signature)
     check_elements(old, new, origin.signature, bool(parts and parts.is_format_1))
     _classes_of(new)
 
@@ -169,7 +169,7 @@ def _resume(order: e.Resume) -> _Work:
         is_unchanged,
         countdowns,
         needs_the_same,
-        has_new_input,
+        has_moved_lags,
     )
     for partition, numbers in rechunk.needs.items():
         stored = yield from read(partition, numbers)

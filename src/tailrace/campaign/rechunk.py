@@ -31,12 +31,12 @@ class Rechunk:
         is_unchanged: bool = False,
         countdowns: Mapping[int, int] | None = None,
         needs_the_same: bool = False,
-        has_new_input: bool = False,
+        has_moved_lags: bool = False,
     ) -> None:
         """`is_unchanged` says that the old state is that of the very same analysis.
 
         `countdowns` are the old state's. Lags with blanks serve only an analysis that `needs_the_same`.
-        `has_new_input` says that an edit has changed what feeds a scan with a version.
+        `has_moved_lags` says that an edit has changed the order of the lags behind a scan with a version.
         """
         self._states: dict[int, dict[int, Any]] = {partition: {} for partition in partitions}
         """The new state so far, by new partition and slot number, as stored values."""
@@ -45,7 +45,7 @@ class Rechunk:
         left = countdowns or {}
         lags: list[Match] | None = []
         may_read_blanks = BLANK_STEPS in left and not (is_unchanged or needs_the_same)
-        if with_history and (may_read_blanks or (has_new_input and earlier_lags.may_be_exchanged(old, new))):
+        if with_history and (may_read_blanks or (has_moved_lags and earlier_lags.may_be_exchanged(old, new))):
             lags = None if new.lags_feed_scans else []
         elif with_history:
             lags = earlier_lags.matches(

@@ -283,6 +283,7 @@ def _signature(written: Analysis, analysis: AnalysisSpec, whole: Definition) -> 
         reach=_reach_of(whole, states),
         wiring=whole.wiring(),
         uses=tuple(_uses(whole)),
+        lags=whole.lags if any(each.is_versioned for each in own) else (),
         pasts=digest(*sorted(whole.pasts), whole.wiring()),
         kept=() if states.is_complete else (kept_chunks.describe(states),),
         order=tuple(

@@ -17,6 +17,10 @@ def rates(edition, arrays):
     }
 
 
+def averaged_rate(edition, arrays):
+    return {"mean": tailrace.time_average(tailrace.derivative(arrays["x"].sum(axis=1)))}
+
+
 def begin(campaign, first_step):
     run = Run(campaign.world, f"from{first_step}", first_step, 0.2)
     assert campaign.world.run(20, run.is_admitted)
@@ -28,14 +32,6 @@ def put(run, times):
         run.clock, run.stop = time - run.position, run.position + 1
         run.put()
         run.world.run(1)
-
-
-def replace_workers(campaign):
-    for node in campaign.cluster.live_workers():
-        campaign.cluster.add_worker()
-        campaign.world.run(8)
-        campaign.world.kill(node)
-        campaign.world.run(8)
 
 
 def results(campaign, run, name):
@@ -55,33 +51,44 @@ def campaign(monkeypatch):
     return campaign
 
 
-@pytest.mark.parametrize("event", ["", "move before", "move after"])
-def test_no_carried_slope_is_taken_against_a_stray_time_that_fell_on_a_warmup(campaign, event):
-    put(run := begin(campaign, 0), [1, 2, 3, 4, 4])
-    if event == "move before":
-        replace_workers(campaign)
-    put(run, [0])
-    if event == "move after":
-        replace_workers(campaign)
+@pytest.mark.parametrize(
+    "restarts",
+    [
+        False,
+        pytest.param(True, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1725")),
+    ],
+)
+def test_no_carried_slope_is_taken_against_a_stray_time_that_fell_on_a_warmup(campaign, restarts):
+    put(run := begin(campaign, 0), [1, 2, 3, 4, 4, 0])
+    if restarts:
+        run.end(killed=False)
+        run = begin(campaign, 6)
     put(run, [7, 8, 9])
     got = results(campaign, run, "of a number")
     assert got[8].status == "ok"
     assert got[6].status != "ok"
 
 
-def test_a_stray_time_that_fell_on_a_warmup_is_not_in_the_state_that_a_restart_takes_up(campaign):
-    put(run := begin(campaign, 0), [1, 2, 3, 4, 4, 0])
-    assert results(campaign, run, "of a number")[5].status == "failed"
-    put(run := begin(campaign, 6), [7, 8, 9])
-    assert results(campaign, run, "of a number")[8].status == "ok"
-
-
 def test_workers_that_join_after_a_stray_time_take_no_leased_slope_against_it(campaign, monkeypatch):
     monkeypatch.setattr(expressions, "SMALL_BYTES", 0)  # So no lag counts as small enough to be carried.
     monkeypatch.setattr(expressions, "CARRY_RATIO", math.inf)
     put(run := begin(campaign, 0), [0, 1, 2, 0])
-    replace_workers(campaign)
+    for node in campaign.cluster.live_workers():
+        campaign.cluster.add_worker()
+        campaign.world.run(8)
+        campaign.world.kill(node)
+        campaign.world.run(8)
     put(run, [4, 5])
     got = results(campaign, run, "of a field")
     assert "a derivative takes no " in got[4].reason
     assert (got[4].status, got[5].status) == ("failed", "ok")
+
+
+def test_the_average_of_a_slope_begins_again_with_a_new_clocks_second_step(monkeypatch):
+    monkeypatch.setattr("tests.simulated.campaign.recipe", averaged_rate)
+    campaign = Campaign(0)
+    campaign.world.task_s = 0.001
+    campaign.propose()
+    put(run := begin(campaign, 0), [1, 2, 3, 4, 0, 1, 2])
+    got = results(campaign, run, "mean")
+    assert [got[step].status for step in (4, 5, 6)] == ["failed", "ok", "ok"]

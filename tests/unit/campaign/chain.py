@@ -71,6 +71,7 @@ class Chain:
         old = replace(
             state.signature, reach="", wiring="", order=(), inputs="", blocks="", kept=(), pasts="", uses=()
         )
+        old = replace(old, lags=())
         parts = json.loads((path := Path(state.folder, files.PARTS)).read_text())
         stored, fields = parts["map"], 5 if release == "0.4.0" else 8
         stored |= {key: [chunk[:fields] for chunk in stored[key]] for key in ("slots", "history")}

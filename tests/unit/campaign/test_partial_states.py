@@ -211,6 +211,27 @@ def test_two_lags_under_a_version_never_exchange_their_pasts(chain, edit):
     check(chain, lambda u: analysis(u, edit), (2,))
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1646")
+def test_two_lags_do_not_exchange_their_pasts_when_both_are_edited_too(chain):
+    def change(u, function, factor):
+        x = u.map(lambda step: factor * function(step)).sum(axis=1)
+        return x - x.lag(1)
+
+    chain.run(lambda u: total(change(u, np.sin, 1) - change(u, np.cos, 1), version=1), (2,))
+    assert_leaves_out_steps(
+        chain, lambda u: total(-change(u, np.cos, 2) + change(u, np.sin, 2), version=1), (2,)
+    )
+
+
+def test_two_like_lags_go_on_when_a_factor_changes_under_a_version(chain):
+    def analysis(u, factor=1.0):
+        one, other = (derivative(u.map(f))[:, 1, 0] for f in (np.sin, np.cos))
+        return time_average(one * other * factor, version=1)
+
+    chain.run(analysis, (2,))
+    assert_goes_on(chain, lambda u: analysis(u, 1 + 1e-12), (2,))
+
+
 def centred(block):
     return block - block.mean()
 
@@ -233,6 +254,20 @@ MIXING = {
 def test_no_blank_is_mixed_into_a_larger_block(chain, name):
     chain.run(MIXING[name], (6,))
     assert_starts_afresh(chain, MIXING[name], (2,))
+
+
+def test_no_edit_mixes_a_padded_states_blanks_into_a_block(chain):
+    for split in (6,), (2,):
+        chain.run(lambda u: total(u)[:, 1, 0], split)
+    assert_starts_afresh(chain, MIXING["the mean"], (2,))
+
+
+def test_no_lag_is_padded_for_an_analysts_function_after_an_edit(chain):
+    def analysis(u):
+        return total((u - u.lag(1)).map_blocks(centred))[:, 1, 0]
+
+    chain.run(analysis, (6,))
+    assert_leaves_out_steps(chain, lambda u: 2 * analysis(u), (2,))
 
 
 @pytest.mark.parametrize("name", MIXING)

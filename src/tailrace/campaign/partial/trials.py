@@ -5,7 +5,8 @@ same values on any chunks. So the recipe is compiled once more, with its scans c
 was. If it then carries no chunk that this state lacks, it reads no blank under any decomposition. How the
 scans are cut only decides whether that can be shown, and never makes it wrongly true.
 
-A function of `map_blocks` that mixes the elements of its block is the exception (bug 2001).
+A function of `map_blocks` that mixes the elements of its block is the exception (bug 2001). So no trial
+speaks for an edited analysis whose state reaches such a function of the analyst's.
 """
 
 from collections.abc import Callable, Iterable, Sequence
@@ -39,6 +40,8 @@ class Trials:
         own = [each.signature for each in self._earlier if each.analysis == pipeline.name]
         own = [old for old in own if old.scans in ("", now.scans) and old.grid == now.grid]
         partial = [old for old in own if not old.has_chunks_for(now)]
+        if states.may_be_mixed:
+            partial = [old for old in partial if not old.whole or now.is_unchanged_since(old)]
         with suppress(Exception):  # The recipe may fail on a second run, and then nothing is shown.
             for kept in _known_chunks(old for old in partial if not now.is_sure_to_need_the_same_as(old)):
                 if needed := self._part_needed(pipeline, kept):

@@ -28,13 +28,6 @@ def divisor(steps: Sequence[int], *times: Any) -> Any:
     return np.full(np.shape(times[0]), first)
 
 
-def unless_back(time: Any, before: Any) -> Any:
-    """NaN. It fails a step whose time has gone back, even if that step has no slope yet."""
-    if time < before:
-        _length(time.item(), before.item(), np.nan)
-    return np.float64(np.nan)
-
-
 def _length(end: float, start: float, before: float) -> float:
     if not 0 < end - start < inf:
         raise ValueError(

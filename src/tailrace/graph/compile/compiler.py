@@ -118,6 +118,8 @@ def _compile(analyses: Mapping[str, Reaction], is_resumable: bool, draws: Draws)
     states = scans.map_state(graph, expressions)
     reads = _reads(tasks)
     listed = sorted(documents.lists_of(read for own in reads.values() for read in own))
+    if states.slots:
+        states = resumable.with_mixing(states, expressions)
     return AnalysisSpec(
         name,
         steps,

@@ -63,6 +63,12 @@ def _meets_own_code(expressions: Sequence[Expression]) -> bool:
     )
 
 
+def with_mixing(states: StateMap, expressions: Sequence[Expression]) -> StateMap:
+    """Notes in the map whether an analyst's function could read the blanks of a padded state."""
+    own = [x.view() for x in fields_behind(expressions) if isinstance(x, Traced) and x.trace.may_mix_blocks]
+    return replace(states, may_be_mixed=bool(scans_behind(own)))
+
+
 def with_history(
     states: StateMap, graph: Graph, tasks: Sequence[Task], expressions: Sequence[Expression]
 ) -> StateMap:

@@ -8,7 +8,7 @@ from collections.abc import Sequence
 from typing import Any, NamedTuple
 
 from tailrace.executor.kernels import intervals
-from tailrace.executor.program import CALL, TIMESTAMP
+from tailrace.executor.program import TIMESTAMP
 from tailrace.graph.ir.expressions import Elementwise, Expression, Field, Region, Selection
 from tailrace.graph.ir.fields import TIME, Derived
 from tailrace.graph.ir.history import Window
@@ -24,21 +24,16 @@ class Span(NamedTuple):
 
 
 class _TimeBefore(Field):
-    """The time that came before a step's own, or NaN. It takes neither a longer lease nor any state.
-
-    Where times are carried it is always NaN, since a step whose time goes back fails, and is not carried.
-    """
+    """The time that came before a step's own, or NaN. It takes neither a longer lease nor any state."""
 
     edges = ()
     dtype = TIME.dtype
     weak = keeps_own_past = True
 
     def build(self, graph: Graph, region: Region, lag: int) -> Task:
-        nbytes, is_carried = self.dtype.itemsize, TIME.view().is_carried(graph, lag)
-        before = graph.add(TIMESTAMP, ("before", 0 if is_carried else lag), (), nbytes, ANYWHERE)
-        if not is_carried:
-            return before
-        return graph.add(CALL, (intervals.unless_back,), [TIME.chunk(graph, (), 0), before], nbytes)
+        if TIME.view().is_carried(graph, lag):
+            return graph.add(TIMESTAMP, ("turn", lag, 0), (), self.dtype.itemsize, ANYWHERE)
+        return graph.add(TIMESTAMP, ("before", lag), (), self.dtype.itemsize, ANYWHERE)
 
 
 _TIME_BEFORE = _TimeBefore()

@@ -186,6 +186,8 @@ class StateMap(Struct, frozen=True):
     """By array: the number of its scan, and the keys that lead to it in that scan's state."""
     past_steps: int = 0
     """After this many steps, its lags and windows hold nothing that comes from before them."""
+    may_be_mixed: bool = False
+    """Whether a scan's chunks reach an analyst's function, for which any element of a chunk may count."""
     lags_meet_own_code: bool = False
     """Whether an analyst's function runs on chunks that come from a lag, and so may mix their elements."""
 

@@ -52,6 +52,8 @@ class Signature(Struct, frozen=True):
     """A digest of its lags and its operands without state. With `reach`, it says what is needed of lags."""
     uses: tuple[int, ...] = ()
     """The places in `order` of its scans, as they come in its expression. Older formats lack it."""
+    lags: tuple[str, ...] = ()
+    """With a `version=`: digests of its lags, as they come in its expression. Older formats lack it."""
     held_in: tuple[tuple[str, str], ...] = ()
     """Each `kept` of an earlier state that is shown to hold all that it needs, and the part that it needs.
 
@@ -69,8 +71,12 @@ class Signature(Struct, frozen=True):
     def needs_the_same_lags_as(self, old: "Signature") -> bool:
         return self.pasts == old.pasts and self.reach == old.reach
 
-    def has_new_input_since(self, old: "Signature") -> bool:
-        return any(before[1] != now[1] for before, now in zip(old.order, self.order, strict=False))
+    def has_moved_lags_since(self, old: "Signature") -> bool:
+        """Whether an edit to the input of a scan with a version has put one of its lags in another place."""
+        has_new_input = any(before[1] != now[1] for before, now in zip(old.order, self.order, strict=False))
+        return has_new_input and any(
+            old.lags.index(each) != place for place, each in enumerate(self.lags) if each in old.lags
+        )
 
     def is_sure_to_need_the_same_as(self, old: "Signature") -> bool:
         """Whether it is the very same analysis, down to which of two equal scans it uses where."""
