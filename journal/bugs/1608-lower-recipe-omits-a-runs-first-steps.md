@@ -19,7 +19,7 @@ One range said both which steps the ranks cut for it and which steps it has resu
 
 ## Test
 
-`tests/simulated/jobs/test_late_recipes.py`, also with the loss of a worker or the scheduler. `tests/cluster/campaign/test_two_priorities.py` has the case on real processes.
+`tests/simulated/jobs/test_late_recipes.py`, also with the loss of a worker or the scheduler. `tests/cluster/campaign/test_two_priorities.py` has the case on real processes. It first put as soon as the job was listed, and on a starved core that came before the rank had its contract in five of six runs. It now waits until the job is `running`, and passed twelve of twelve.
 
 ## Cost
 

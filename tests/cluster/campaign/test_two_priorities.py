@@ -36,6 +36,8 @@ def restart(tmp_path_factory):
                 assert bridge.wait_for_analysis(60)  # It gives the recipe up.
                 gate.touch()
                 eventually(lambda run=run: len(job.runs()) == run)
+                # A job is `starting` until the rank has said from which step it cuts for it.
+                eventually(lambda: {each.state for each in client.status().jobs} == {"running"})
                 first = step
                 for _ in range(12):
                     assert bridge.wait_for_analysis(60)
