@@ -25,6 +25,7 @@ One range said both which steps the ranks cut for it and which steps it has resu
 
 A recipe that is ready only after the first put skips the steps that were promised by then, except for the last few. The higher job's offers do not wait for it any longer.
 The plan knows the states that a recipe has kept, but not its lags or a new state. If those leave it too little room, it skips a run's first step or steps.
+[2121](2121-late-recipes-steps-accepted-for-nobody.md) and [2122](2122-slow-lower-recipe-shortens-the-promises.md) are what remains.
 
 ## What did not work
 

@@ -17,7 +17,7 @@ For up to 2 s, while a recipe was compiled, only the first step was offered. The
 The offers go as far ahead as they would beside a job that reads all of every step, as 1608 tells. That is 8 steps in a small run, and at least 2.
 
 **What remains.** If the workers or the ranks could not hold four whole steps, with their second copies, one step is still offered for those 2 s.
-A simulation that calls `wait_for_analysis` before its first step waits until that time is over.
+A simulation that calls `wait_for_analysis` before its first step waits until that time is over. It may then still have only two steps promised: see [2122](2122-slow-lower-recipe-shortens-the-promises.md).
 
 ## Test
 

@@ -19,21 +19,21 @@ ALERT, TOTAL = 1000, 2000
 STEPS = 12
 
 
-def recipe(number, arrays):
+def recipe(number, stride, arrays):
     x = arrays["x"]
-    return {"value": x[:, :2].max(axis=1) if number == ALERT else (x * PLACES).sum(axis=1)}
+    return {"value": x[::stride, :2].max(axis=1) if number == ALERT else (x * PLACES).sum(axis=1)}
 
 
 class Proposer(Submitter):
     def question(self):
         request = Propose(self.job, str(self.job), priority=int(self.job == ALERT))
-        return SCHEDULER, request, recipes.pack(partial(recipe, self.job))
+        return SCHEDULER, request, recipes.pack(partial(recipe, self.job, self.spec))
 
 
 class Late:
     """A run whose first step is admitted for the alert. The other recipe waits for `compile`."""
 
-    def __init__(self, monkeypatch, slots):
+    def __init__(self, monkeypatch, slots, stride=1):
         self.world = world = WorldWithHelpers(random.Random(0), 0.0005, 0.001)
         self.cluster, self._held = Cluster(world, 2), []
         self._note = note = Campaigns.note_compiled
@@ -47,7 +47,7 @@ class Late:
         monkeypatch.setattr(Campaigns, "note_compiled", hold)
         self._monkeypatch = monkeypatch
         for number in ALERT, TOTAL:
-            proposer = world.start(f"proposer{number}", Proposer(world, number, None)).machine
+            proposer = world.start(f"proposer{number}", Proposer(world, number, stride)).machine
             assert world.run(20, lambda proposer=proposer: proposer.done)
         self.run = Run(world, "run", 0, 1.0, edges=[0, LENGTH], slots=slots, dtype="float64")
         self.run.stop = STEPS
@@ -116,3 +116,20 @@ def test_the_alert_is_promised_as_many_steps_as_it_would_be_beside_the_recipe(mo
     late = Late(monkeypatch, slots)
     late.world.run(0.1)
     assert late.run.nodes[0].machine.session.schedule.admitted == [*range(promised)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 2122")
+def test_the_alert_has_all_its_promises_once_the_wait_for_the_recipe_is_over(monkeypatch):
+    late = Late(monkeypatch, 4)
+    late.world.run(2 * PREPARING_S)
+    assert late.run.nodes[0].machine.session.schedule.admitted == [*range(MIN_AHEAD)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 2121")
+def test_no_step_that_it_asks_for_is_accepted_for_nobody(monkeypatch):
+    late = Late(monkeypatch, 4, stride=10)
+    late.run.put()
+    late.world.run(0.5)
+    late.compile()
+    used = {got.step for results in late.finish() for got in results if got.status == "ok"}
+    assert {step for step, (receipt,) in late.run.receipts.items() if receipt.status == "accepted"} <= used
