@@ -152,8 +152,16 @@ class _Pickled(namespaces.Pickler):
         self._originals: list[Any] = []
         self.classes: list[type] = []
         """The script's classes that the value refers to."""
-        sent(self.dump, value, repr(getattr(value, "__name__", type(value).__name__)))
+        self._scopes: dict[int, _LaterGlobals] = {}
+        """By the id of its globals: what all functions of a script get, if one of them is unfinished."""
+        name = repr(getattr(value, "__name__", type(value).__name__))
+        sent(self.dump, value, name)
         self.clear_memo()
+        if self._scopes:  # Some functions may have been written before the unfinished one was met.
+            file.seek(0)
+            file.truncate()
+            sent(self.dump, value, name)
+            self.clear_memo()
         self.data = file.getvalue()
 
     def persistent_id(self, item: Any) -> int | None:
@@ -174,7 +182,13 @@ class _Pickled(namespaces.Pickler):
         if isinstance(item, FunctionType) and is_unfinished(item):
             # The copy shares the cells that are still empty.
             cells = [_Original(x) if x == CellType() else self._copy_of(x) for x in item.__closure__ or ()]
-            return _blank_copy, (_Original(item), tuple(cells)), _variables(item), None, None, _set_variables
+            scope = self._scopes.setdefault(id(item.__globals__), _LaterGlobals(item.__globals__))
+            arguments = _Original(item), scope, tuple(cells)
+            return _blank_copy, arguments, _variables(item), None, None, _set_variables
+        if isinstance(item, FunctionType) and id(item.__globals__) in self._scopes:
+            make, (code, own, *others), *rest = reduced
+            if type(own) is dict:  # Otherwise the function shares its globals with the copy of its module.
+                return make, (code, self._scopes[id(item.__globals__)], *others), *rest
         return reduced
 
     def load(self) -> Any:
@@ -215,8 +229,18 @@ class _Globals(dict[str, Any]):
         return super().__contains__(name) or name in self._later
 
 
-def _blank_copy(function: FunctionType, cells: tuple[CellType, ...]) -> FunctionType:
-    return FunctionType(function.__code__, _Globals(function.__globals__), function.__name__, None, cells)
+@dataclass(eq=False)
+class _LaterGlobals:
+    """Loads as one `_Globals`, so that a function still sees what another sets by `global`."""
+
+    original: dict[str, Any]
+
+    def __reduce__(self) -> Any:
+        return _Globals, (_Original(self.original),)
+
+
+def _blank_copy(function: FunctionType, scope: _Globals, cells: tuple[CellType, ...]) -> FunctionType:
+    return FunctionType(function.__code__, scope, function.__name__, None, cells)
 
 
 def _variables(function: FunctionType) -> tuple[dict[str, Any], dict[int, Any], dict[str, Any]]:
