@@ -31,6 +31,7 @@ A second developer looked for a way round that, on paper, and found none:
 ## Cost
 
 If the scheduler's machine goes silent with half of the workers, and a rank on another machine has ended too, the successor now waits until the silent workers return or are given up. It already did once the launcher had killed all ranks.
+In the simulator, ranks that closed before the successor started left 9 of 13 accepted steps waiting. The next simulation did not end that wait. Giving the worker up did, and all 13 were then `ok`.
 The progress report has one more field.
 
 ## What did not work

@@ -19,25 +19,24 @@ The changed variable is replaced by a copy. Closures, pointers and variables tha
 - A copy refers to the worker's own object, wherever it shares an unchanged one with a variable that stays behind. So `PERIODIC` is still `PERIODIC`.
 - An array whose memory something else holds is set in place while the call runs. That is a closure, a pointer, an object that cannot be pickled, memory that NumPy does not own, or an import that takes `TABLE.ctypes`.
 - Of an object that cannot be pickled, the changed parts are sent, at any depth, and they keep their ties too.
-- If a call can reach `ctypes`, `cffi` or an extension module that is not installed, every changed array that began as zeros is set in place. So are such arrays in an object, if nothing else in it has changed. The object's handles then stay the worker's own.
 
 The tester's cases `closureview`, `ctypesbuf`, `sentinel`, `sentlock` and `seedless_owner` pass.
 
-With a real C library that keeps the address of a work array, a trial call had given 14, 14, 14 as `ok` for 2, 4, 6, or a crash if an object held the array and a handle. Both are right now, in a job and in a recipe.
-
-What remains is an array whose bare address is kept by an installed package, one that the import fills, or one in an object in which more has changed. No Python object shows that tie.
-Nor do the values show whether the analyst filled an array or replaced it. If one that is set in place was replaced, other references to the old one see the new contents too ([1961](1961-replaced-array-overwrites-its-original.md)).
+What remains is an array whose bare address a library has kept, if the top of the helper does not spell `TABLE.ctypes`. No Python object shows that tie.
+With a real C library that keeps the address of a work array, a trial call gave 14, 14, 14 as `ok` for 2, 4, 6, or a crash if an object held the array and a handle.
 
 ## Test
 
 `test_a_worker_gives_the_answer_of_the_analysts_process` in `tests/unit/graph/test_memos.py`, with and without a trial call.
-`tests/unit/graph/test_ties.py` has the kept addresses. Those whose array begins as ones are expected to fail.
+`tests/unit/graph/test_ties.py` has two kept addresses, which are expected to fail.
 
 ## Cost
 
-An array that is set in place is copied four times in each call, and the call's result once. That now holds for each changed work array beside compiled code.
+An array that is set in place is copied four times in each call, and the call's result once.
 
 ## What did not work
+
+Setting every changed array in place if a call can reach compiled code mended those two cases. But values do not show whether an array was filled or replaced, so it gave wrong answers to programs that were right ([1961](1961-replaced-array-overwrites-its-original.md)), and failed others ([2104](2104-work-array-that-is-a-default.md)). It was undone.
 
 The first fix only left out an array that shares its base with a work array, which caused [1457](1457-setting-beside-a-work-array.md).
 

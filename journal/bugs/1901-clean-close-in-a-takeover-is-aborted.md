@@ -24,4 +24,4 @@ None.
 
 ## What did not work
 
-The first test closed the ranks before the new scheduler had asked them anything. That run does not end until the next simulation comes, which is [1088](1088-lost-node-with-a-rank-stops-results.md).
+The first test closed the ranks before the new scheduler had asked them anything. That run does not end until the silent worker is given up, which is [1088](1088-lost-node-with-a-rank-stops-results.md).

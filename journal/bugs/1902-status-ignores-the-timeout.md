@@ -12,7 +12,7 @@ A script that polled the status died of a short cut of its own link. `jobs()` wa
 
 ## Fix
 
-It then waits for the scheduler, up to the client's timeout. The dashboard still does not wait, since it has to show the outage.
+It then asks again, up to the client's timeout. The dashboard still does not wait, since it has to show the outage.
 
 ## Test
 
@@ -24,4 +24,4 @@ The error for a cluster that is gone for good comes only after the timeout.
 
 ## What did not work
 
-Nothing else was tried.
+Waiting for the scheduler alone gave [2123](2123-status-ignores-workers-that-are-back.md).

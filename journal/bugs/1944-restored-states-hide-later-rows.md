@@ -13,11 +13,11 @@ The backup's history lacks the second run, so the third was noted as following t
 
 ## Fix
 
-Where a run begins after a gap in the history, the recording has it follow its own runs that fill that gap (`recording/manifest.py`). A run that had rolled the known steps back stays hidden.
+Where a run begins after a gap in the history, the recording has it follow its own runs that fill that gap (`recording/manifest.py`). Without a gap, the runs that the history lacks stay hidden.
 
 ## Test
 
-`tests/unit/campaign/test_restored_states.py`. Three of its six cases fail without the fix. The tester's case passes.
+`tests/unit/campaign/test_restored_states.py`. Its first three cases fail without the fix. The tester's case passes.
 
 ## Cost
 
@@ -25,5 +25,4 @@ None. The states still lack those steps, and say so.
 
 ## What did not work
 
-Following every run that the history lacks was rejected on paper. A trial that the backup was meant to undo would then supersede the real rows.
-So if a backup is from the middle of a run, and the next run began before that point, its rows still count as a trial's.
+The first fix followed only runs that began after the known one's end, for fear of trials. That missed the usual restart from a checkpoint ([2101](2101-backup-after-a-checkpoint-hides-rows.md)).

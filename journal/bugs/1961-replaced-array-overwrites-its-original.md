@@ -1,6 +1,6 @@
 # 1961: A replaced array overwrites its original if the helper calls C
 
-State: partly fixed. Harm: wrong. Found by the tester of the fixes to digests. The second fix of [1452](1452-copy-cuts-a-hidden-tie.md) caused it. 0.5.0 ignores such a setting altogether.
+State: fixed. Harm: wrong. Found by the tester of the fixes to digests. The second fix of [1452](1452-copy-cuts-a-hidden-tie.md) caused it. 0.5.0 ignores such a setting altogether.
 
 ## How it showed
 
@@ -12,18 +12,16 @@ Beside compiled code, every changed array was set in place, in case a library ha
 
 ## Fix
 
-That now holds only for an array that an import makes full of zeros, as work arrays are. Three of the tester's four forms pass.
-
-**What remains** is the fourth: an array of zeros that the import also puts in a container, and that the analyst replaces.
+That fix was undone. The tester's four forms pass.
 
 ## Test
 
-`test_an_array_that_is_replaced_beside_compiled_code_leaves_its_original_alone` in `tests/unit/graph/test_ties.py` fails without the fix. Its case with zeros is expected to fail.
+`test_an_array_that_is_replaced_beside_compiled_code_leaves_its_original_alone` in `tests/unit/graph/test_ties.py`. Both cases failed with that fix.
 
 ## Cost
 
-A table of other values whose bare address a library has kept is part of 1452 again.
+1452 is as it was before.
 
 ## What did not work
 
-Undoing all of that fix was rejected. A trial call would again give stale values from a C library's work array, which 0.5.0 gets right.
+Setting only arrays of zeros in place mended three of the four forms, and left [2104](2104-work-array-that-is-a-default.md).

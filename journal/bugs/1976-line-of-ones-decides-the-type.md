@@ -12,7 +12,7 @@ The trial line of ones gave the int, and each real line was then refused for not
 
 ## Fix
 
-Lines are only ever widened. The tester's case passes.
+No line is refused any more. Integers become floats if the trial gives a float. The tester's case passes.
 
 ## Test
 

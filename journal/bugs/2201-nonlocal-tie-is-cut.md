@@ -12,7 +12,7 @@ Cloudpickle gives each function that it copies new cells for its enclosing varia
 
 ## Fix
 
-Within one pickle, functions that shared a cell share its copy (`executor/namespaces.py`). Definitions are not digested from these pickles, so no state is affected.
+Within one pickle, functions that shared a cell share its copy (`executor/namespaces.py`).
 
 ## Test
 
@@ -20,7 +20,7 @@ The first two tests in `tests/unit/graph/test_shared_variables.py` show it. The 
 
 ## Cost
 
-None.
+[2143](2143-sibling-memo-resets-an-older-state.md). A state that this bug has spoiled goes on, so the changelog says to rename its analysis.
 
 ## What did not work
 

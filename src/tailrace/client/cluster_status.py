@@ -1,6 +1,7 @@
 """Putting a status together from the workers' answers."""
 
 import asyncio
+import time
 from collections import Counter
 from contextlib import suppress
 from typing import Literal
@@ -20,6 +21,7 @@ from tailrace.protocol.control.status import (
     Status,
     WorkerStatus,
 )
+from tailrace.protocol.state_machine import TICK_S
 from tailrace.protocol.wire import messages as m
 from tailrace.protocol.wire.documents import Run
 
@@ -30,8 +32,18 @@ class Survey:
         self._last_seen = "", RunState()
         """A run and its latest state, which stands in while no worker of the present epoch answers."""
 
-    async def status(self, waits: bool = True) -> Status:
-        """With `waits`, a cluster in which nobody answers gets the client's timeout to come back."""
+    async def status(self) -> Status:
+        """A cluster in which nobody answers gets the client's timeout to come back."""
+        deadline = time.monotonic() + self._directory.timeout_s
+        while True:
+            try:
+                return await self.status_now()
+            except ClusterError:
+                if time.monotonic() >= deadline:
+                    raise
+            await asyncio.sleep(TICK_S)
+
+    async def status_now(self) -> Status:
         placement, waiting_for, absent = self._directory.placement, "", None
         stats = await self._probe(placement)
         if not _tells_all(placement, stats):
@@ -42,10 +54,7 @@ class Survey:
                 waiting_for, absent = overview.waiting_for, overview.absent
             except ClusterError as error:
                 if not any(stats):
-                    if not waits:
-                        raise
-                    await self._directory.describe()
-                    return await self.status(waits=False)
+                    raise
                 waiting_for = f"the scheduler: {error}"
             if self._directory.placement is not placement:
                 placement = self._directory.placement

@@ -80,7 +80,7 @@ class Monitor:
             self._closed.wait(SCHEDULER_POLL_S)
 
     def _refresh(self) -> None:
-        status = loops.call(self._survey.status(waits=False))
+        status = loops.call(self._survey.status_now())
         with self._lock:
             fresh = self._board.update(status, time.monotonic())
         for job_id, panels in fresh.items():

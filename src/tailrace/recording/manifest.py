@@ -84,21 +84,25 @@ def with_segments(runs: Sequence[RecordedRun], segments: Sequence[Segment]) -> l
     by_id, segments = {run.id: run for run in runs}, lineage.without_strangers(segments)
     order = lineage.interleaved(list(by_id), [segment.run for segment in segments])
     for segment in segments:
-        follows = segment.follows or (by_id[segment.run].follows if segment.run in by_id else "")
-        if follows in ends:
-            between = [run for run in lacking if ends[follows] <= run.first_step < segment.first_step]
-            follows = _last_descendant(follows, between)
+        noted = by_id.get(segment.run)
+        follows = segment.follows or (noted.follows if noted else "")
+        # States that were put back from a backup lack the later runs, whose rows must not be hidden for that.
+        line = _line_from(follows, [run for run in lacking if run.first_step < segment.first_step])
+        if follows and noted and noted.follows in line:
+            follows = noted.follows
+        elif follows in ends and ends[follows] < segment.first_step:
+            follows = line[-1]
         by_id[segment.run] = RecordedRun(segment.run, segment.first_step, follows)
     return [by_id[run] for run in order]
 
 
-def _last_descendant(ancestor: str, runs: Sequence[RecordedRun]) -> str:
-    """States that were put back from a backup lack the later runs, whose rows must not be hidden for that."""
+def _line_from(ancestor: str, runs: Sequence[RecordedRun]) -> list[str]:
+    """The ancestor, and those of the runs that descend from it."""
     line = [ancestor]
     for run in runs:
         if run.follows in line:
             line.append(run.id)
-    return line[-1]
+    return line
 
 
 def read(directory: Path) -> Contents:

@@ -120,7 +120,7 @@ def test_a_calls_timeout_holds_while_the_scheduler_is_away(cluster):
 
 
 def test_the_status_waits_out_a_silent_cluster_as_other_calls_do(cluster, client, monkeypatch):
-    """The cluster goes on at the moment at which the client has given up its first question."""
+    """The workers go on at the moment at which the client has given up its first question."""
     describe_once = client.directory.describe_once
 
     async def unanswered(**options):
@@ -130,8 +130,8 @@ def test_the_status_waits_out_a_silent_cluster_as_other_calls_do(cluster, client
             silence.close()
 
     monkeypatch.setattr(client.directory, "describe_once", unanswered)
-    with ExitStack() as silence:
-        silence.enter_context(paused([cluster.scheduler, *cluster.workers]))
+    with paused([cluster.scheduler]), ExitStack() as silence:
+        silence.enter_context(paused(cluster.workers))
         assert client.status().epoch
 
 

@@ -3,11 +3,13 @@
 import ast
 import runpy
 import sys
+from types import CellType
 
 import pytest
 from msgspec.structs import replace
 
 from tailrace.campaign import digests, leftovers, recipes
+from tailrace.executor import namespaces
 from tailrace.protocol.state.snapshots import History
 from tailrace.scheduler.jobs import restore_sources
 from tests.unit.campaign.test_identity import RECIPE, analysis_of, history_of, restart, submitted
@@ -145,3 +147,41 @@ def test_a_work_array_resets_no_state_though_it_goes_along_with_a_setting(tmp_pa
             del sys.modules["own"]
 
     assert restart(after_trial("1"), after_trial("2")).origin
+
+
+def packed(path, text):
+    path.write_text(text)
+    return recipes.pack(runpy.run_path(str(path))["analyses"])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 2144")
+def test_a_function_with_a_counter_has_the_definition_that_earlier_releases_gave_it(tmp_path):
+    recipe = packed(tmp_path / "edge.py", RECIPE.format(UNREAD["a sum"]))
+    with digests.counting_leftovers():
+        earlier = analysis_of(recipe)
+    assert analysis_of(recipe).definition == earlier.definition
+
+
+SIBLINGS = """import tailrace
+def make():
+    table = None
+    def one(x):
+        return (table or [2])[0] * x.sum()
+    def other():
+        nonlocal table
+        table = [2]
+    return one, other
+one, other = make()
+def analyses(arrays):
+    other()
+    return {"x": tailrace.time_average(next(iter(arrays.values())).apply(one, shape=(), dtype=float))}
+"""
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 2143")
+def test_an_earlier_releases_state_goes_on_though_a_trial_fills_a_shared_memo(tmp_path, monkeypatch):
+    with monkeypatch.context() as earlier_release:
+        earlier_release.setattr(namespaces.Pickler, "_copy_of", lambda *_: CellType())
+        old = analysis_of(packed(tmp_path / "edge.py", SIBLINGS))
+    new = analysis_of(packed(tmp_path / "edge.py", SIBLINGS))
+    assert new.states.signature.scans == old.states.signature.scans

@@ -15,7 +15,7 @@ from tailrace.recording.manifest import RecordedRun
         ([("b", 20, "a"), ("bb", 40, "b")], 40, "cba"),
         ([("b", 20, "a")], 20, "ca"),
         ([("trial", 10, "a")], 20, "ca"),
-        ([("trial", 10, "a")], 25, "ca"),
+        ([("b", 15, "a")], 40, "cba"),
     ],
 )
 def test_the_rows_of_the_runs_that_fill_the_gap_stay_and_a_trials_do_not(lacking, first_step, shown):

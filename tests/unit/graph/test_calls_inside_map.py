@@ -100,3 +100,30 @@ def test_a_ranks_lines_are_not_truncated_because_its_first_gives_an_int(level):
 def test_a_function_may_give_an_int_for_the_trial_line_alone():
     sim = Simulation({"x": DATA}, (2, 1))
     np.testing.assert_allclose(sim.values(sim["x"].map(heights_above(1.0))), [*map(heights_above(1.0), DATA)])
+
+
+def test_real_lines_stay_real_though_the_trial_line_gives_complex_numbers():
+    sim = Simulation({"x": np.tile([1.0, -3, 2], (1, 2, 1))}, (2, 1))
+    (roots,) = sim.values(sim["x"].map(lambda a: np.apply_along_axis(np.roots, 1, a)))
+    assert np.isrealobj(roots) and np.allclose(roots, [2, 1])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 2102")
+def test_a_function_of_lines_sees_what_a_wrapped_helper_has_set_by_nonlocal():
+    def peaks(a):
+        def measure(line):
+            nonlocal peak
+            peak = line.max()
+
+        peak, helpers = 0.0, [measure]
+        return np.apply_along_axis(lambda line: (helpers[0](line), peak)[1], 1, a)
+
+    sim = Simulation({"x": DATA}, (2, 1))
+    np.testing.assert_allclose(sim.values(sim["x"].map(peaks)), DATA.max(axis=2))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 2103")
+def test_lines_of_ints_stay_ints_though_the_trial_line_gives_a_float():
+    sim = Simulation({"x": DATA}, (2, 1))
+    places = sim["x"].map(lambda a: np.apply_along_axis(lambda x: x.argmax() if x.std() else np.nan, 1, a))
+    assert sim.values(places)[0].dtype.kind == "i"

@@ -1,10 +1,7 @@
 """A setting or a trial call must leave the rest of a helper as the workers' own import makes it."""
 
-import sys
-
 import pytest
 
-from tailrace.campaign.recipe_modules import OpenRecipe, pack_recipe
 from tailrace.executor import bytecode
 from tests.unit.graph import test_settings
 from tests.unit.graph.test_settings import on_a_worker, sent
@@ -49,13 +46,7 @@ def test_a_setting_arrives_though_it_lies_in_one_table_with_a_work_array(module)
     assert on_a_worker(sent(own.f))(3) == 6
 
 
-@pytest.mark.parametrize(
-    "first",
-    [
-        "ones",
-        pytest.param("zeros", marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1961")),
-    ],
-)
+@pytest.mark.parametrize("first", ["ones", "zeros"])
 def test_an_array_that_is_replaced_beside_compiled_code_leaves_its_original_alone(module, first):
     own = module(
         f"import ctypes, numpy as np\nP = dict(a=np.{first}(1))\nW = P['a']\n"
@@ -86,37 +77,20 @@ def f(x):
 """
 
 
-@pytest.mark.parametrize(
-    ("line", "work"),
-    [
-        ("WORK = np.zeros(1)", "WORK"),
-        ("import threading\nS = types.SimpleNamespace(work=np.zeros(1), lock=threading.Lock())", "S.work"),
-        ("S = types.SimpleNamespace(work=np.zeros(1))", "S.work"),
-        pytest.param(
-            "S = types.SimpleNamespace(work=np.ones(1))",
-            "S.work",
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1452"),
-        ),
-    ],
-)
-def test_a_library_still_fills_the_array_whose_address_it_has_kept_after_a_trial(module, line, work):
-    own = module(KEPT.format(line, work=work))
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1452")
+def test_a_library_still_fills_the_array_whose_address_it_has_kept_after_a_trial(module):
+    own = module(KEPT.format("WORK = np.zeros(1)", work="WORK"))
     assert own.f(7) == 7
     assert on_a_worker(sent(own.f))(2) == 2
 
 
-def test_a_recipe_takes_a_work_array_along_without_the_address_beside_it(module):
+def test_an_array_that_is_also_a_default_can_be_set_beside_compiled_code(module):
     own = module(
-        "import ctypes, numpy as np\nclass Solver:\n    def __init__(self):\n"
-        "        self.work = np.zeros(1)\n        self.handle = self.work.ctypes.data\nS = Solver()\n"
-        "def f(x): return ctypes.memmove(S.handle, np.float64(x).tobytes(), 8) and S.work.sum()"
+        "import ctypes, numpy as np\nW = np.zeros(1)\n"
+        "def g(w=W): return w[0]\ndef f(): return ctypes.c_double(g() * W[0]).value"
     )
-    assert own.f(7) == 7
-    packed = pack_recipe(own.f)
-    del sys.modules["own"]
-    OpenRecipe(packed)
-    compiled = sys.modules["own"]  # It stays alive, so that no array takes its address.
-    assert on_a_worker(sent(compiled.f))(2) == 2
+    own.W[:] = 3
+    assert on_a_worker(sent(own.f))() == 9
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1454")

@@ -418,3 +418,11 @@ def test_the_list_of_reasons_is_bounded_and_still_covers_every_skipped_step():
     for step in range(20):
         skips = leases.with_skip(skips, Skip(step, step + 1, f"reason {step // 2}"), most=3)
     assert skips == [Skip(0, 16, "reason 7"), Skip(16, 18, "reason 8"), Skip(18, 20, "reason 9")]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 2124")
+def test_a_lower_job_whose_steps_take_no_room_is_not_counted_as_holding_any():
+    driven = Driven(job(1, priority=1), job(2))
+    driven.step(2)
+    driven.admission.budget.costs[2] = 0.0
+    assert driven.admission._lowest_holder() == 1

@@ -33,10 +33,10 @@ def as_promised(shape: tuple[int, ...], dtype: np.dtype[Any] | None, block: Any)
     return _cast(block, dtype, "have it always return one type, or give map_blocks the `dtype`")
 
 
-def at_least_as(dtype: np.dtype[Any], f: Callable[..., Any], /, *args: Any, **options: Any) -> Any:
-    """Calls `f` on a line. `np.apply_along_axis` would cast a chunk's lines to the first one's type."""
+def with_floats(f: Callable[..., Any], /, *args: Any, **options: Any) -> Any:
+    """Calls `f` on a line. `np.apply_along_axis` would truncate a chunk whose first line gives integers."""
     line = np.asanyarray(f(*args, **options))
-    return line if line.dtype.kind == dtype.kind else line.astype(np.result_type(line.dtype, dtype))
+    return line.astype(np.float64) if line.dtype.kind in "biu" else line
 
 
 def _cast(block: Any, dtype: np.dtype[Any], way_out: str) -> Any:

@@ -185,8 +185,8 @@ def _apply_along_axis(func1d: Any, axis: int, arr: Any, *args: Any, **options: A
             named = {name: value for name, value in options.items() if name != "dtype"}
             trial = np.asarray(func1d(np.ones(length, arr.dtype), *args, **named))
         options = {"shape": trial.shape, "dtype": trial.dtype} | options
-    if "dtype" in options and (dtype := np.dtype(options["dtype"])).kind in "fc":
-        func1d = partial(guards.at_least_as, dtype, func1d)
+    if "dtype" in options and np.dtype(options["dtype"]).kind == "f":
+        func1d = partial(guards.with_floats, func1d)
     return da.apply_along_axis(func1d, axis, arr, *args, **options)
 
 

@@ -615,7 +615,7 @@ class Campaigns:
             and pipeline.id not in admission.hung - admission.held_up
         }
         schedule, first_step = admission.run_state.schedule, self._first_step() or segment.first_step
-        if any(map(self._registry.has_started, self._registry.running(campaign.name))):
+        if is_replacement := any(map(self._registry.has_started, self._registry.running(campaign.name))):
             first_step = schedule.after_promised
         elif campaign.joined == segment.run:
             first_step = schedule.reached
@@ -636,7 +636,7 @@ class Campaigns:
                 history,
                 replaced.get(analysis.name),
                 _begins_at(pipeline, analysis, first_step),
-                is_in_replacement=bool(replaced),
+                is_in_replacement=is_replacement,
             )
             for pipeline, analysis in zip(self._registry.jobs[job_id].pipelines, spec.analyses, strict=True)
         ]

@@ -37,7 +37,7 @@ class Reach:
         self.packages: set[str] = set()
         """The installed packages that the code uses. What goes on in those is not followed."""
         self.has_compiled_code = False
-        """Whether it calls C or Fortran of the analyst's, which may keep the address of any array."""
+        """Whether it calls C or Fortran of the analyst's, whose handles are of no use in another process."""
         self.entries: set[str] = set()
         """The names of those packages' functions and classes that were met."""
         self.bound: set[str] = set()

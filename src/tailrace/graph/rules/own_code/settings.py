@@ -67,7 +67,6 @@ class Settings:
     def __init__(self, reach: Reach, copy: Callable[[Any], Any]) -> None:
         """`copy` takes a value as it is now."""
         self._copy, self._import_count, self._has_other_order = copy, 2, False
-        self._has_compiled_code = reach.has_compiled_code
         self._find(reach, memos := Memos(reach))
         # The order may be a set's. No import has this process' hashes then, and two may agree by chance.
         if self._has_other_order and hash_seeds.own() is None:
@@ -131,12 +130,7 @@ class Settings:
         for number in range(1, self._import_count):
             steady = steady and steady - _differences(fresh.parts, (_fresh(variable, number) or fresh).parts)
         if steady:
-            # A copy of an object around a library's work arrays would bring this process' handles along.
-            is_filled = self._has_compiled_code and all(
-                _began_blank(variable, each, fresh) for each in steady
-            )
-            for path in sorted(steady) if is_filled else [()]:
-                self._send(variable, path, steady, different, met)
+            self._send(variable, (), steady, different, met)
             steps = {path[-1] if path else f".{variable.name}" for path in steady}
             self._may_have_flag |= any(map(self._memos.is_stored, steps))
             written = {path[:length] for path in memos for length in range(1, len(path) + 1)} - touched
@@ -205,7 +199,7 @@ class Settings:
             homes = {key: home for each in staying for key, home in self._homes[each].items()}
             own, pinned = [each for each in going if each in changed], sharing.held_by(staying)
             kept = [each for each in self.found if each.variable not in going]
-            if all(self._is_pinned(each, pinned) and id(each.get()) not in homes for each in own):
+            if all(_is_pinned(each, pinned) and id(each.get()) not in homes for each in own):
                 self.found = [*kept, *map(_in_place, own)]
             elif len(going) > 1 or homes or sharing.has_views(going.get()):
                 with suppress(Exception):  # Pickling runs the analyst's code, which may raise anything.
@@ -221,24 +215,16 @@ class Settings:
             and sharing.can_be_sent(value)
         )
 
-    def _is_pinned(self, variable: Variable, held: set[int]) -> bool:
-        """Whether it is an array whose memory may be used by something that cannot be copied with it."""
-        if sharing.layout_of(variable) is None:
-            return False
-        value = variable.get()
-        whole = variable._replace(inner=())
-        fresh = _fresh(whole, 0) if self._has_compiled_code else None
-        is_addressed = (fresh is not None and _began_blank(whole, variable.inner, fresh)) or (
-            not (variable.owner or variable.inner) and variable.name in text_of(variable.module).addressed
-        )
-        return is_addressed or sharing.is_lent(value) or id(sharing.base_of(value)) in held
 
-
-def _began_blank(whole: Variable, path: Path, fresh: Imported) -> bool:
-    """Whether that part is an array which an import makes too, full of zeros."""
-    if sharing.layout_of(part := whole.below(path)) is None or (first := fresh.arrays.get(path)) is None:
+def _is_pinned(variable: Variable, held: set[int]) -> bool:
+    """Whether it is an array whose memory is used by something that cannot be copied along with it."""
+    if sharing.layout_of(variable) is None:
         return False
-    return first.is_zero and (first.shape, first.dtype) == (part.get().shape, str(part.get().dtype))
+    value = variable.get()
+    is_addressed = (
+        not (variable.owner or variable.inner) and variable.name in text_of(variable.module).addressed
+    )
+    return is_addressed or sharing.is_lent(value) or id(sharing.base_of(value)) in held
 
 
 def _in_place(variable: Variable) -> Setting:
@@ -384,13 +370,8 @@ def note_as_imported(name: str, settings: list[Variable]) -> None:
 
     The `settings` count as changed though they may be in place, as when another module's import makes them.
     """
-    found = variables.fingerprints_of(sys.modules[name])
-    for each in settings:
-        if not each.inner:
-            found.pop(each, None)
-        elif whole := found.get(each._replace(inner=())):
-            whole.parts.pop(each.inner, None)
-    _imports(name)[:] = [found] * 2
+    found, sent = variables.fingerprints_of(sys.modules[name]), {each[:3] for each in settings}
+    _imports(name)[:] = [{key: each for key, each in found.items() if key[:3] not in sent}] * 2
 
 
 def is_as_imported(name: str) -> bool:

@@ -1,0 +1,23 @@
+# 2124: A tiny lower job makes equals get different verdicts
+
+State: open. Harm: promise. Found by the tester of the fixes to admission. The fix of [1744](1744-equal-newcomer-starves-an-alert.md) caused it.
+
+## How it showed
+
+A slow job's backlog filled the workers, and an equal job came with a mesh of 144 MB. Beside a healthy lower job that lags one element, the new job skipped up to 61 steps that an equal alert got. Without that job they shared every verdict. No step was lost.
+
+## Cause
+
+`Admission._lowest_holder` counts any lease of a lower job, whatever its size.
+
+## Fix
+
+None was tried. The new job should skip alone only if its arrays would fit without the lower jobs' steps. The fix of 1744 stays, since there an alert starved.
+
+## Test
+
+`test_a_lower_job_whose_steps_take_no_room_is_not_counted_as_holding_any` in `tests/unit/scheduler/test_admission.py` is expected to fail. It shows only the cause.
+
+## What did not work
+
+Eight stories in the simulator, with a hung or a slow equal and room for 2.5 to 8 steps, did not show the different verdicts.
