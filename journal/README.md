@@ -71,3 +71,4 @@ are those that a decision rested on, often from a busy machine. Today's are in [
 | [demo-solver.md](demo-solver.md) | What stands in for the simulation? |
 | [steady-tests.md](steady-tests.md) | How are the tests that fail by chance found? |
 | [changed-fault-tests.md](changed-fault-tests.md) | Are the fault tests that 0.6.0 changed still as strict? |
+| [last-checks.md](last-checks.md) | What do the long checks say of the released source, and which leads are left? |

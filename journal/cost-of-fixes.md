@@ -57,3 +57,14 @@ These are the limits in MB that the memory plan asks of each of 256 workers on 6
 |---|---|---|---|---|
 | 0.5.0 | 3,180 | 6,260 | 3,260 | 6,330 |
 | `0a0ce8a5` | 3,230 | 6,330 | 3,320 | 6,430 |
+
+## As released
+
+The first comparison once more, with `48b7b82f`. Every answer was right, and no step was skipped.
+
+| | Stall on S | Stall on L | Alert on S | Alert on L |
+|---|---|---|---|---|
+| 0.5.0 | 0.64, 0.55, 0.55 | 32.6, 32.4, 34.9 | 8.3, 8.4, 8.2 | 6.6, 6.9, 6.3 |
+| `48b7b82f` | 0.59, 0.59, 0.61 | 33.5, 34.4, 35.6 | 9.5, 9.6, 10.2 | 8.1, 7.0, 7.8 |
+
+The stalls' ranges overlap, though the new code was slower on L in every pair, by 0.7 to 2.1 ms. The alert is 1.2 to 2.0 ms later on S, and 0.1 to 1.5 ms on L. The cause was not looked for.

@@ -25,5 +25,5 @@ def test_a_worker_that_was_found_dead_after_the_placement_degrades_nothing(is_si
         return SimpleNamespace(run_state=None, waiting_for="", absent=silent)
 
     placement = replace(placement, absent=[gone], run="")
-    directory = SimpleNamespace(placement=placement, probe=probe, describe_once=describe_once)
+    directory = SimpleNamespace(timeout_s=0, placement=placement, probe=probe, describe_once=describe_once)
     assert ("are silent" in asyncio.run(Survey(directory).status()).degradation) == is_silent

@@ -127,3 +127,12 @@ def test_lines_of_ints_stay_ints_though_the_trial_line_gives_a_float():
     sim = Simulation({"x": DATA}, (2, 1))
     places = sim["x"].map(lambda a: np.apply_along_axis(lambda x: x.argmax() if x.std() else np.nan, 1, a))
     assert sim.values(places)[0].dtype.kind == "i"
+
+
+@pytest.mark.filterwarnings("ignore:Casting complex")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 2162")
+def test_a_rank_keeps_its_imaginary_parts_though_its_first_line_is_real():
+    complex_roots, real_roots = [1.0, 0, 1], [1.0, -3, 2]
+    sim = Simulation({"x": np.array([[complex_roots, complex_roots, real_roots, complex_roots]])}, (2, 1))
+    (roots,) = sim.values(sim["x"].map(lambda a: np.apply_along_axis(np.roots, 1, a)))
+    np.testing.assert_allclose(roots[3], roots[0])

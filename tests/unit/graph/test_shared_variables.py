@@ -81,3 +81,11 @@ def test_a_view_follows_its_work_array():
     scope = script("WORK = np.zeros(4)\nHEAD = WORK[:2]\ndef f(a):\n    WORK[:] = a\n    return HEAD.sum()")
     sim, analysis = applied(scope["f"])
     assert sim.values(analysis) == [4]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 2161")
+def test_a_helper_keeps_the_builtin_that_the_script_rebinds_after_the_call():
+    scope = script("def helper(a): return round(a.sum() + 0.25)\ndef f(a): return helper(a) * GAIN")
+    sim, analysis = applied(scope["f"])
+    scope.update(GAIN=1, round=float)
+    assert sim.values(analysis) == [8]
