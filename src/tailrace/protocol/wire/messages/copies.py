@@ -1,0 +1,153 @@
+"""Copies, from a rank to its primary or from one worker to another."""
+
+from enum import IntEnum
+from typing import TypeAlias
+
+from msgspec import Struct
+
+from tailrace.protocol.control.jobs import Part, ResultStatus
+from tailrace.protocol.control.placement import Watermark
+from tailrace.protocol.control.steering import Numbers
+from tailrace.protocol.state_machine import Message
+from tailrace.protocol.wire.blobs import BlobId
+
+
+class Kind(IntEnum):
+    PIECE = 0
+    TIMESTAMP = 1
+    """Rank 0's time for a step. It goes ahead of the piece, so that no task waits behind that."""
+    END_MARKER = 2
+    """A rank has closed, after `step` steps."""
+    STATE = 3
+    RESULT = 4
+    DEATH = 5
+    """A rank is known to be dead, or was given up."""
+    PROGRAM = 6
+    """A fragment of a large program, whose number is `step`."""
+    SHARD = 7
+    """A partition's part of a captured array, for one step."""
+    EMPTY = 8
+    """A rank has put an admitted step for which it has nothing to send."""
+
+
+class Key(Struct, frozen=True, order=True, array_like=True, gc=False):
+    kind: Kind
+    step: int
+    partition: int
+    pipeline: int = 0
+    page: bool = False
+    """The item holds several results, of which the last starts at `step`."""
+    readers: tuple[int, ...] = ()
+    """For a tile of a piece: the pipelines that read it."""
+
+
+class Record(Struct, frozen=True, array_like=True, gc=False):
+    """An analysis' result for each step that it asks for from `start` up to `watermark.step`."""
+
+    start: int
+    watermark: Watermark
+    status: ResultStatus | None
+    """None if the steps were settled, but no copy is left that says how."""
+    reason: str = ""
+    time: float | None = None
+    oldest: int = 0
+    """Records before this step are no longer retained."""
+    numbers: Numbers | None = None
+    """The value, if it steers the simulation."""
+    recorded: int = 0
+    """A recorder has the results before this step on disk."""
+
+
+class Copy(Message):
+    """One item on its way. The kinds of item that need more than a key and a payload have a subclass."""
+
+    key: Key
+
+
+class TileCopy(Copy):
+    """Payload: a tile of a piece."""
+
+    parts: list[Part]
+    tile: int
+    """Tells the tiles of one piece apart."""
+    counts: list[int]
+    """For each of the tile's readers: how many of the piece's tiles it reads."""
+
+    @property
+    def is_summary(self) -> bool:
+        """Whether it has only summaries, which are tiny and must not wait behind elements."""
+        return bool(self.parts) and all(part.summary for part in self.parts)
+
+
+class TimestampCopy(Copy):
+    time: float
+    checkpoints: tuple[int, ...] = ()
+    """The last two steps up to this one that were put as checkpoints."""
+
+
+class EndMarkerCopy(Copy):
+    failure: str = ""
+    """The error that made the rank close."""
+
+
+class StateCopy(Copy):
+    """Payload: a partition's carried state."""
+
+    blobs: list[BlobId] = []
+    """Its blobs, which are part of the item."""
+
+
+class ResultCopy(Copy):
+    """Payload: the result's value, or a page of results."""
+
+    record: Record
+
+
+class ShardCopy(Copy):
+    """Payload: the parts, end to end."""
+
+    parts: list[Part]
+    time: float
+
+
+AnyCopy: TypeAlias = Copy | TileCopy | TimestampCopy | EndMarkerCopy | StateCopy | ResultCopy | ShardCopy
+
+
+class Have(Message):
+    """The sender holds these items. The receiver answers with `Want` or `Got`."""
+
+    keys: list[Key]
+    is_spare: bool = False
+    """From a rank's former primary: these need no second copy on the workers, as the rank should have one."""
+
+
+class Want(Message):
+    """Asks for a `Copy` of each of these items."""
+
+    keys: list[Key]
+
+
+class Lack(Message):
+    """Answers `Want`: the sender has dropped these since it offered them."""
+
+    keys: list[Key]
+
+
+class Got(Message):
+    """The sender holds these, or knows that nobody needs them any more."""
+
+    keys: list[Key]
+
+
+class Beat(Message):
+    """A heartbeat."""
+
+    stale: bool = False
+    """From a worker that may have been replaced without knowing it, to a rank that should find out."""
+    intake_s: float = 0.0
+    """To a rank: how long this worker may take to receive a large piece."""
+    is_halted: bool = False
+    """To a rank: this worker is out of touch with the scheduler or a peer, so its steps may go no further."""
+
+
+AboutCopies: TypeAlias = AnyCopy | Have | Want | Lack | Got | Beat

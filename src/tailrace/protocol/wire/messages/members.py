@@ -1,0 +1,216 @@
+"""Between a worker and the scheduler."""
+
+from typing import TypeAlias
+
+from tailrace.protocol.control.jobs import Timestamp
+from tailrace.protocol.control.placement import Campaign, JobEntry, Member, Placement, Watermark
+from tailrace.protocol.control.run_state import RunState
+from tailrace.protocol.state_machine import Message
+
+
+class Register(Message):
+    """A worker introduces itself to the scheduler, or says that it wants to leave."""
+
+    member: Member
+    epoch: int
+    leaving: bool
+    cluster: str = ""
+    """The cluster of its placement, if it has had one."""
+    cluster_in_file: str = ""
+    """The cluster that its contact file named when it was last read. The shell fills it in."""
+
+
+class Dismissed(Message):
+    """Answers `Register`: the worker's cluster has ended, so it may only join this one empty."""
+
+
+class Seal(Message):
+    """Has a worker stop work under its placement and send a `Report`, to prepare for this epoch."""
+
+    epoch: int
+    known: list[tuple[int, int]] = []
+    """The versions of the placements that the scheduler has, and that a report can therefore leave out."""
+    contact_file: str = ""
+    first_epoch: int = 0
+    """The scheduler's contact file and the epoch in it, for those given `tcp://`. The shell fills them in."""
+
+
+class Report(Message):
+    """Answers `Seal`. The worker does nothing more under its old placement."""
+
+    epoch: int
+    placement: Placement
+    """If the scheduler knows it, it is empty but for its version."""
+    run_state: RunState
+    watermarks: dict[int, Watermark]
+    documents: list[str]
+    suspects: list[str]
+    timestamps: list[Timestamp] = []
+    """The timestamps that it holds, for jobs that drain beside the next run."""
+    delivered: frozenset[int] = frozenset()
+    """The steps of which it holds a replicated copy. A worker that is then benched can say so only here."""
+    copied: frozenset[int] = frozenset()
+    """Those of them with a replicated piece, which shows that a scheduler allowed their second copies."""
+    closed: frozenset[int] = frozenset()
+    """The ranks whose machines have closed their control links to it."""
+    in_touch: list[str] = []
+    """Some of the workers that it still heard, which shows the sides of a cut."""
+    is_cut_off: bool = False
+    """Whether it has sent `CutOff`, to this scheduler or an earlier one, and no `Healed` since."""
+    hears_ranks: bool = False
+    """Whether it has lately heard from any rank."""
+
+
+class CheckEpoch(Message):
+    """From a new scheduler, by way of the sealed workers: has the rank worked under a later placement?
+
+    A rank that has not promises to follow no epoch before this one, so its answer stays true.
+    """
+
+    epoch: int
+    latest_known: int
+    """The epoch of the latest placement that the scheduler knows of."""
+
+
+class EpochChecked(Message):
+    """A rank's answer to `CheckEpoch`."""
+
+    check: CheckEpoch
+    stayed: bool
+
+
+class CheckedRanks(Message):
+    """A worker's answer to `CheckEpoch`. It leaves out the ranks that have never dialled it."""
+
+    check: CheckEpoch
+    stayed: frozenset[int]
+    closed: frozenset[int]
+    """The ranks that ended while they still had a control link to this worker."""
+    silent: frozenset[int]
+    """The ranks that have a control link to this worker, and have yet to answer."""
+    moved_on: bool
+    """Whether some rank has said that it has worked under a later placement."""
+
+
+class Install(Message):
+    """Starts a new epoch on a worker."""
+
+    placement: Placement
+    run_state: RunState
+    closed: frozenset[int] = frozenset()
+    """As in the reports. The workers that saw these ranks die may be about to leave."""
+
+    @property
+    def name(self) -> str:
+        """What a `Pull` calls it."""
+        return f"epoch {self.placement.epoch}"
+
+
+class Redirect(Message):
+    """Stands for these documents or this `Install`, which the worker is to pull from a peer."""
+
+    source: str
+    """The peer's address."""
+    names: list[str]
+
+
+class Pull(Message):
+    """Asks for what a `Redirect` stands for. The answer is those messages, in order."""
+
+    names: list[str]
+
+
+class Amend(Message):
+    """A planned change of the jobs. The epoch goes on, and no work is voided."""
+
+    epoch: int
+    revision: int
+    jobs: list[JobEntry]
+    campaigns: list[Campaign] = []
+
+
+class Accuse(Message):
+    """The sender has lost touch with these workers."""
+
+    epoch: int
+    suspects: list[str]
+    is_heard: bool = False
+    """Whether a suspect is still heard, so that only one of its links is at fault."""
+
+
+class Unreachable(Message):
+    """From a standby: the ranks of these machines reach it, but not their primary."""
+
+    epoch: int
+    primary: int
+    machines: list[str]
+
+
+class Unfit(Message):
+    """The sender cannot load a pipeline's program."""
+
+    pipeline: int
+    error: str
+
+
+class Drained(Message):
+    """Others hold everything that a benched worker held.
+
+    The worker says so and the scheduler repeats it, or the scheduler tells one whose handover has stalled.
+    """
+
+    epoch: int
+
+
+class CutOff(Message):
+    """From a benched worker: a serving worker does not answer its probes."""
+
+    epoch: int
+
+
+class Healed(Message):
+    """From a benched worker: a serving worker was out of its reach, and now answers."""
+
+    epoch: int
+
+
+class Stalled(Message):
+    """From a benched worker that wants to leave: it has lost touch with a worker that is to take its data."""
+
+    epoch: int
+
+
+class Fetch(Message):
+    """Asks for a document by its name."""
+
+    name: str
+
+
+class Fetched(Message):
+    """Payload: the document, or nothing if it is unknown. Workers get new ones ahead of their placement."""
+
+    name: str
+
+
+AboutMembers: TypeAlias = (
+    Register
+    | Dismissed
+    | Seal
+    | Report
+    | CheckEpoch
+    | EpochChecked
+    | CheckedRanks
+    | Install
+    | Redirect
+    | Pull
+    | Amend
+    | Accuse
+    | Unreachable
+    | Unfit
+    | Drained
+    | CutOff
+    | Healed
+    | Stalled
+    | Fetch
+    | Fetched
+)

@@ -1,0 +1,93 @@
+"""Between workers. A link lives for one epoch."""
+
+from enum import IntEnum
+from typing import TypeAlias
+
+from tailrace.protocol.control.jobs import ResultStatus
+from tailrace.protocol.control.placement import Watermark
+from tailrace.protocol.control.steering import Numbers
+from tailrace.protocol.state_machine import Message
+
+
+class Channel(IntEnum):
+    """What a link between two workers carries. Each has a link of its own, so none waits behind another."""
+
+    CONTROL = 0
+    """Small messages."""
+    RESULTS = 1
+    """The large things that a commit waits for, such as partial results and states."""
+    TILES = 2
+    """The second copies of the simulation's elements."""
+
+
+class Hello(Message):
+    """A worker's first message on a link to another worker."""
+
+    epoch: int
+    worker: int
+    channel: Channel
+
+
+class LinkReport(Message):
+    """To a primary: its ranks that have a control link to the sender, and those whose machines closed one."""
+
+    open: frozenset[int]
+    closed: frozenset[int]
+    unanswered: frozenset[int] = frozenset()
+    """Those of `open` whose machines have stopped answering, and those of `closed` whose machines had."""
+
+
+class Padding(Message):
+    """Asks for padding to test a link with. The answer has that as its payload."""
+
+
+class Alive(Message):
+    """Answers `LinkReport`: the primary has heard these ranks since their control links were closed."""
+
+    ranks: frozenset[int]
+
+
+class Routed(Message):
+    """Payload: a `tasks.Value` for the receiver's executor."""
+
+    pipeline: int
+    step: int
+
+
+class Saved(Message):
+    """To the coordinator: a partition's state after the step is on two workers, or its shard of a capture."""
+
+    pipeline: int
+    step: int
+    partition: int
+    shard: bool = False
+
+
+class Ended(Message):
+    """To the coordinator: how a step came out. Payload: its value, if ok."""
+
+    pipeline: int
+    step: int
+    status: ResultStatus
+    reason: str = ""
+    restart: bool = False
+    """The carried state is lost too."""
+    numbers: Numbers | None = None
+    state_time: float | None = None
+    """These two are as in `tasks.Outcome`."""
+
+
+class NextState(Message):
+    """From the coordinator: which state the next step starts from."""
+
+    pipeline: int
+    watermark: Watermark
+
+
+class Committed(Message):
+    """Down the relay tree, from a root that has lost the scheduler: how far each pipeline has committed."""
+
+    watermarks: dict[int, Watermark]
+
+
+AmongPeers: TypeAlias = Hello | LinkReport | Padding | Alive | Routed | Saved | Ended | NextState | Committed

@@ -1,0 +1,153 @@
+"""Between a rank and its holders. It has a control link to each, and a bulk link to its primary."""
+
+from enum import IntEnum
+from typing import Annotated, TypeAlias
+
+from msgspec import Meta
+from msgspec.structs import replace
+
+from tailrace.protocol.state_machine import Message
+from tailrace.protocol.wire.messages.bounds import (
+    RankNumber,
+    Step,
+)
+from tailrace.protocol.wire.messages.copies import (
+    Key,
+)
+from tailrace.protocol.wire.tiles import Term
+
+
+class Attach(Message):
+    """A rank's first message on a control link or a bulk link."""
+
+    run: str
+    epoch: int
+    rank: RankNumber
+    bulk: bool = False
+
+
+class Detach(Message):
+    """The rank no longer needs this control link. It may not close it itself, so it asks the worker to."""
+
+    epoch: int
+    """The epoch in which it has other holders."""
+
+
+class Ping(Message):
+    """From a worker that tells the rank of a new epoch only once the rank has sent this back."""
+
+
+class Route(Message):
+    """The addresses of a rank's holders in an epoch, the primary first. None means that its run is over."""
+
+    epoch: int
+    holders: list[str] | None
+    replaced: bool = False
+    """Another run has taken the place of the rank's own."""
+
+
+class Assignment(Message):
+    """From the primary, after its `Route`: the rank's contract under a revision of the placement."""
+
+    epoch: int
+    revision: int
+    terms: list[Term]
+    small: bool = False
+    """The run is so small that a default `put` may have its piece forwarded, and wait for that."""
+    intake_s: float = 0.0
+    """As in `Beat`, for the steps that come before the first."""
+
+
+class Complaint(Message):
+    """To the standby, which answers with a `Beat`: the rank does not hear its primary."""
+
+    primary: str
+    firm: bool
+    """Whether congestion is ruled out, because the link has closed or the silence is too long."""
+
+
+class RankPhase(IntEnum):
+    PUTTING = 0
+    CLOSING = 1
+    """It will put no more. Its end marker follows once it has handed over what it holds."""
+    OVERDUE = 2
+    """It has been closing for long enough. Open offers should go, or it would wait for another's vote."""
+
+
+class RankStatus(Message):
+    """A rank's whole state. `ProgressReport` explains the fields that the two have in common."""
+
+    epoch: int
+    position: Step
+    low: Step
+    yes: frozenset[int]
+    no: frozenset[int]
+    holding: frozenset[int]
+    """The steps whose pieces it can still supply."""
+    adopted: Annotated[int, Meta(ge=-1)]
+    since: Step
+    phase: RankPhase
+    failure: str = ""
+    stall_s: float = 0.0
+    admitted: frozenset[int] = frozenset()
+    in_slots: frozenset[int] = frozenset()
+    released: frozenset[int] = frozenset()
+    last_withdrawal: tuple[int, int] = (0, 0)
+
+    def is_news_after(self, told: "RankStatus") -> bool:
+        """Whether this status is worth sending after `told`.
+
+        A vote that drops out of the sets after its verdict does not count as a change.
+        """
+        if self.yes - told.yes or self.no - told.no or self.admitted - told.admitted:
+            return True
+        return any(
+            getattr(self, name) != getattr(told, name)
+            for name in ("position", "low", "adopted", "phase", "in_slots", "released", "last_withdrawal")
+        )
+
+    def only_skips_after(self, told: "RankStatus") -> bool:
+        """Whether the only news since `told` is that the rank has passed steps that it did not vote for."""
+        passed = range(told.position, self.position)
+        if not passed or any(step in passed for step in told.yes):
+            return False
+        return not replace(self, position=told.position, low=told.low).is_news_after(told)
+
+
+class Replicate(Message):
+    """Asks the primary to have its standby hold these too."""
+
+    keys: list[Key]
+
+
+class Replicated(Message):
+    """Two workers hold these, or nobody needs them any more."""
+
+    keys: list[Key]
+
+
+class BackUp(Message):
+    """The rank is about to leave these pending. It waits only for the backups that there is room for."""
+
+    keys: list[Key]
+
+
+class BackedUp(Message):
+    """Each of these is on two workers for now, or the scheduler has found no room for that."""
+
+    keys: list[Key]
+
+
+AboutRanks: TypeAlias = (
+    Attach
+    | Detach
+    | Ping
+    | Route
+    | Assignment
+    | Complaint
+    | RankStatus
+    | Replicate
+    | Replicated
+    | BackUp
+    | BackedUp
+)

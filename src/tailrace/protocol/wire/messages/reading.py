@@ -1,0 +1,111 @@
+"""Between an analyst and a worker."""
+
+from typing import Annotated, TypeAlias
+
+from msgspec import Meta
+
+from tailrace.protocol.control.jobs import FOREVER
+from tailrace.protocol.control.run_state import RunState
+from tailrace.protocol.state_machine import Message
+from tailrace.protocol.wire.messages.copies import (
+    AnyCopy,
+    Key,
+    Record,
+)
+
+
+class Poll(Message):
+    """Asks for an analysis' records from `step` on. A negative step counts back from the latest."""
+
+    pipeline: int
+    step: int
+    offset: Annotated[int, Meta(ge=0)] = 0
+    """How many bytes of the step's value the reader has, if that value comes in slices."""
+    wait: bool = True
+    """False asks for an answer at once, even one without news."""
+
+
+class Records(Message):
+    """Answers `Poll` as soon as there is a record, and after a heartbeat's time at the latest."""
+
+    step: int
+    """Where the reader stands, now that its step is resolved and the job's start is taken into account."""
+    records: list[Record] = []
+    sizes: list[int] = []
+    """The sizes of the records' values, which follow one another in the payload.
+
+    A large value comes alone, and in slices.
+    """
+    oldest: int = 0
+    ended: bool = False
+    ask_elsewhere: bool = False
+    """This worker may be out of date, so the reader should ask the scheduler who keeps the results now."""
+    latest: int | None = None
+    """The results before this step are written. None from a worker that cannot tell at the moment."""
+    end: int = FOREVER
+    """The step at which the results end, once that is known."""
+    aborted: str = ""
+    """With `end`: why the job's run was cut short, if it was."""
+
+    def is_news(self, asked: int) -> bool:
+        return bool(self.records) or self.ended or self.step != asked or self.oldest > self.step >= 0
+
+
+class Upload(Message):
+    """To a pipeline's coordinator. Payload: a fragment of its program. No number asks what is missing."""
+
+    pipeline: int
+    number: int | None = None
+
+
+class Uploaded(Message):
+    missing: list[int] | None
+    """None from a worker that is not the pipeline's coordinator at the moment."""
+
+
+class Take(Message):
+    """Asks for an item's payload from `offset` on."""
+
+    key: Key
+    offset: Annotated[int, Meta(ge=0)] = 0
+
+
+class Slice(Message):
+    """Answers `Take` at once. Payload: the next part of the item's own."""
+
+    copy: AnyCopy | None
+    """None if the worker does not have the item."""
+    size_bytes: int = 0
+    complete_in: int = 0
+    """The worker's epoch, if every copy that still exists is in its place."""
+
+
+class Probe(Message):
+    """Asks a worker for its `WorkerStats`. Any answer also shows that the worker can be reached."""
+
+    epoch: int = 0
+    """From a scheduler that misses the worker: its epoch."""
+
+
+class WorkerStats(Message):
+    running: bool
+    run_state: RunState
+    stall_s: float
+    received_bytes: int
+    memory_bytes: int
+    cpu_s: float
+    member: str = ""
+    version: tuple[int, int] = (0, 0)
+    """The version of the worker's placement."""
+    stale: bool = False
+    """It has no link to the scheduler."""
+    leaving: bool = False
+    silent_ranks: dict[int, float] = {}
+    """For each of its ranks that it has not heard lately: for how many seconds."""
+    checkpoint: int | None = None
+    """The latest step of this run that is known to be a checkpoint."""
+    ending_run: str = ""
+    """Its run, once one of its own ranks has left that."""
+
+
+AboutReading: TypeAlias = Poll | Records | Upload | Uploaded | Take | Slice | Probe | WorkerStats

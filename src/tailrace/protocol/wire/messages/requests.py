@@ -1,0 +1,91 @@
+"""Between an analyst and the scheduler."""
+
+from typing import Annotated, TypeAlias
+
+from msgspec import Meta
+
+from tailrace.protocol.control.placement import Placement
+from tailrace.protocol.control.run_state import RunState
+from tailrace.protocol.control.status import SchedulerStatistics, Silence
+from tailrace.protocol.control.steering import Numbers
+from tailrace.protocol.state_machine import Message
+from tailrace.protocol.wire.messages.bounds import JobId
+
+
+class Describe(Message):
+    """Asks the scheduler for an `Overview`."""
+
+    version: tuple[int, int] | None = None
+    """The version of the placement that the asker already has."""
+    with_run_state: bool = False
+    """The asker has found no worker to give it the run state."""
+
+
+class Overview(Message):
+    placement: Placement | None
+    """None if the asker should keep its own. That saves sending it again, as it grows with the cluster."""
+    open_run: str
+    """The run that takes new jobs, if there is one."""
+    waiting_for: str
+    rejected: str
+    """What is wrong with the declarations of the ranks that want to form a run."""
+    absent: list[Silence] = []
+    """The former workers that are neither back nor known to be dead."""
+    run_state: RunState | None = None
+    """The latest that the workers were sent, if it was asked for."""
+    is_learning: bool = False
+    """The scheduler has yet to learn the jobs from its workers, so the asker's placement may be outdated."""
+
+
+class Count(Message):
+    """Asks for the scheduler's statistics. The answer is `Counted`."""
+
+
+class Counted(Message):
+    statistics: SchedulerStatistics
+
+
+class Submit(Message):
+    """Payload: the job's document. Sending it again does no harm."""
+
+    job: JobId
+    priority: Annotated[int, Meta(ge=-(1 << 31), lt=1 << 31)] = 0
+    replace: bool = False
+
+
+class Cancel(Message):
+    job: int
+
+
+class Hold(Message):
+    """Keeps a peek's job for a few more seconds. Without `keep`, it is answered once the job is forgotten."""
+
+    job: int
+    keep: bool
+
+
+class Steer(Message):
+    """A steering value by hand. It is answered once rank 0's primary has it."""
+
+    run: str
+    name: str
+    numbers: Numbers
+
+
+class GiveUp(Message):
+    """From an operator: a silent worker, or the run's silent ranks if it is None, will not come back."""
+
+    worker: str | None
+
+
+class Answer(Message):
+    """The scheduler's answer to a request. An empty `refusal` means that it was granted."""
+
+    refusal: str = ""
+    last_step: int | None = None
+    """For `Cancel`: the last step that may include the job."""
+
+
+AboutRequests: TypeAlias = (
+    Describe | Overview | Count | Counted | Submit | Cancel | Hold | Steer | GiveUp | Answer
+)
