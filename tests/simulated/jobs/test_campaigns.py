@@ -30,11 +30,11 @@ def _without_history(self, original, old, new, partitions, *about_lags):
     original(self, old, new, partitions)
 
 
-def _without_definition(old, new, original=restore_sources._change):
+def _without_definition(old, new, original=restore_sources.why_unfit):
     return original(replace(old, scans=new.scans), new)
 
 
-def _without_coverage(old, new, original=restore_sources._change):
+def _without_coverage(old, new, original=restore_sources.why_unfit):
     return original(replace(old, coverage=""), new)
 
 
@@ -43,7 +43,7 @@ def _without_coverage(old, new, original=restore_sources._change):
     [
         (Coordinator, "_noting_checkpoints", lambda self, watermark, step: watermark),
         (snapshots, "surviving", lambda segments: {segment.run: 1 << 60 for segment in segments}),
-        (restore_sources, "_change", _without_definition),
+        (restore_sources, "why_unfit", _without_definition),
         (Rechunk, "__init__", partialmethod(_without_history, Rechunk.__init__)),
         (retention, "to_keep", lambda history, lines, room_bytes: [*retention._latest(history.snapshots)]),
     ],
@@ -73,7 +73,7 @@ def widen_the_slice_on_a_larger_block():
 
 def test_the_blanks_of_a_partial_state_are_found_if_a_planted_bug_takes_it_up(monkeypatch):
     widen_the_slice_on_a_larger_block()
-    monkeypatch.setattr(restore_sources, "_change", _without_coverage)
+    monkeypatch.setattr(restore_sources, "why_unfit", _without_coverage)
     with pytest.raises(AssertionError, match=r"'sliced'.*status='ok'.*goes on from"):
         widen_the_slice_on_a_larger_block()
 

@@ -1,0 +1,63 @@
+"""Whether a state serves an analysis, to judge by the signatures of the two."""
+
+from collections.abc import Sequence
+
+from tailrace.protocol.control.jobs import only_widens
+from tailrace.protocol.state.snapshots import REVISED, Signature
+
+
+def why_unfit(old: Signature, new: Signature) -> str:
+    """Why a state that was made under one signature does not serve the other. Empty if it does."""
+    if old.grid != new.grid:
+        return f"its state was made from {old.grid}, and the run has {new.grid}"
+    if old.scans and old.labels != new.labels:
+        return "the coordinates or the units of its input have changed"
+    if old.scans not in ("", new.scans):
+        if doubt := new.doubt or old.doubt:
+            return f"{doubt}, so it may have changed: version= lets such an analysis go on"
+        return "its definition has changed"
+    if _have_changed_places(old.order, new.order) or _have_changed_uses(old, new):
+        return "its scans of one version= have changed places, so their states cannot be told apart"
+    if old.inputs not in ("", new.inputs):
+        return "a file or an environment variable that it reads has changed"
+    texts = {(name, version): text for name, version, text in old.packages}
+    if edited := [name for name, version, text in new.packages if texts.get((name, version), text) != text]:
+        return f"the code of the installed package {edited[0]!r} has changed, though its version has not"
+    if new.is_by_block and old.blocks not in ("", new.blocks):
+        return "its state has values for each of the simulation's blocks, and those have changed"
+    if REVISED in new.shapes and REVISED not in old.shapes:
+        return new.shapes.partition(REVISED)[2].partition(";")[0]
+    # Earlier versions left some arithmetic in float32 that is now widened, and with it the states after it.
+    if not only_widens(old.shapes, new.shapes):
+        return f"its state had the shape {old.shapes}, and now has {new.shapes}"
+    if old.has_chunks_for(new):
+        return ""
+    # An analysis that needs the same elements reads nothing that a partial state lacks, however that is cut.
+    # Format 1 does not say which analysis it served, so there `Rechunk` looks for what is lacking.
+    if not (new.needs_the_same_as(old) or new.is_held_in(old.kept)):
+        return "only a part of its state was kept, and it may now need other parts"
+    return ""
+
+
+def _have_changed_places(old: Sequence[tuple[str, ...]], new: Sequence[tuple[str, ...]]) -> bool:
+    """Whether some scan's call, input or function has left its place in `Signature.order` for another."""
+    for before, now in zip(zip(*old, strict=True), zip(*new, strict=True), strict=False):
+        changed = [(was, each) for was, each in zip(before, now, strict=False) if was != each]
+        if {was for was, _ in changed} & {each for _, each in changed}:
+            return True
+    return False
+
+
+def _have_changed_uses(old: Signature, new: Signature) -> bool:
+    """Whether edited scans, which nothing else tells apart, come in another order in the expression."""
+    if not old.uses or len(old.order) != len(new.order):
+        return False
+
+    def is_known(place: int) -> bool:
+        """Its call is the same, or else its input or its function is, and no other scan has had that."""
+        before, now = old.order[place], new.order[place]
+        same = [n for n, each in enumerate(before) if each == now[n]]
+        return 0 in same or any([call[n] for call in old.order].count(before[n]) == 1 for n in same)
+
+    unknown = {place for place in range(len(old.order)) if not is_known(place)}
+    return [n for n in old.uses if n in unknown] != [n for n in new.uses if n in unknown]
