@@ -227,6 +227,12 @@ class RunState(Message):
             and pipeline.id not in self.schedule.withheld.get(step, ())
         )
 
+    def steps_of(self, pipeline: int) -> list[int]:
+        """The steps that the pipeline holds: those that it leases, and those that are on offer to it."""
+        cursor, schedule = self.cursors.get(pipeline), self.schedule
+        offered = [step for step in schedule.offers if pipeline not in schedule.withheld.get(step, ())]
+        return [*(cursor.leased if cursor else ()), *offered]
+
     def why_skipped(self, step: int, pipeline: int) -> tuple[str, int]:
         """The reason, and the step up to which it holds.
 

@@ -15,7 +15,7 @@ from tailrace.protocol.control.progress_report import ProgressReport, RankSummar
 from tailrace.protocol.control.run_state import LATE_OFFER, GivenUp, RunState, Skip
 from tailrace.protocol.control.steering import Numbers
 from tailrace.protocol.wire.documents import LEAST_SLOTS
-from tailrace.scheduler.flow import leases, recalls, steering
+from tailrace.scheduler.flow import doubt, leases, recalls, steering
 from tailrace.scheduler.flow.credit import Cause, Credit, Grant, Refusal
 from tailrace.scheduler.flow.rate import Pace
 from tailrace.scheduler.placement.memory_plan import MAX_CREDITS, Budget
@@ -204,9 +204,7 @@ class Admission:
             cursors={pipeline: cursor for pipeline, cursor in before.cursors.items() if pipeline in running},
             complete=False,
             rerouted=FOREVER,
-            is_in_doubt=bool(placement.run)
-            and (before.is_in_doubt or not before.vacated)
-            and _misses_a_machine(placement, placement.absent),
+            is_in_doubt=doubt.begins(before, placement),
         )
         self._fit_stranded_copies()
         self._sent, self.progress, self.needs_new_epoch = self.run_state, None, False
@@ -308,22 +306,9 @@ class Admission:
     def review_doubt(
         self, placement: Placement, absent: Sequence[Member], drained: Set[str], *, has_rank_died: bool
     ) -> None:
-        """The doubt ends once a rank has come to this epoch or died, or the other machines' workers are dead.
-
-        A successor goes on only if every rank has stayed with it, so one rank is enough to rule that out.
-        A rank can stay first and die later, so `has_rank_died` means that it died before any successor began.
-        It also notes whether any worker is absent, or is benched and not among those that have `drained`.
-        """
-        has_ranks = has_rank_died
-        if progress := self.progress:
-            # Ranks that are gone count as present. Giving them up must end the doubt, for the next run.
-            is_given_up = self.run_state.ranks_given_up is not GivenUp.NONE
-            has_ranks |= progress.ranks.came or (is_given_up if progress.ranks.gone else progress.present)
-        if self.run_state.is_in_doubt and (has_ranks or not _misses_a_machine(placement, absent)):
-            self._run_state = replace(self.run_state, is_in_doubt=False)
-        misses_workers = bool(absent) or any(each.id not in drained for each in placement.benched)
-        if misses_workers != self.run_state.misses_workers:
-            self._run_state = replace(self.run_state, misses_workers=misses_workers)
+        self._run_state = doubt.review(
+            self.run_state, self.progress, placement, absent, drained, has_rank_died=has_rank_died
+        )
 
     def declare_complete(self) -> None:
         self._run_state = replace(self.run_state, complete=True)
@@ -651,9 +636,3 @@ def _late_pipelines(jobs: Sequence[JobEntry]) -> dict[int, int]:
         for pipeline in job.pipelines
         if pipeline.past and runs.get(pipeline.past.awaits, job.run) != job.run
     }
-
-
-def _misses_a_machine(placement: Placement, absent: Sequence[Member]) -> bool:
-    """Whether the machines that serve are no majority, while a worker of another is silent."""
-    serving = {member.machine for member in placement.members}
-    return placement.may_be_cut_off and any(each.machine not in serving for each in absent)
