@@ -1,0 +1,26 @@
+"""An unchanged recipe goes on from the states that earlier releases saved of an analyst's own code."""
+
+import shutil
+
+import pytest
+
+import tailrace
+from tests.cluster.own_code_samples import RECIPE_FOLDER, RESTART, batch_job
+
+
+@pytest.mark.parametrize("release", ["0.5.0", "0.6.0"])
+def test_the_states_of_an_analysts_own_code_go_on_after_an_upgrade(tmp_path, release):
+    folder = shutil.copytree(RECIPE_FOLDER, tmp_path / "recipe")
+    sample = RECIPE_FOLDER.with_name(f"own-code-{release}.tar.xz")
+    shutil.unpack_archive(sample, folder / "kept", filter="data")
+    batch_job(folder, "kept", range(RESTART, RESTART + 1))
+    rows = {name: table.sel(step=RESTART) for name, table in tailrace.open_results(folder / "kept").items()}
+    assert len(rows) == 29
+    expected = dict.fromkeys(rows, ("ok", 0))
+    if release == "0.5.0":  # It ignored this setting, so its state is that of another function.
+        expected["subfolder_setting"] = ("ok", RESTART)
+    assert {name: (row.status.item(), row.since.item()) for name, row in rows.items()} == expected
+    assert (rows["sum"].value, rows["versioned"].value, rows["lagged"].value) == (14, 14, 36)
+    mean = 19 / 6
+    assert rows["file_beside"].value.item() == pytest.approx(3 * mean)
+    assert rows["helper_setting"].value.item() == pytest.approx(4 * (6 + 4 * mean))
