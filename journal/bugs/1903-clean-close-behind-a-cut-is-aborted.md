@@ -1,6 +1,6 @@
 # 1903: A run that closes while its ranks reach no worker is shown as aborted
 
-State: open. Harm: wrong. Found by the fourth core tester, who saw it twice on real processes. The lead repeated it in the simulator.
+State: fixed. Harm: wrong. Found by the fourth core tester, who saw it twice on real processes. The lead repeated it in the simulator.
 
 ## How it showed
 
@@ -12,11 +12,12 @@ A rank gives its end marker only to its two holders, and leaves once its primary
 
 ## Fix
 
-None was built.
+A closed link shows a crash only if the rank's machine was answering until then. Otherwise the run is `unconfirmed`, and its reason says that it may be complete ([endings](../endings.md)).
+The cluster still cannot know that such a run was closed, and commands treat it like an abort.
 
 ## Test
 
-`test_ranks_with_nothing_pending_close_while_they_reach_only_the_scheduler` in `tests/simulated/recovery/test_clean_ends.py` is expected to fail with a cut of 20 s.
+`test_ranks_with_nothing_pending_close_while_they_reach_only_the_scheduler` in `tests/simulated/recovery/test_clean_ends.py` expects `closed` after a cut of 5 s, and `unconfirmed` after one of 20 s.
 
 ## What did not work
 

@@ -25,3 +25,5 @@ By then the libraries that Python loaded have run their exit handlers, and the l
 
 Running the program's remaining handlers from the library's own, with `__cxa_finalize`, was rejected on paper. In a program that is not position-independent it runs OpenSSL's too.
 And any fix has to close the bridge after the earlier handlers. One of those that calls `_exit`, or waits in `MPI_Finalize` for a rank that has died, would then cost the pending steps, which are delivered today.
+
+The ending `unconfirmed` does not help. If the library's handler only handed over the pending steps and left the bridge open, nothing would send the end marker, and a clean exit would look like a crash.

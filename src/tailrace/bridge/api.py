@@ -283,6 +283,9 @@ class Bridge:
         A `failure` says why the simulation is ending early, and has the run shown as aborted.
         """
         self._check_process()
+        return self._close(timeout, failure.encode(errors="replace").decode()[:FAILURE_CHARACTERS])
+
+    def _close(self, timeout: float | Literal["auto"] | None, failure: str | None) -> Summary:
         if self._summary:
             return self._summary
         machine, shell, outbox = self._machine, self._shell, self._machine.outbox
@@ -290,7 +293,7 @@ class Bridge:
         with self._lock:
             if self._copying is not None:  # That put cannot go on before this call returns.
                 machine.interrupt(self._copying)
-            machine.close(failure.encode(errors="replace").decode()[:FAILURE_CHARACTERS], timeout_s)
+            machine.close(failure, timeout_s)
         self._loop.call_soon_threadsafe(shell.flush)
         shell.wait(lambda: shell.is_stopping or machine.is_closed(firm=timeout != "auto"), timeout_s)
         with self._lock:
@@ -311,9 +314,12 @@ class Bridge:
         if os.getpid() == self._pid:  # A forked child passes here too, on its way out.
             self.close(failure=_describe(error))
 
-    def _leave_at_exit(self) -> None:
-        """Closes the bridge at exit, reporting the exception that ended the script if there was one."""
-        self.__exit__(None, exits.fatal_error(), None)
+    def _leave_at_exit(self, error: BaseException | None) -> None:
+        """Hands over the pending steps. Only the simulation itself can say that it has come to its end."""
+        if error:
+            self.__exit__(None, error, None)
+        elif os.getpid() == self._pid:
+            self._close("auto", failure=None)
 
     def _plan_wait(self, receipt: Receipt, wait: bool | None, began: float, starved: bool) -> float | None:
         """Asks for the step's replication. Returns when to stop waiting, or None if `put` should not wait."""

@@ -18,6 +18,7 @@ from tailrace.bridge.run.links import Links
 from tailrace.bridge.run.run_lookup import RunLookup
 from tailrace.bridge.run.run_session import RunSession, SolverState
 from tailrace.protocol.arrays.declaration import as_list
+from tailrace.protocol.control import endings
 from tailrace.protocol.control.run_state import Schedule
 from tailrace.protocol.state_machine import TICK_S, Ending, Link, Machine, Message, Payload
 from tailrace.protocol.timeouts import TIMEOUTS
@@ -217,11 +218,11 @@ class Rank(Machine):
         if self.session:
             self.session.report_again()
 
-    def close(self, failure: str = "", timeout_s: float | None = None) -> None:
+    def close(self, failure: str | None = "", timeout_s: float | None = None) -> None:
+        """`failure` is as in `endings.last_words`."""
         timeout_s = TIMEOUTS.drain * TICK_S if timeout_s is None else timeout_s
-        self.closing = self.closing or Closing(
-            self.ticks, failure and f"rank {self.join.rank} failed: {failure}", timeout_s
-        )
+        reason = endings.last_words(self.join.rank, failure)
+        self.closing = self.closing or Closing(self.ticks, reason, timeout_s)
 
     def leave_now(self) -> None:
         """`close` has waited long enough. What is still pending stays so."""

@@ -10,6 +10,7 @@ from rich.text import Text
 from tailrace.cli.json_lines import print_json
 from tailrace.cli.text import duration, plain
 from tailrace.dashboard.views.figures import Figure, Row, tables
+from tailrace.protocol.control import endings
 from tailrace.protocol.control.status import Status
 
 _COLOURS = {"healthy": "green", "running": "green", "serving": "green"}
@@ -31,7 +32,7 @@ def show(status: Status, as_json: bool) -> None:
         if rows:
             console.print(table(subject, rows), "")
     if status.run and status.run.reason:
-        console.print(Text(f"The run was aborted: {plain(status.run.reason)}", "red"))
+        console.print(Text(f"The run {plain(endings.describe(status.run.reason))}", "red"))
     if status.degradation:
         console.print(Text(f"Degraded: {plain(status.degradation)}. Add a worker.", "yellow"))
     if status.bottleneck:

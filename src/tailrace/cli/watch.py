@@ -16,6 +16,7 @@ from tailrace.dashboard.views.figures import latest_jobs
 from tailrace.dashboard.views.values import summary
 from tailrace.errors import ClusterError, JobRefused, ResultsMissed
 from tailrace.net.waiting import Waiting
+from tailrace.protocol.control import endings
 from tailrace.protocol.control.jobs import FOREVER
 from tailrace.protocol.control.placement import Campaign, JobEntry
 from tailrace.protocol.control.status import JobStatus
@@ -129,7 +130,7 @@ def _past_refusals(job: Job, analysis: str, start: int | None) -> Iterator[Resul
 
 def fail_if_aborted(job: Job) -> None:
     if job.aborted:
-        raise ClusterError(f"the results of job {job.name!r} stop short, because its run was aborted")
+        raise ClusterError(endings.warn_of_results(job.name, job.aborted))
 
 
 def _published(job: Job, status: JobStatus) -> dict[tuple[str, str], int]:

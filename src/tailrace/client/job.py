@@ -16,6 +16,7 @@ from tailrace.client.directory import Directory
 from tailrace.errors import ClusterError
 from tailrace.net import loops
 from tailrace.protocol.arrays.labels import Labels
+from tailrace.protocol.control import endings
 from tailrace.protocol.control.jobs import JobSpec, ResultStatus
 from tailrace.protocol.state.schemas import ResultSchema
 from tailrace.protocol.wire import messages as m
@@ -70,9 +71,19 @@ class Job(ABC):
         """The names of its analyses."""
 
     @property
-    @abstractmethod
+    def ending(self) -> endings.RunEnding | None:
+        """How the job's run ended, or None so far. A job that was over before its run counts as `closed`."""
+        reason = self.end_reason()
+        return None if reason is None else endings.ending_of(reason)
+
+    @property
     def aborted(self) -> str:
-        """Why the job's run was cut short. It is empty if it was not, or has not been so far."""
+        """Why `ending` is `aborted` or `unconfirmed`. Otherwise it is empty."""
+        return self.end_reason() or ""
+
+    @abstractmethod
+    def end_reason(self) -> str | None:
+        """As `aborted`, but None while the job may still get steps."""
 
     @property
     @abstractmethod

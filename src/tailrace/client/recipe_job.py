@@ -77,11 +77,10 @@ class RecipeJob(Job):
     def analyses(self) -> list[str]:
         return next((job.analyses for job in reversed(self.runs())), [])
 
-    @property
-    def aborted(self) -> str:
+    def end_reason(self) -> str | None:
         if not self._directory.caller.is_closed:
             self.refresh()
-        return next((job.aborted for job in reversed(self.known_runs())), "")
+        return next((job.end_reason() for job in reversed(self.known_runs())), None)
 
     @property
     def contract(self) -> "Contract":

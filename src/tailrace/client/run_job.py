@@ -17,6 +17,7 @@ from tailrace.errors import ClusterError, ResultsMissed
 from tailrace.net import loops
 from tailrace.net.waiting import logger
 from tailrace.protocol.arrays.labels import Labels
+from tailrace.protocol.control import endings
 from tailrace.protocol.control.jobs import FOREVER, JobSpec
 from tailrace.protocol.control.placement import JobEntry, Pipeline
 from tailrace.protocol.state.captures import ShardPlan
@@ -44,18 +45,20 @@ class RunJob(Job):
     def analyses(self) -> list[str]:
         return list(self._entry.by_name())
 
-    @property
-    def aborted(self) -> str:
+    def end_reason(self) -> str | None:
         listed = (job for job in self._directory.placement.jobs if job.id == self.id)
         if (entry := next(listed, self._entry)).is_over:
-            return self._aborted or entry.aborted
+            return endings.graver(self._aborted, entry.aborted)
         if self._aborted or not self._unended:
             return self._aborted
-        poller = Poller(self._directory, entry.pipelines[0], self._directory.timeout_s)
+        longest = max(entry.pipelines, key=lambda pipeline: pipeline.steps.stop)
+        poller = Poller(self._directory, longest, self._directory.timeout_s)
         try:
-            return loops.call(poller.look(FOREVER)).aborted
+            answer = loops.call(poller.look(FOREVER))
         except TimeoutError:
             raise ClusterError(f"no worker says whether the run of job {self.name!r} was aborted") from None
+        has_ended = answer.end < longest.steps.stop or answer.latest == answer.end
+        return answer.aborted if has_ended else None
 
     @cached_property
     def contract(self) -> "Contract":
@@ -107,7 +110,7 @@ class RunJob(Job):
         """Logs a warning if the run was aborted, whose results would otherwise look like a complete run's."""
         if answer.aborted and not self._aborted:
             self._aborted = answer.aborted
-            logger.warning("The run of job %r was aborted: %s", self.name, answer.aborted)
+            logger.warning("The run of job %r %s", self.name, endings.describe(answer.aborted))
         is_end_of_job = answer.end < pipeline.steps.stop
         self._unended = set() if is_end_of_job else self._unended - {pipeline.name}
 

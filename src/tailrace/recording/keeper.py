@@ -19,6 +19,7 @@ from tailrace.client import Job, saving
 from tailrace.client.recipe_job import POLL_S, RecipeJob
 from tailrace.errors import ClusterError
 from tailrace.net import loops
+from tailrace.protocol.control import endings
 from tailrace.protocol.control.jobs import FOREVER, Steps
 from tailrace.protocol.control.placement import Attempt, Campaign, JobEntry, Pipeline, Placement
 from tailrace.protocol.control.run_state import RunState
@@ -123,7 +124,8 @@ class Keeper:
         self._lacking: dict[tuple[str, int | None], list[str]] = {}
         """By run and checkpoint: the analyses whose states had gone when those were first saved."""
         self._refused_at: dict[Attempt, float] = {}
-        self._aborted: set[str] = set()
+        self._aborted: dict[str, str] = {}
+        """The reason of each run that was seen to end without being closed."""
         self._said: set[str] = set()
 
     def run(self) -> None:
@@ -197,7 +199,7 @@ class Keeper:
             self._run_state = stats.run_state
             self._pass_checkpoints(stats.checkpoint)
             if stats.run_state.schedule.aborted:
-                self._aborted.add(placement.run)
+                self._aborted[placement.run] = stats.run_state.schedule.aborted
 
     def _may_yet_return(self, placement: Placement) -> bool:
         """A new scheduler that has only new workers lacks the job, until the silent ones bring it back."""
@@ -381,16 +383,15 @@ class Keeper:
                 self._say(f"{refusal}. The command goes on.")
             if run in self._over or until == "cancelled" or not jobs or not self._has_ended(run):
                 continue
-            is_aborted = run in self._aborted or any(job.aborted for job in jobs)
+            reason = next((job.aborted for job in jobs if job.aborted), self._aborted.get(run, ""))
             if not all(job.is_over for job in jobs):
                 self._name_stalled(run)
-            elif is_aborted and until == "closed":
-                self._say(f"Run {run} was aborted. Waiting for the simulation to restart.", logging.INFO)
+            elif reason and until == "closed":
+                news = f"Run {run} {endings.describe(reason)}. Waiting for the simulation to restart."
+                self._say(news, logging.INFO)
             else:
-                error = ClusterError(
-                    f"the results of job {campaign.name!r} stop short, because its run was aborted"
-                )
-                return self._is_recorded(run), error if is_aborted and until == "ended" else None
+                error = ClusterError(endings.warn_of_results(campaign.name, reason))
+                return self._is_recorded(run), error if reason and until == "ended" else None
         if campaign.is_active or campaign.may_return:
             return False, None
         error = ClusterError(

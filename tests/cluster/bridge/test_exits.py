@@ -58,9 +58,8 @@ def test_a_rank_that_never_closes_still_hands_over_its_last_step(client, ending,
         assert sums(client) == [("ok", 1000)]
     assert rank.returncode == code
     run = client.status().run
-    cause = {1: "ZeroDivisionError: division by zero", 3: "it exited with status 3"}.get(code)
-    failure = f"rank 0 failed: {cause}" if cause else ""
-    assert (run.state, run.reason) == ("aborted" if failure else "ended", failure)
+    cause = "rank 0 failed: ZeroDivisionError: division by zero" if code == 1 else "the run may be complete"
+    assert run.state == "aborted" and run.reason.startswith(cause)
 
 
 CLOSES_DURING_COPY = """
@@ -155,7 +154,7 @@ def test_a_rank_that_dies_before_it_has_reached_a_worker_ends_its_run():
     with tailrace.LocalCluster(1, rank_timeout=0.5) as cluster, tailrace.Client(cluster.address) as client:
         assert subprocess.run([sys.executable, "-c", dies + START, cluster.address, "5"]).returncode == 9
         eventually(lambda: (run := client.status().run) and run.state == "aborted", "the run to be aborted")
-        assert client.status().run.reason == "rank 0 vanished"
+        assert client.status().run.reason == "the run may be complete, but rank 0 vanished"
 
 
 def test_a_waiting_simulation_does_not_end_a_rank_that_holds_the_gil():

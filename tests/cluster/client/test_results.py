@@ -107,7 +107,7 @@ def test_the_analyst_hears_once_that_the_simulation_crashed(caplog):
         assert [[each.value for each in job.results(name)] for name in job.analyses] == [[1], [2]]
         code, out, err = run("watch", cluster.address, "doomed")
     assert (code, len(out.splitlines())) == (1, 2)
-    assert "rank 0 vanished" in err
+    assert "rank 0 vanished" in err and job.ending == "aborted"
     assert caplog.messages.count("The run of job 'doomed' was aborted: rank 0 vanished") == 1
 
 

@@ -203,33 +203,48 @@ def test_a_name_means_the_replacement_though_the_old_job_ends_later(cluster, cli
 
 PUTS_ONE_STEP = """
 import sys, numpy as np, tailrace
-early_exit = sys.exit  # As in `sys.exit(main())`, it is looked up before the bridge is made.
+untouched = sys.exit, vars(SystemExit)['code']
 bridge = tailrace.Bridge(sys.argv[1], rank=0, size=1, arrays={"u": tailrace.Block((2,), (0,), (2,), float)})
 assert bridge.wait_for_analysis()
+assert untouched == (sys.exit, vars(SystemExit)['code'])
 bridge.put({"u": np.ones(2)})
 """
-UNSEEN_ON_3_11 = pytest.mark.xfail(sys.version_info < (3, 12), strict=True, reason="bug 602")
+UNCLOSED = "the run may be complete, but rank 0 exited without closing its bridge"
 
 
 @pytest.mark.parametrize(
-    ("ending", "aborted"),
+    ("last_line", "ending", "reason"),
     [
-        ("sys.exit(1)", "rank 0 failed: it exited with status 1"),
-        ("sys.exit(0)", ""),
-        ("sys.exit(np.False_)", "rank 0 failed: it exited with status False"),
-        ("try: sys.exit(1)\nexcept SystemExit as error: error.code", ""),
-        ("import threading; threading.Thread(target=sys.exit, args=[1]).start()", ""),
-        ("raise SystemExit(1)", "rank 0 failed: it exited with status 1"),
-        ("exit('diverged')", "rank 0 failed: it exited with status diverged"),
-        ("error = SystemExit(1); error.code = 0; raise error", ""),
-        pytest.param("early_exit(1)", "rank 0 failed: it exited with status 1", marks=UNSEEN_ON_3_11),
+        ("sys.exit(1)", "unconfirmed", UNCLOSED),
+        ("untouched[0](1)", "unconfirmed", UNCLOSED),
+        ("bridge.close()", "closed", ""),
+        ("with bridge: sys.exit(0)", "closed", ""),
+        ("with bridge: sys.exit(np.False_)", "aborted", "rank 0 failed: it exited with status False"),
+        ("with bridge: exit('diverged')", "aborted", "rank 0 failed: it exited with status diverged"),
+        ("raise OSError('diverged')", "aborted", "rank 0 failed: OSError: diverged"),
     ],
 )
-def test_a_rank_that_exits_with_an_error_code_outside_with_aborts_its_run(cluster, client, ending, aborted):
-    with subprocess.Popen([sys.executable, "-c", PUTS_ONE_STEP + ending, cluster.address]):
+def test_a_run_is_closed_only_if_its_rank_says_so(cluster, client, last_line, ending, reason):
+    with subprocess.Popen([sys.executable, "-c", PUTS_ONE_STEP + last_line, cluster.address]):
         job = client.submit(field(client.arrays()))
         assert len(list(job.results("u", timeout=PATIENCE_S))) == 1
-    assert job.aborted == aborted
+    assert (job.ending, job.aborted) == (ending, reason)
+    with Command("watch", cluster.address, job.name) as watch:
+        assert watch.wait() == (ending != "closed")
+
+
+def test_a_rank_that_exits_unclosed_costs_a_slower_one_no_step(cluster, client):
+    script = PUTS_ONE_STEP.replace("size=1", "size=2").replace("Block((2,)", "Block((4,)")
+    arrays = {"u": tailrace.Block((4,), (2,), (2,), float)}
+    with (
+        subprocess.Popen([sys.executable, "-c", script, cluster.address]) as quick,
+        tailrace.Bridge(cluster.address, rank=1, size=2, arrays=arrays) as slow,
+    ):
+        job = client.submit({"u": client.array("u")})
+        assert quick.wait(PATIENCE_S) == 0 and job.ending is None
+        slow.put({"u": np.ones(2)})
+    assert eventually(lambda: job.ending) == "unconfirmed"
+    assert [result.status for result in job.results("u", timeout=PATIENCE_S)] == ["ok"]
 
 
 LATE_THREAD = """
@@ -251,10 +266,10 @@ child.join()
 @pytest.mark.parametrize(
     ("ending", "aborted"),
     [
-        ("", ""),
-        ("sys.exit(2)", "rank 0 failed: it exited with status 2"),
+        ("", UNCLOSED),
+        ("with bridge: sys.exit(2)", "rank 0 failed: it exited with status 2"),
         (LATE_THREAD, "rank 0 failed: the thread still had its bridge"),
-        ("raise OSError('diverged')", "rank 0 failed: OSError: diverged"),
+        ("raise OSError('diverged')", UNCLOSED),
     ],
 )
 @pytest.mark.parametrize("method", ["fork", "spawn"])

@@ -2,6 +2,7 @@
 
 import pytest
 
+from tailrace.protocol.control.endings import ending_of
 from tests.simulated.story import SIZE, Story
 
 
@@ -38,11 +39,8 @@ def test_ranks_with_nothing_pending_close_while_a_new_scheduler_waits_for_a_lost
     assert not story.aborted
 
 
-@pytest.mark.parametrize(
-    "cut_s",
-    [5, pytest.param(20, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1903"))],
-)
-def test_ranks_with_nothing_pending_close_while_they_reach_only_the_scheduler(cut_s):
+@pytest.mark.parametrize(("cut_s", "ending"), [(5, "closed"), (20, "unconfirmed")])
+def test_ranks_with_nothing_pending_close_while_they_reach_only_the_scheduler(cut_s, ending):
     story = Story()
     world = story.world
     story.simulation.halted = set(range(SIZE))
@@ -52,4 +50,5 @@ def test_ranks_with_nothing_pending_close_while_they_reach_only_the_scheduler(cu
     world.after(cut_s, world.heal, set(world.cuts))
     close_and_exit(story)
     world.run(120, lambda: story.scheduler.registry.admission.run_state.has_ended)
-    assert story.scheduler.registry.admission.run_state.has_ended and not story.aborted
+    assert story.scheduler.registry.admission.run_state.has_ended
+    assert ending_of(story.aborted) == ending

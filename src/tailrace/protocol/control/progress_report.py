@@ -2,6 +2,8 @@
 
 from msgspec import Struct
 
+from tailrace.protocol.arrays.declaration import name_ranks
+from tailrace.protocol.control import endings
 from tailrace.protocol.control.jobs import FOREVER
 from tailrace.protocol.control.placement import Watermark
 from tailrace.protocol.control.steering import Setting
@@ -29,11 +31,13 @@ class RankSummary(Struct, frozen=True, array_like=True):
     gone: frozenset[int] = frozenset()
     """Some of the ranks that are known to be dead, or were given up."""
     failure: str = ""
-    """What a rank said as it closed because of an error."""
+    """What a rank said as it left without a clean close."""
     came: bool = False
     """Some rank has taken up this epoch. It is reported only under `RunState.is_in_doubt`."""
     died: bool = False
     """Some rank is gone, and had not been cut off before its link closed. It is reported like `came`."""
+    crashed: bool = False
+    """Some rank's machine closed its link while in reach, so an end marker would have arrived."""
 
     def merge(self, other: "RankSummary") -> "RankSummary":
         return RankSummary(
@@ -42,10 +46,25 @@ class RankSummary(Struct, frozen=True, array_like=True):
             left=self.left or other.left,
             disconnected=some_ranks(self.disconnected | other.disconnected),
             gone=some_ranks(self.gone | other.gone),
-            failure=self.failure or other.failure,
+            failure=endings.graver(self.failure, other.failure),
             came=self.came or other.came,
             died=self.died or other.died,
+            crashed=self.crashed or other.crashed,
         )
+
+    def why_not_closed(self, first_disconnected: frozenset[int]) -> str:
+        """The run's reason, as in `endings`, given the ranks whose links were the first to close.
+
+        One rank's death often makes the others fail or be killed, so the first sign of trouble counts.
+        """
+        has_failed = endings.ending_of(self.failure) == "aborted"
+        if self.gone or (has_failed and first_disconnected):
+            reason = f"{name_ranks(first_disconnected or self.gone)} vanished"
+            if self.failure and not has_failed:
+                reason += f", and {self.failure.removeprefix(endings.MAY_BE_COMPLETE)}"
+            return reason if self.crashed or has_failed else endings.MAY_BE_COMPLETE + reason
+        # A reason stops all ranks. One that has merely exited must not cost the slower ones their last steps.
+        return self.failure if has_failed or not self.putting else ""
 
 
 class Votes(Struct, frozen=True, array_like=True):

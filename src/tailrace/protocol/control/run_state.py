@@ -92,7 +92,7 @@ class Schedule(Message):
     unreplicated: list[int] = []
     """The offered and leased steps whose second copy must stay on the ranks, for want of workers' memory."""
     aborted: str = ""
-    """Which rank failed first, and how."""
+    """Why the run was aborted, or why its end is unconfirmed. See `endings`."""
     unknown_before: int = 0
     """The verdicts before this step were lost with the workers that knew them.
 

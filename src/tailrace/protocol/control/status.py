@@ -68,7 +68,7 @@ class RunStatus(Struct, frozen=True):
     stall_s: float
     """The slowest rank's time in its latest put that was not skipped."""
     reason: str = ""
-    """Why the run was aborted."""
+    """Why the run counts as aborted. If its end is only unconfirmed, this says that it may be complete."""
     first_step: int = 0
     started: float = 0.0
     """In Unix time."""

@@ -8,10 +8,10 @@ from math import inf
 
 from msgspec.structs import replace
 
-from tailrace.protocol.arrays.declaration import name_ranks
+from tailrace.protocol.control import endings
 from tailrace.protocol.control.jobs import FOREVER
 from tailrace.protocol.control.placement import JobEntry, Member, Pipeline, Placement
-from tailrace.protocol.control.progress_report import ProgressReport, RankSummary
+from tailrace.protocol.control.progress_report import ProgressReport
 from tailrace.protocol.control.run_state import LATE_OFFER, GivenUp, RunState, Skip
 from tailrace.protocol.control.steering import Numbers
 from tailrace.protocol.wire.documents import LEAST_SLOTS
@@ -259,7 +259,7 @@ class Admission:
             reached=reached,
             offers=offers,
             admitted=sorted(old.admitted + won),
-            aborted=old.aborted or self._why_aborted(ranks),
+            aborted=endings.graver(old.aborted, ranks.why_not_closed(self._first_disconnected)),
             unknown_before=unknown_before,
         )
         passed = range(min(old.reached, old.decided), min(reached, schedule.decided))
@@ -620,12 +620,6 @@ class Admission:
             if self.bottleneck and cause is Cause.SLOW_ANALYSIS
             else reason
         )
-
-    def _why_aborted(self, ranks: RankSummary) -> str:
-        """One rank's death often makes the others fail or be killed, so the first sign of trouble counts."""
-        if ranks.gone or (ranks.failure and self._first_disconnected):
-            return f"{name_ranks(self._first_disconnected or ranks.gone)} vanished"
-        return ranks.failure
 
 
 def _late_pipelines(jobs: Sequence[JobEntry]) -> dict[int, int]:

@@ -3,6 +3,7 @@
 from collections.abc import Mapping
 from dataclasses import dataclass, field
 
+from tailrace.protocol.control import endings
 from tailrace.protocol.control.jobs import FOREVER
 from tailrace.protocol.control.progress_report import (
     NO_REVISION,
@@ -108,12 +109,10 @@ def count_votes(
         released = session.releases(released)
         if status:
             reached, stall_s = max(reached, status.position), max(stall_s, status.stall_s)
-            failure, admitted = failure or status.failure, admitted | status.admitted
+            failure, admitted = endings.graver(failure, status.failure), admitted | status.admitted
         if session.end_marker:
-            reached, failure = (
-                max(reached, session.end_marker.key.step),
-                failure or session.end_marker.failure,
-            )
+            reached = max(reached, session.end_marker.key.step)
+            failure = endings.graver(failure, session.end_marker.failure)
         if session.has_left:
             yes, left = frozenset(), True
             continue
@@ -134,12 +133,13 @@ def count_votes(
     gone = some_ranks({rank for rank, session in missing.items() if session.gone})
     came = run_state.is_in_doubt and any(session.status for session in sessions.values())
     died = run_state.is_in_doubt and any(each.gone and not each.was_cut_off for each in missing.values())
+    crashed = any(session.disconnected and not session.was_cut_off for session in missing.values())
     return ProgressReport(
         reached=reached,
         low=low,
         votes=Votes(yes, no & offers, admitted & offers, released, withdrawal),
         contracts=ContractSummary(answered, adopted, since),
-        ranks=RankSummary(putting, active, left, disconnected, gone, failure, came, died),
+        ranks=RankSummary(putting, active, left, disconnected, gone, failure, came, died, crashed),
         stall_s=stall_s,
         in_slots=in_slots,
     )

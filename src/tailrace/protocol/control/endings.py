@@ -1,0 +1,45 @@
+"""How a run has ended, judged only by what its ranks said and what their machines showed.
+
+A run is `closed` if every rank said so. It is `aborted` if a rank reported a failure, or died while its
+machine was in reach. Anything else is `unconfirmed`: a rank exited with its bridge open, or went away where
+its last words could not be heard. The cluster treats that like an abort, so both travel as one text, the
+reason. That of an unconfirmed end begins with `MAY_BE_COMPLETE`, and a closed run has none.
+"""
+
+from typing import Literal, TypeAlias
+
+RunEnding: TypeAlias = Literal["closed", "aborted", "unconfirmed"]
+
+MAY_BE_COMPLETE = "the run may be complete, but "
+
+
+def ending_of(reason: str) -> RunEnding:
+    if not reason:
+        return "closed"
+    return "unconfirmed" if reason.startswith(MAY_BE_COMPLETE) else "aborted"
+
+
+def last_words(rank: int, failure: str | None) -> str:
+    """The reason that a rank gives as it leaves. `failure` is None if it cannot tell whether it failed."""
+    if failure is None:
+        return f"{MAY_BE_COMPLETE}rank {rank} exited without closing its bridge"
+    return failure and f"rank {rank} failed: {failure}"
+
+
+def graver(first: str, second: str) -> str:
+    """The first of two reasons counts, unless only the second shows that the run was cut short."""
+    if ending_of(second) == "aborted" and ending_of(first) != "aborted":
+        return second
+    return first or second
+
+
+def describe(reason: str) -> str:
+    """Completes a sentence whose subject is a run that was not closed."""
+    verb = "was aborted" if ending_of(reason) == "aborted" else "has no confirmed end"
+    return f"{verb}: {reason}"
+
+
+def warn_of_results(job_name: str, reason: str) -> str:
+    """The error of a command that has followed a job to the end of such a run."""
+    verb = "stop" if ending_of(reason) == "aborted" else "may stop"
+    return f"the results of job {job_name!r} {verb} short, because its run {describe(reason)}"
