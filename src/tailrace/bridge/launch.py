@@ -4,9 +4,11 @@ The bridge sends no MPI message, so it goes by what the launcher has given to al
 """
 
 import os
+import socket
 import sys
 from contextlib import suppress
 from itertools import pairwise
+from typing import NamedTuple
 
 import psutil
 
@@ -14,23 +16,76 @@ from tailrace.protocol.wire.messages import SIMULATION_VARIABLE
 from tailrace.protocol.wire.places import Place
 
 
+class Launcher(NamedTuple):
+    """The environment variables that a launcher gives to its processes."""
+
+    name: str
+    signs: tuple[str, ...]
+    """These are all set if it has started the process."""
+    ids: tuple[str, ...]
+    """Together they are the same throughout a launch, and different in another."""
+    size: str = ""
+    """The number of processes, if the launcher tells it."""
+    process: str = ""
+    """The number of this one, as MPI counts."""
+
+
+MPICH = "MPICH"
+LAUNCHERS = (
+    Launcher(
+        "jsrun",
+        ("JSM_NAMESPACE_SIZE",),
+        ("LSB_JOBID", "PMIX_NAMESPACE"),
+        "JSM_NAMESPACE_SIZE",
+        "JSM_NAMESPACE_RANK",
+    ),
+    Launcher(
+        "Open MPI",
+        ("OMPI_COMM_WORLD_SIZE",),
+        ("PMIX_NAMESPACE",),
+        "OMPI_COMM_WORLD_SIZE",
+        "OMPI_COMM_WORLD_RANK",
+    ),
+    Launcher("PMIx", ("PRTE_LAUNCHED",), ("PMIX_NAMESPACE",), process="PMIX_RANK"),
+    Launcher("Intel MPI", ("PMI_SIZE", "I_MPI_HYDRA_UUID"), ("I_MPI_HYDRA_UUID",), "PMI_SIZE", "PMI_RANK"),
+    Launcher(MPICH, ("MPI_LOCALNRANKS", "PMI_FD"), (), "PMI_SIZE", "PMI_RANK"),
+    Launcher(MPICH, ("MPI_LOCALNRANKS", "PMI_PORT"), (), process="PMI_ID"),
+    Launcher(
+        "Flux", ("FLUX_JOB_ID",), ("FLUX_JOB_ID_PATH", "FLUX_JOB_ID"), "FLUX_JOB_SIZE", "FLUX_TASK_RANK"
+    ),
+    Launcher(
+        "Slurm",
+        ("SLURM_STEP_NUM_TASKS",),
+        ("SLURM_JOB_ID", "SLURM_STEP_ID"),
+        "SLURM_STEP_NUM_TASKS",
+        "SLURM_PROCID",
+    ),
+    Launcher("PALS", ("PALS_APID",), ("PALS_APID",), "PMI_SIZE", "PALS_RANKID"),
+    # The launchers of these two, `blaunch` and `pbsdsh`, name only the batch job.
+    Launcher("LSF", ("LSB_JOBID",), ("LSB_JOBID", "LSB_JOBINDEX"), "LSB_DJOB_NUMPROC"),
+    Launcher("PBS", ("PBS_JOBID",), ("PBS_JOBID",)),
+)
+"""The first that fits counts. Each comes before those whose variables it may inherit."""
+
+
 def simulation_name(size: int) -> str:
     """Returns a name that the simulation's `size` ranks share. It is empty if nothing tells."""
     if (name := os.environ.get(SIMULATION_VARIABLE)) is not None:
         return name
-    name, processes, _ = _launch(size)
-    # A launch of fewer processes is only part of the simulation, or its processes have several ranks each.
-    return name if processes.isdecimal() and int(processes) >= size else ""
+    if (launcher := _launcher(size)) is None:
+        return ""
+    if launcher.name == MPICH:
+        return f"{MPICH} {_address_given_to_proxy() or _port_of_inherited_socket()}"
+    return f"{launcher.name} {'.'.join(os.environ.get(variable, '') for variable in launcher.ids)}"
 
 
 def place_in_launch(size: int, comm: object) -> Place:
     """Tells apart the simulations of one launch, unless the user has named them."""
-    if SIMULATION_VARIABLE in os.environ or not simulation_name(size):
+    if SIMULATION_VARIABLE in os.environ or (launcher := _launcher(size)) is None:
         return Place()
     if processes := _processes_of(comm):
         return Place.of_communicator(processes)
-    process = os.environ.get(_launch(size)[2], "")
-    return Place(process=int(process) if process.isdecimal() else None)
+    return Place(process=_number_in(launcher.process))
 
 
 def _processes_of(comm: object) -> list[int]:
@@ -49,30 +104,45 @@ def _processes_of(comm: object) -> list[int]:
     return processes
 
 
-def _launch(size: int) -> tuple[str, str, str]:
-    """The launch's name, its number of processes, and the variable that numbers them.
-
-    Slurm comes last, since the others may run under it.
-    """
-    variables = os.environ
-    if "OMPI_COMM_WORLD_SIZE" in variables:
-        name = f"Open MPI {variables.get('PMIX_NAMESPACE')}"
-        return name, variables["OMPI_COMM_WORLD_SIZE"], "OMPI_COMM_WORLD_RANK"
-    if "PRTE_LAUNCHED" in variables:  # PMIx's own launcher does not say how many processes it has started.
-        return f"PMIx {variables.get('PMIX_NAMESPACE')}", str(size), "PMIX_RANK"
-    if "PMI_SIZE" in variables and "I_MPI_HYDRA_UUID" in variables:
-        return f"Intel MPI {variables['I_MPI_HYDRA_UUID']}", variables["PMI_SIZE"], "PMI_RANK"
-    if "PMI_SIZE" in variables and (address := _hydra_address()):
-        return f"MPICH {address}", variables["PMI_SIZE"], "PMI_RANK"
-    step = f"Slurm {variables.get('SLURM_JOB_ID')}.{variables.get('SLURM_STEP_ID')}"
-    return step, variables.get("SLURM_STEP_NUM_TASKS", ""), "SLURM_PROCID"
+def _launcher(size: int) -> Launcher | None:
+    """The launcher that has started all ranks of the simulation."""
+    for launcher in LAUNCHERS:
+        if all(variable in os.environ for variable in launcher.signs):
+            # A launch of fewer processes is only part of the simulation, or each process has several ranks.
+            processes = _number_in(launcher.size)
+            return launcher if processes is None or processes >= size else None
+    return None
 
 
-def _hydra_address() -> str:
+def _number_in(variable: str) -> int | None:
+    text = os.environ.get(variable, "")
+    return int(text) if text.isdecimal() else None
+
+
+def _address_given_to_proxy() -> str:
     """Where MPICH's `mpiexec` listens. Only the proxy that starts a node's ranks is told of that."""
     with suppress(psutil.Error):
         process: psutil.Process | None = psutil.Process()
         while process and (process := process.parent()):
             if address := dict(pairwise(process.cmdline())).get("--control-port"):
                 return address
+    return ""
+
+
+def _port_of_inherited_socket() -> str:
+    """The port of that address, for a rank whose container hides the proxy from it.
+
+    On the node of `mpiexec`, the first TCP socket that a rank inherits is the one that listens there.
+    On other nodes it is the proxy's connection to it. Nothing is read from either, or written to it.
+    """
+    for descriptor in sorted(map(int, os.listdir("/proc/self/fd"))):
+        with suppress(OSError):
+            # Closing this object, or giving it a default timeout, would change the launcher's own socket.
+            inherited = socket.socket(type=socket.SOCK_STREAM | socket.SOCK_NONBLOCK, fileno=descriptor)
+            try:
+                if inherited.family in (socket.AF_INET, socket.AF_INET6) and inherited.get_inheritable():
+                    listens = inherited.getsockopt(socket.SOL_SOCKET, socket.SO_ACCEPTCONN)
+                    return str((inherited.getsockname() if listens else inherited.getpeername())[1])
+            finally:
+                inherited.detach()
     return ""
