@@ -1,6 +1,6 @@
 # 326: Results of accepted steps never reach the recording
 
-State: partly fixed. Harm: lost. Found by the operator tester.
+State: fixed. Harm: lost. Found by the operator tester.
 
 ## How it showed
 
@@ -27,15 +27,20 @@ Recording now counts as the last stage of an analysis:
 The room is 90% of a worker's share for results, divided among the coordinators that send it any. An analysis waits when less is left than an eighth of what it holds itself, so large results wait first and an alert goes on for long.
 One that has nothing unrecorded may always add a result, which rules out a deadlock between jobs and covers results larger than the room.
 
-**What remains.** The cluster still forgets a job 32 runs later, and a finished job's captures still give way to a job that needs their room. So a recorder that stays away into later runs can lose those. Keeping them would have the next run refused.
-A capture that is displaced while it still lacks later steps cannot be waited for, since those steps come after the one that displaces it. Results are in memory, so they go with a cluster that is killed before the recorder returns.
+Version 0.6.0 left three holes, which are now closed:
+
+- The scheduler forgot a job 32 runs later, and gave its captures' room to new jobs. The recorder now tells it of each job that is wholly on disk (`JobEntry.is_recorded`), and nothing of any other is dropped.
+- Each new run could add one result beyond the room, which only that forgetting had bounded. An analysis now also waits if stopped jobs' results fill the room.
+- A capture that was displaced while it still lacked later steps could not be waited for. It now stays until it is whole. That takes no memory beyond the quota, since all growing captures lie within the last steps of one.
+
+Results are in memory, so they still go with a cluster that is killed before the recorder returns.
 
 ## Test
 
 `tests/cluster/campaign/test_absent_recorder.py` kills the recorder, with and without the coordinator. `tests/simulated/jobs/test_recorders.py` has the skips and the suspension, and `test_results_stay_until_they_are_recorded_and_the_largest_wait_first` in `tests/unit/worker/test_results.py` the room.
 In `tests/cluster/campaign/test_batch_jobs.py` are `test_no_capture_is_dropped_while_the_recorder_is_away` and, for the message, `test_a_backup_leaves_out_a_lost_folder_and_does_not_take_the_directorys_place`.
 `test_a_value_that_changes_its_shape_type_or_coordinates_gets_another_variable` in `tests/unit/campaign/test_recording.py` has the shapes.
-Of what remains, `test_a_job_whose_results_are_not_recorded_outlasts_any_number_of_runs` in `test_recorders.py` is expected to fail.
+`test_a_job_whose_results_are_not_recorded_outlasts_any_number_of_runs` in `test_recorders.py` has the later runs, and `test_only_whole_captures_are_dropped_and_the_quota_holds` in `tests/unit/client/test_captures.py` the growing captures.
 
 The tester's case `b` demands that all 60 steps be accepted as well as recorded. That is 240 MB of results with nobody to write them, so it now stops at its check of the receipts.
 

@@ -38,11 +38,11 @@ class Confirmer:
         loops.call(self._tell(SCHEDULER, Follow(campaign, recipes, self._name)))
         self._thread.start()
 
-    def follow(self, campaign: Campaign, recipes: list[int]) -> None:
+    def follow(self, campaign: Campaign, recipes: list[int], written: list[int]) -> None:
+        """`written` has the jobs that are wholly on disk, unless the placement says so already."""
         is_known = campaign.recorder == self._name and set(campaign.recorded) >= set(recipes)
-        self._unknown = (
-            None if is_known or not campaign.is_active else Follow(campaign.id, recipes, self._name)
-        )
+        has_news = campaign.is_active and (written or not is_known)
+        self._unknown = Follow(campaign.id, recipes, self._name, written) if has_news else None
 
     def wake(self) -> None:
         self._has_news.set()

@@ -152,7 +152,8 @@ class Keeper:
         while True:
             self._look()
             self._follow()
-            self._confirmer.follow(self._campaign, [each.id for each in self._campaigns()])
+            recipes = [campaign.id for campaign in self._campaigns()]
+            self._confirmer.follow(self._campaign, recipes, self._newly_written())
             occasion = self._occasion()
             self._saver.advance(occasion, partial(self._save, occasion) if self._campaign.is_active else None)
             self._announce()
@@ -169,6 +170,21 @@ class Keeper:
             captures = self._captures.next_steps.get((each.job.id, each.pipeline.name), 0)
             positions[each.pipeline.id] = (min(rows, each.reading.next_step), captures)
         return positions
+
+    def _newly_written(self) -> list[int]:
+        """The jobs that are wholly on disk, and that the cluster still keeps for this recorder."""
+        unwritten = {follower.job.id for follower in self._followers if not self._is_written(follower)}
+        written = self._capturing.keys() - unwritten
+        return [
+            job.id
+            for job in self._placement.jobs
+            if job.id in written and job.has_served and not job.is_recorded
+        ]
+
+    def _is_written(self, follower: _Follower) -> bool:
+        """Whether the analysis' results, and its job's captures, are on disk to their end."""
+        captures = self._capturing[follower.job.id]
+        return follower.is_done and not (captures.is_alive() or captures.error)
 
     def _look(self) -> None:
         """Asks the root worker, and the scheduler only if the root has news of the jobs or cannot tell."""
@@ -417,10 +433,7 @@ class Keeper:
         own = [each for each in self._followers if each.job.run not in later]
         for run in {each.job.run for each in own}:
             self._name_stalled(run)
-        captures = [self._capturing[each.job.id] for each in own]
-        return all(each.is_done for each in own) and not any(
-            each.is_alive() or each.error for each in captures
-        )
+        return all(map(self._is_written, own))
 
     def _name_stalled(self, run: str) -> None:
         if self._has_ended(run):

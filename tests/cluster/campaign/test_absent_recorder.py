@@ -23,8 +23,8 @@ def cluster():
 
 
 @contextmanager
-def recorder(cluster, folder):
-    (path := folder / "edge.py").write_text(LARGE)
+def recorder(cluster, folder, recipe=LARGE):
+    (path := folder / "edge.py").write_text(recipe)
     with Command("submit", cluster.address, path, "--keep", folder / "kept") as command:
         command.line("Recording job")
         yield command
@@ -47,6 +47,15 @@ def test_every_accepted_step_is_recorded_although_the_recorder_was_killed(
             assert second.wait() == 0
     for rows in tailrace.open_results(tmp_path / "kept").values():
         assert list(rows.status.values) == ["ok"] * OVERFLOW
+
+
+def test_captures_that_displace_each_other_before_they_are_whole_are_all_saved(cluster, tmp_path):
+    """Each takes 5 MB, so that an analysis holds at most 16. Here 18 are growing at once."""
+    capture = "tailrace.capture(u[:, :1] * np.ones(16_000), when=u[:, 0] % 2 == 1, after=36)"
+    with recorder(cluster, tmp_path, LARGE.replace("u[:, :1] * np.ones(250_000)", capture)) as command:
+        simulate(cluster.address, range(40))
+        assert command.wait() == 0
+    assert len(list((tmp_path / "kept/captures/high").glob("*.zarr"))) == 20
 
 
 @pytest.mark.parametrize("lacks_scheduler", [False, True])

@@ -5,7 +5,7 @@ import pytest
 from tailrace.protocol.control import memory
 from tailrace.protocol.control.jobs import FOREVER
 from tailrace.protocol.wire.campaign_messages import Follow, Recorded
-from tailrace.scheduler.jobs import registry
+from tailrace.scheduler.jobs import recipes, registry
 from tests.simulated.campaign import Campaign, Edition, HeadReader, Run, expected
 from tests.simulated.users import Operator
 
@@ -116,9 +116,9 @@ def test_a_replacement_that_waits_for_the_recorder_does_not_hold_up_the_next_run
     assert world.run(20, Run(world, "second", run.position, 0.2).is_admitted)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 326")
 def test_a_job_whose_results_are_not_recorded_outlasts_any_number_of_runs(monkeypatch):
     monkeypatch.setattr(registry, "RETAINED_JOBS", 2)
+    monkeypatch.setattr(recipes, "RETAINED_ATTEMPTS", 2)
     campaign = Campaign(0)
     world, campaign.world.task_s, jobs = campaign.world, 0.001, set()
     campaign.propose(Edition())
@@ -133,3 +133,6 @@ def test_a_job_whose_results_are_not_recorded_outlasts_any_number_of_runs(monkey
         world.run(2)
         run.end(killed=False)
     assert {job.id for job in campaign.placement.jobs} == jobs
+    assert {attempt.job for attempt in campaign.placement.campaigns[0].attempts} == jobs
+    tell(campaign, Operator(world, Follow(recipe, [recipe], written=sorted(jobs))))
+    assert world.run(10, lambda: len(campaign.placement.jobs) < len(jobs))

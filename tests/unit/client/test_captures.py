@@ -6,12 +6,14 @@ from pathlib import Path
 import numpy as np
 import pytest
 import xarray as xr
+from hypothesis import given
+from hypothesis import strategies as st
 
 import tailrace
 from tailrace.client.captures import files
 from tailrace.client.captures.files import FORMAT
 from tailrace.protocol.arrays.labels import Labels
-from tailrace.protocol.state.captures import CaptureIndex, ShardPlan
+from tailrace.protocol.state.captures import CaptureIndex, ShardPlan, count_steps
 
 SAMPLE = Path(__file__).parents[1] / "samples" / f"capture-{FORMAT}"
 PHI = xr.DataArray(
@@ -86,6 +88,16 @@ def test_evaluate_keeps_every_capture():
     phi = np.arange(100.0)
     found = captures(lambda phi: tailrace.capture(phi, when=phi % 2 == 1, before=1, after=2), phi)
     assert [each.read().tolist() for each in found] == [phi[n - 1 : n + 3].tolist() for n in range(1, 100, 2)]
+
+
+@given(st.lists(st.booleans(), max_size=40), st.integers(0, 3), st.integers(0, 6), st.integers(1, 3))
+def test_only_whole_captures_are_dropped_and_the_quota_holds(conditions, before, after, room):
+    shards, index = ShardPlan(before, after, (), "int8", Labels(()), (), {0: 1}), CaptureIndex()
+    for step, is_true in enumerate(conditions):
+        earlier, index = index, index.advanced(step, is_true, shards).within(room * shards.length, 2)
+        assert count_steps(index.events) <= room * shards.length
+        assert all(index.event_at(event.step) for event in earlier.events if event.owed)
+        assert sum(event.steps[-1] < step for event in index.events) <= 2
 
 
 def test_captures_that_overlap_share_their_part_of_the_quota():

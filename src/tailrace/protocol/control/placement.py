@@ -225,6 +225,8 @@ class JobEntry(Struct, frozen=True):
     """The recipe that it was compiled from, if any."""
     holds_states: bool = False
     """Its pipelines' states outlive it, and have yet to pass into the campaign's history."""
+    is_recorded: bool = False
+    """Whether it is over, and a recorder has written all of its results and captures."""
     due_from: int | None = None
     """For a recipe that came before its run's first put: that step. Those that it misses are `skipped`."""
 

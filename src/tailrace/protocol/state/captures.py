@@ -94,13 +94,24 @@ class CaptureIndex(Struct, frozen=True, array_like=True):
         return CaptureIndex(recent[max(0, len(recent) - shards.before) :], is_true, tuple(events))
 
     def within(self, quota: int, most: int = MAX_EVENTS) -> "CaptureIndex":
-        """Drops the oldest events until the newest has room for all of its steps, and notes that in it."""
-        events, dropped = list(self.events), []
-        while len(events) > most or (len(events) > 1 and count_steps(events) + events[-1].owed > quota):
-            dropped.append(events.pop(0).step)
-        if not dropped:
+        """Drops the oldest events until the newest has room for all of its steps, and notes that in it.
+
+        A dropped event stays until the step after its last, so that a recorder can be waited for once it is
+        whole. That fits any quota, since the events that are growing all lie within one capture's length.
+        """
+        if not self.events:
             return self
-        return replace(self, events=(*events[:-1], replace(events[-1], dropped=tuple(dropped))))
+        newest = self.events[-1]
+        dropped = {step for event in self.events for step in event.dropped}
+        kept = [event for event in self.events if event.step not in dropped]
+        while len(kept) > most or (len(kept) > 1 and count_steps(kept) + newest.owed > quota):
+            newest = replace(newest, dropped=(*newest.dropped, kept.pop(0).step))
+        earlier = (
+            event
+            for event in self.events[:-1]
+            if event.step >= kept[0].step or event.steps[-1] == newest.steps[-1]
+        )
+        return replace(self, events=(*earlier, newest))
 
 
 def count_steps(events: Iterable[Event]) -> int:

@@ -54,6 +54,8 @@ class Follow(Message):
     recipes: list[int]
     """The recipes whose results it records. There are none once it ends on purpose."""
     recorder: str = ""
+    written: list[int] = []
+    """The jobs that are over, and whose results and captures it has all written."""
 
 
 # A recorder and a coordinator.

@@ -120,7 +120,8 @@ class Campaigns:
             is_kept = old.is_kept and saved == old.saved
             new = replace(new, history=old.history, saved=saved, cluster=old.cluster, is_kept=is_kept)
             if saved == old.saved:
-                recorded = [*old.recorded, new.id][-RETAINED_CAMPAIGNS:] if old.recorded else []
+                listed = [recipe for recipe in old.recorded if recipe in self._table.campaigns]
+                recorded = [*listed, new.id] if old.recorded else []
                 new = replace(new, recorded=recorded, recorder=old.recorder, saved_run=old.saved_run)
         if old:
             self._table.retire_campaign(old.name, "replaced")
@@ -224,6 +225,8 @@ class Campaigns:
         if named is None or active is None or active.cluster != named.cluster:
             return 0
         self._table.put_campaign(replace(active, recorded=request.recipes, recorder=request.recorder))
+        for job_id in self._table.unrecorded_jobs().intersection(request.written):
+            self._table.put(replace(self._table.jobs[job_id], is_recorded=True))
         return self._table.campaigns[active.id].revision
 
     def _pin_states(self, campaign: Campaign, ticks: int) -> None:
@@ -307,6 +310,7 @@ class Campaigns:
         for campaign in [each for each in self._table.campaigns.values() if each.is_active]:
             self._table.put_campaign(replace(campaign, history=self._pruned(campaign)))
         in_use = {job.campaign for job in registry.unfinished()}
+        in_use |= {self._table.jobs[job_id].campaign for job_id in self._table.unrecorded_jobs()}
         retired = [c.id for c in self._table.campaigns.values() if not c.is_active and c.id not in in_use]
         for campaign_id in retired[:-RETAINED_CAMPAIGNS]:
             self._table.remove_campaign(campaign_id)
@@ -579,7 +583,8 @@ class Campaigns:
             kept = kept + _restart_points(pasts, run.id, first_step)
         refused_at_bytes = _memory_bytes(placement) if error and not isinstance(spec, str) else 0
         attempt = Attempt(run.id, job_id, error, offer.worker, refused_at_bytes)
-        attempts = [*(each for each in campaign.attempts if each.run != run.id), attempt][-RETAINED_ATTEMPTS:]
+        attempts = [*(earlier for earlier in campaign.attempts if earlier.run != run.id), attempt]
+        attempts = self._table.retained_attempts(attempts, RETAINED_ATTEMPTS)
         first_run = campaign.first_run or run.id
         self._table.put_campaign(
             replace(campaign, attempts=attempts, history=History(segments, kept), first_run=first_run)

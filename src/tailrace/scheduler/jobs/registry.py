@@ -532,7 +532,9 @@ class JobRegistry:
             return quotas.grant(claims, run, plan_with)
 
         granted, emptied = grant(self.jobs.values()), {}
-        for job in [] if is_peek else quotas.emptied(self.jobs.values()):
+        unrecorded = self.table.unrecorded_jobs()
+        dispensable = [job for job in self.jobs.values() if job.id not in unrecorded]
+        for job in [] if is_peek else quotas.emptied(dispensable):
             if quotas.is_cramped(granted[1], ideal=grant(self.unfinished())[1]):
                 emptied[job.id] = job
                 granted = grant({**self.jobs, **emptied}.values())

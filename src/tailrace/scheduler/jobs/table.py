@@ -6,7 +6,7 @@ from typing import Literal
 
 from msgspec.structs import replace
 
-from tailrace.protocol.control.placement import Campaign, JobEntry, Pipeline, Placement
+from tailrace.protocol.control.placement import Attempt, Campaign, JobEntry, Pipeline, Placement
 from tailrace.protocol.state.snapshots import History
 
 NUMBER_TAKEN = "its number is taken. Submit it again."
@@ -38,6 +38,16 @@ class JobTable:
     def active_campaign(self, name: str) -> Campaign | None:
         return next((c for c in self._campaigns.values() if c.name == name and c.is_active), None)
 
+    def unrecorded_jobs(self) -> set[int]:
+        """The jobs that are over, and that a recorder has yet to write. Nothing of theirs may be dropped."""
+        active = (campaign for campaign in self._campaigns.values() if campaign.is_active)
+        followed = {recipe for campaign in active for recipe in campaign.recorded}
+        return {
+            job.id
+            for job in self._jobs.values()
+            if job.campaign in followed and job.has_served and not job.is_recorded
+        }
+
     def surplus_jobs(self, most: int) -> set[int]:
         """The stopped jobs before the last few. Each line of recipes that is active has its own few."""
         living = {each.cluster for each in self._campaigns.values() if each.is_active or each.may_return}
@@ -45,7 +55,12 @@ class JobTable:
         for job in (each for each in self._jobs.values() if each.is_over and not each.is_peek):
             campaign = self._campaigns.get(job.campaign)
             by_owner[campaign.cluster if campaign and campaign.cluster in living else 0].append(job.id)
-        return {job_id for own in by_owner.values() for job_id in own[:-most]}
+        return {job_id for own in by_owner.values() for job_id in own[:-most]} - self.unrecorded_jobs()
+
+    def retained_attempts(self, attempts: list[Attempt], most: int) -> list[Attempt]:
+        """The last few of a recipe's attempts, and those by which a recorder has yet to find their jobs."""
+        unrecorded = self.unrecorded_jobs()
+        return [attempt for attempt in attempts[:-most] if attempt.job in unrecorded] + attempts[-most:]
 
     def put(self, job: JobEntry, is_new: bool = False) -> None:
         """Adds or changes a job. One that is new, or has another state, is marked with the new revision.

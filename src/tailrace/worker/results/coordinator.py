@@ -176,7 +176,7 @@ class Coordinator:
         else:
             return False
         capture_index, reason = self._index_capture(ended)
-        if self._awaits_recorder(capture_index, step):
+        if self._awaits_recorder(capture_index):
             return False
         for waiting in (self._outcomes, self._losses, self._saved, self._sharded):
             waiting.pop(step, None)
@@ -221,10 +221,11 @@ class Coordinator:
         times = {timestamps[each].time for each in lagged if each in timestamps}
         return tuple(each for each in turns if each.next_time in times)
 
-    def _awaits_recorder(self, capture_index: CaptureIndex | None, step: int) -> bool:
+    def _awaits_recorder(self, capture_index: CaptureIndex | None) -> bool:
         """Whether the step's result has to wait, given the capture index after it. Notes since when."""
-        event, before = capture_index.event_at(step) if capture_index else None, self._written.capture_index
-        displaced = [each for each in before.events if each.step in event.dropped] if before and event else []
+        before = (self._written.capture_index or CaptureIndex()).events
+        kept = {event.step for event in (capture_index or CaptureIndex()).events}
+        displaced = [event for event in before if event.step not in kept]
         unsent_bytes = sum(ITEM_BYTES + len(value) for _, value in self._unsent)
         if not self._results.awaits_recorder(self._pipeline, unsent_bytes, displaced):
             self._held_up_at = None
@@ -275,10 +276,9 @@ class Coordinator:
             return capture_index, ended.reason
         is_true = any(ended.numbers.data) if ended.status == "ok" else None
         capture_index = (capture_index or CaptureIndex()).advanced(ended.step, is_true, self._shards)
-        if not capture_index.event_at(ended.step):
-            return capture_index, ended.reason
         capture_index = capture_index.within(room.quota, room.events)
-        return capture_index, explain_drops(capture_index.events[-1], room)
+        event = capture_index.event_at(ended.step)
+        return capture_index, explain_drops(event, room) if event else ended.reason
 
     def _noting_checkpoints(self, watermark: Watermark, step: int) -> Watermark:
         """Records the watermark's state for each checkpoint at which it is current.

@@ -93,17 +93,18 @@ class ResultStore:
     def awaits_recorder(self, pipeline: Pipeline, unsent_bytes: int, displaced: Iterable[Event]) -> bool:
         """Whether the pipeline's next result would cost a result or a capture that is not yet on disk.
 
-        `displaced` has the captures that it would drop. One that lacks later steps cannot be waited for.
-        A pipeline whose results are all on disk may always add one, so a recorder that works holds up none.
+        `displaced` has the captures that it would drop. A pipeline whose results are all on disk may add one,
+        so that running jobs never wait for each other, unless what stopped jobs have left fills the room.
         """
         if pipeline.id not in self._followed:
             return False
         log = self._logs[pipeline.id]
-        if any(event.step >= log.captured and not event.owed for event in displaced):
+        if any(event.step >= log.captured for event in displaced):
             return True
-        if not (own_bytes := log.unrecorded_bytes + unsent_bytes):
-            return False
         view, priority = self._view, self._followed[pipeline.id]
+        if not (own_bytes := log.unrecorded_bytes + unsent_bytes):
+            stopped = (other for other in self._logs if other not in view.analyses)
+            return sum(map(self._pinned_bytes, stopped)) > UNRECORDED_SHARE * self._room_bytes(view.me)
         others = (n for n in self._logs if n != pipeline.id and self._followed.get(n) == priority)
         taken_bytes = own_bytes + sum(
             self._pinned_bytes(other)
