@@ -1,6 +1,6 @@
 # 1223: A profile of the coordinates lands on the last axis
 
-State: no fix possible for what remains. Harm: wrong. Found by the interfaces tester.
+State: fixed. Harm: wrong. Found by the interfaces tester.
 
 ## How it showed
 
@@ -16,20 +16,16 @@ Keywords count, and so do `np.emath` and the coordinates given to `np.gradient`.
 
 A function that begins with `np.asarray`, as SciPy's do, or that gets the coordinates inside a list, never calls Tailrace. What it returns is a
 plain array, equal in every respect to one that the analyst means for the last axis. NumPy's rule, which the manual promises, puts that on the last axis.
-So no program can tell the two apart. The manual says how to name the axis again.
-
-## Second opinion
-
-The work on campaigns checked the argument, on paper, and it holds. Tailrace could see the call if the coordinates were no `ndarray`, since `np.asarray` would then ask for them. But a program that passes `r` to SciPy for one purpose,
-and multiplies by `np.hanning(n)` along the last axis for another, makes the same calls as the mistaken one. A refusal would break it.
+So no program can tell the two apart, and Tailrace refuses exactly that case: a plain array of one axis meets a virtual array, another axis than the last has its length,
+and the analyst has asked for that axis' coordinates. The error gives a spelling for each meaning. A program that never asks for them keeps NumPy's rule.
 
 ## Test
 
-`test_a_profile_of_the_coordinates_lies_along_their_axis` in `tests/unit/graph/test_mistakes.py`. Its spline is expected to fail.
+`test_a_profile_of_the_coordinates_lies_along_their_axis` in `tests/unit/graph/test_mistakes.py`. The two tests after it have the refusal, and the built-in maths that must not meet it.
 
 ## Cost
 
-None.
+A right program is refused if it uses `r` for one purpose, and a plain profile along a last axis of the same length for another. It must write `profile[None]`.
 
 ## What did not work
 

@@ -1,6 +1,6 @@
 # 1636: A scan of uint64 from a plain 0 is rounded
 
-State: partly fixed. Harm: wrong. Found by the third tester of the clients. 0.5.0 has it too.
+State: fixed. Harm: wrong. Found by the third tester of the clients. 0.5.0 has it too.
 
 ## How it showed
 
@@ -15,11 +15,11 @@ A running maximum of the uint64 values `2**60 + 1` and `2**60 + 2`, with `initia
 A plain `0` is ambiguous here, so the step fails once the choice matters. If a scan has uint64 input and starts from a plain int, it is traced once more from `np.uint64`.
 A part of the state that would then stay uint64, but is float64, fails its step from `2**53` on. The reason names both ways out.
 
-**What remains** is an output that is rounded while the state stays small, as in `count + now`. That is also NumPy's answer for an int64 `count`.
+The same rule covers the scan's outputs, as in `count + now`.
 
 ## Test
 
-`test_a_scan_from_a_plain_zero_never_rounds_its_uint64_state` in `tests/unit/graph/test_writes_and_initials.py` fails without the fix. The two tests after it guard against the attempts below. That of a rounded output is expected to fail.
+`test_a_scan_from_a_plain_zero_never_rounds_its_uint64_state` in `tests/unit/graph/test_writes_and_initials.py` fails without the fix. The two tests after it guard against the attempts below. The third has a rounded output.
 
 ## Cost
 

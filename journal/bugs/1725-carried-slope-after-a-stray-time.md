@@ -1,6 +1,6 @@
 # 1725: A carried derivative takes its slope against a stray time
 
-State: partly fixed. Harm: wrong. Found by a tester of the campaigns' fixes.
+State: fixed. Harm: wrong. Found by a tester of the campaigns' fixes.
 
 ## How it showed
 
@@ -12,13 +12,12 @@ The fix of [874](874-derivative-after-a-stray-time.md) assumed that a step whose
 
 ## Fix
 
-A carried lag gets the time before its interval from the executor's own list of times, if the time went back there.
-
-**What remains:** a new executor lacks that list. So the slope is still taken if the analysis crashes, moves or restarts between such a stray step and the next.
+The history of a carried time keeps one time more than its lag needs (`LagState.time_before`), and the derivative looks there. So it moves, and is saved, with the state.
+A saved state that lacks the field is read as having none. The executor's own list of times served for this before, and a new executor lacked it.
 
 ## Test
 
-`test_nor_is_a_carried_slope_taken_against_a_stray_time_that_fell_on_a_warmup` in `tests/unit/graph/test_rates.py`. What remains is an expected failure in `tests/simulated/jobs/test_stray_times.py`, for a restart.
+`test_nor_is_a_carried_slope_taken_against_a_stray_time_that_fell_on_a_warmup` in `tests/unit/graph/test_rates.py`, and with a restart in `tests/simulated/jobs/test_stray_times.py`.
 
 ## Cost
 
@@ -27,4 +26,4 @@ None that was measured.
 ## What did not work
 
 Failing every step whose time goes back, even on a warm-up, closed that gap. It was undone, since it cost an average a step at every new clock ([1977](1977-clock-reset-costs-an-average-two-steps.md)).
-Carrying that time too was rejected on paper, since it would change the states that 0.5.0 saved.
+Carrying that time too was first rejected on paper, for fear of changing older states. That was wrong: it needs no new slot, only a field.

@@ -1,6 +1,6 @@
 # 1923: Inside `map`, `np.apply_along_axis` truncates some ranks' values
 
-State: partly fixed. Harm: wrong. Found by the fourth tester of the clients. 0.5.0 has it too.
+State: fixed. Harm: wrong. Found by the fourth tester of the clients. 0.5.0 has it too.
 
 ## How it showed
 
@@ -12,17 +12,16 @@ Dask calls NumPy on each chunk, and NumPy takes the result's type from the first
 
 ## Fix
 
-If the declared type is a float, each line's result is widened to one.
-
-**What remains** is a function that also gives the int for the trial line of ones. Its floats are still truncated on a rank whose first line gives the int.
+The result has the type that holds all lines of all ranks (`executor/kernels/along_axis.py`). Each chunk joins its lines' types, and a reduction of one element joins the chunks'.
+The trial line only tells Dask what to expect. A later sum in too narrow an expected type fails its step, and asks for `dtype`.
 
 ## Test
 
-`test_a_ranks_lines_are_not_truncated_because_its_first_gives_an_int` in `tests/unit/graph/test_calls_inside_map.py` fails without the fix. Its second case is expected to fail. The tester's case passes.
+`test_a_ranks_lines_are_not_truncated_because_its_first_gives_an_int` in `tests/unit/graph/test_calls_inside_map.py`, and the last three tests there.
 
 ## Cost
 
-One more Python call for each line.
+A chunk's further maths waits for the other chunks' lines.
 
 ## What did not work
 

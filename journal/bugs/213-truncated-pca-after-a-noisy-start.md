@@ -1,6 +1,6 @@
 # 213: The truncated PCA is short after a noisy start
 
-State: no fix possible for what remains. Harm: wrong. Found by the work on the PCA, whose journal admitted it; the answers' tester wrote the case.
+State: a limit, which the manual states. Harm: wrong. Found by the work on the PCA, whose journal admitted it; the answers' tester wrote the case.
 
 ## How it showed
 
@@ -26,7 +26,7 @@ The work on campaigns checked the argument, on paper, and it holds. It needs onl
 
 ## Test
 
-`test_error_shows_what_a_noisy_start_has_cost` in `tests/unit/analyses/test_analyses_pca.py`. `test_weak_modes_have_their_variances_after_a_noisy_start` is expected to fail.
+`test_error_shows_what_a_noisy_start_has_cost` in `tests/unit/analyses/test_analyses_pca.py`.
 
 ## Cost
 

@@ -1,6 +1,6 @@
 # 2162: A real first line costs a rank its imaginary parts
 
-State: open. Harm: wrong. Found by the tester of the last fixes. It is a form of [1923](1923-apply-along-axis-truncates-a-rank.md), and 0.5.0 has it too.
+State: fixed. Harm: wrong. Found by the tester of the last fixes. It is a form of [1923](1923-apply-along-axis-truncates-a-rank.md), and 0.5.0 has it too.
 
 ## How it showed
 
@@ -12,11 +12,11 @@ NumPy takes each chunk's type from its first line.
 
 ## Fix
 
-None. The types of a chunk's lines would have to be joined, and then those of all chunks.
+As for [1923](1923-apply-along-axis-truncates-a-rank.md): the type is joined from the real lines alone.
 
 ## Test
 
-`test_a_rank_keeps_its_imaginary_parts_though_its_first_line_is_real` in `tests/unit/graph/test_calls_inside_map.py` is expected to fail.
+`test_a_rank_keeps_its_imaginary_parts_though_its_first_line_is_real` in `tests/unit/graph/test_calls_inside_map.py`.
 
 ## What did not work
 

@@ -1,6 +1,6 @@
 # 220: A clock that goes back disturbs other states
 
-State: no fix possible for what remains. Harm: wrong. Found by the operator tester.
+State: a limit, which the manual states. Harm: wrong. Found by the operator tester.
 
 ## How it showed
 
@@ -40,8 +40,7 @@ The work on campaigns checked the argument, and it holds. The two simulations ar
 
 `test_a_new_clock_leaves_the_other_scans_their_steps_and_gives_them_no_failed_one` in `tests/unit/graph/test_graph_history.py`.
 
-For what remains, `test_a_time_average_begins_afresh_on_a_new_clock_that_passes_the_old_one_at_once` in `tests/unit/graph/test_graph_history.py` is expected to fail.
-It has case (a).
+`test_a_single_stray_time_is_left_out_of_a_time_average`, after it, has the answer that case (a) gets.
 
 ## Cost
 

@@ -1,6 +1,6 @@
 # 320: Recordings change values
 
-State: partly fixed, and no fix is possible for the rest. Harm: wrong. Found by the operator tester.
+State: fixed. Harm: wrong. Found by the operator tester.
 
 ## How it showed
 
@@ -13,14 +13,19 @@ Values went through `np.asarray` and a cast to text. xarray reads an integer wit
 ## Fix
 
 A record is stored as the text of its numbers. A masked element is missing in recordings, and NaN in tables, summaries and metrics. A large integer never goes into a variable of floats, and `open_results` reads it exactly, as a Python object if the variable has gaps.
-A flag is still False at a step without a value, and `test_a_step_without_a_value_has_a_flag_that_is_neither_true_nor_false` is expected to fail.
+A flag is None at a step without a value, in `open_results` and `to_xarray`. The stores are unchanged, so older recordings gain too.
 
-**Why that stays.** Programs use a recorded flag as a NumPy mask, as in `step[fired]` and `~fired.values`, and those must keep working. Only NumPy's `bool` is a mask, and it has two values for three cases.
-Each type with a third value gives wrong answers, or raises, at steps that are `ok`. The row's `status` tells the cases apart, and `to_pandas` has a true missing flag.
+Only NumPy's `bool` is a mask, and it has two values for three cases. So the question was which type with a third value is never silently wrong. These were tried with xarray 2026.9, on the flags missing, False, True:
 
-## Second opinion
+| Type | Silently wrong | Raises |
+|---|---|---|
+| Floats with NaN | `any`, `flatnonzero` and `where(drop=True)` take the gap for a firing. | `~`, masks |
+| Pandas' nullable `boolean` | `~fired.values[1:]` is -1 and -2. | Masks, even `fired == True`; `where`, `to_zarr`, `to_netcdf`, `plot` |
+| Python's `bool` and None | `~` gives -1 and -2 ([bug 1031](1031-flags-negate-wrongly.md)). | Masks |
+| An `IntFlag` of one bit, and None (chosen) | Nothing that was tried. `if` takes None for false, as always in Python. | `~`, masks and `plot`, while a gap is in the selection |
 
-The work on campaigns checked the argument, and it holds. No `ok` row is wrong: each flag that stands for no value is in a row whose `status` says so. A masked flag in an `ok` row is stored as a float, with NaN.
+A selection without a gap becomes NumPy's `bool` again. So a program that first picks the `ok` rows, as the manual advised, works as before.
+We had argued that no fix was possible, because every mask had to keep working. An error with an easy way out is better than a gap that reads as quiet.
 
 ## Test
 
@@ -28,11 +33,8 @@ The work on campaigns checked the argument, and it holds. No `ok` row is wrong: 
 
 ## Cost
 
-`open_results` reads single integers at once.
+`open_results` reads single integers at once, and up to 16 million flags that have gaps. `step[fired]` raises if a step has no value.
 
 ## What did not work
 
-- NaN for a missing flag, as the manual had it, was rejected: NaN counts as true, so `fired.any()` would raise a false alarm for every warm-up step.
-- None for a missing flag was built, and undone for [bug 1031](1031-flags-negate-wrongly.md).
-- Pandas' nullable `boolean`, which xarray can now hold, was tried with xarray 2026.9. `~fired`, `any` and `notnull` are right. But `~fired.values` gives -1 and -2 again, and `step[fired]`, `x.where(fired)`, `np.flatnonzero(fired)` and `to_zarr` all raise.
 - A variable for each member of a record was written first. It took the field's own name away from programs that use it.

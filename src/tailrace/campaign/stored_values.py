@@ -9,7 +9,7 @@ import io
 import pickle
 from collections.abc import Mapping, Sequence
 from copy import copy
-from math import prod
+from math import isnan, nan, prod
 from typing import Any
 
 import numpy as np
@@ -104,9 +104,10 @@ def copy_elements(
     target[(..., *into)] = source[(..., *taken)]
 
 
-def _record(slot: StateSlot, dtype: Any, last: int, length: int, present: Any) -> Any:
+def _record(slot: StateSlot, dtype: Any, last: int, length: int, present: Any, is_timed: bool = False) -> Any:
     steps = slot.length
     arrays = [("present", "?", (steps,)), ("values", dtype, (steps, *slot.shape))]
+    arrays += [("time_before", "<f8", ())] * is_timed
     record: Any
     if steps * prod(slot.shape) * np.dtype(dtype).itemsize > LARGEST_RECORD_BYTES:
         record = {name: np.zeros(shape, kind) for name, kind, shape in arrays}
@@ -128,9 +129,12 @@ def to_record(state: LagState | WindowState, slot: StateSlot) -> Any:
     are_arrays = all(is_plain(each) and each.shape == slot.shape for each in found.values())
     is_object = not (are_arrays or slot.box)
     dtype = object if is_object else np.result_type(*{np.asarray(each).dtype for each in found.values()})
-    record = _record(slot, dtype, state.last, length, present)
+    timed = [state.time_before] if isinstance(state, LagState) and not isnan(state.time_before) else []
+    record = _record(slot, dtype, state.last, length, present, bool(timed))
     for age, value in found.items():
         record["values"][age] = value
+    if timed:
+        record["time_before"] = timed[0]
     return record
 
 
@@ -143,4 +147,6 @@ def _from_record(record: Any, slot: StateSlot) -> LagState | WindowState:
     if present.all() and values.ndim > 1:
         return LagState(last, (values,), is_resumed=True)
     segment = tuple(copy(value) if exists else ABSENT for value, exists in zip(values, present, strict=True))
-    return LagState(last, (segment,), is_resumed=True)
+    is_timed = "time_before" in (record if isinstance(record, dict) else record.dtype.names)
+    time_before = float(record["time_before"]) if is_timed else nan
+    return LagState(last, (segment,), is_resumed=True, time_before=time_before)

@@ -6,6 +6,7 @@ from typing import TYPE_CHECKING, Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from tailrace.client import flags
 from tailrace.client.columns import EXACT_IN_FLOATS, ROW_LABELS, Axes, fields_of, row_labels, unmasked
 from tailrace.protocol.arrays.labels import Labels
 
@@ -53,7 +54,7 @@ def to_xarray(
 ) -> "xr.Dataset":
     """A dataset along `step`, with a variable for each field of the value.
 
-    A missing number is NaN. A missing flag is False, since NaN would count as true. A field whose labels
+    A missing number is NaN. A missing flag is None, since NaN would count as true. A field whose labels
     differ from run to run goes on as `value#2`, as in a recording.
     """
     import xarray as xr
@@ -68,8 +69,9 @@ def to_xarray(
         steps = along_step["step"][list(column.cells)]
         units = {"units": column.labels.units} if column.labels and column.labels.units else {}
         present = xr.DataArray(stack, {"step": steps}, ("step", *dims), attrs=units)
-        missing = False if stack.dtype == bool else np.nan
-        variables[name] = present.reindex(step=along_step["step"], fill_value=missing)
+        every = variables[name] = present.reindex(step=along_step["step"])
+        if stack.dtype == bool:
+            variables[name] = every.copy(data=flags.with_gaps(every.values == 1, every.isnull().values))
     coords = {dim: (dim, list(axis.coords), axis.attrs) for dim, axis in axes.known.items() if axis.coords}
     return xr.Dataset(variables, {name: ("step", label) for name, label in along_step.items()} | coords)
 

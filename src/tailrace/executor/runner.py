@@ -430,8 +430,6 @@ class Runner:
         arrived = self._arrivals[arrival]
         if task.kind == PIECE:
             return task.details[0].read(*arrived)
-        if task.kind == TIMESTAMP and task.details[0] == "turn":
-            return self._time_turned_from(step.number, task.details[1])
         if task.kind == TIMESTAMP:
             return self._time_before(arrival[1], arrived) if task.details[0] == "before" else arrived
         if task.partition not in step.states:
@@ -470,13 +468,6 @@ class Runner:
     def _time_before(self, step: int, time: float) -> np.float64:
         others = [earlier for earlier, own in self._times.items() if earlier < step and own != time]
         return np.float64(self._times[max(others)] if others else np.nan)
-
-    def _time_turned_from(self, step: int, lag: int) -> np.float64:
-        """The time that came before that of the step `lag` steps ago, if that one went back. Else NaN."""
-        for start in sorted((each for each in self._times if each < step), reverse=True)[lag - 1 : lag]:
-            if (before := self._time_before(start, self._times[start])) > self._times[start]:
-                return before
-        return np.float64(np.nan)
 
     def _shard(self, step: _Step, task: _Task, time: float, *chunks: Any) -> None:
         dtype, places = task.details

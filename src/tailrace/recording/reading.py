@@ -24,7 +24,7 @@ def open_results(directory: str | os.PathLike[str], superseded: bool = False) ->
     With `superseded=True` the datasets also have the results that a later run went back over. A step can then
     occur twice, so they lie along `row`, in the order in which they were recorded.
     """
-    from tailrace.recording import widths  # It imports xarray.
+    from tailrace.recording import gaps, widths  # They import xarray.
 
     datasets = read_datasets(directory := Path(directory).expanduser(), superseded=True)
     paths = stores.by_analysis(directory)
@@ -32,6 +32,7 @@ def open_results(directory: str | os.PathLike[str], superseded: bool = False) ->
         stored.update(_exact_values(stored, paths[analysis]))
         stored.update(widths.completed(stored))
         data = datasets[analysis] = stored if superseded else _surviving(stored)
+        data.update(gaps.flags_with_gaps(data))
         # xarray cannot mask NumPy's own strings, so one text would make `where` fail for the whole dataset.
         data.update({name: each.astype(object) for name, each in data.items() if each.dtype.kind == "T"})
         known = (data[DEFINITION].values != "") & (data["status"].values == "ok")

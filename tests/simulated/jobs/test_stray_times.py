@@ -51,13 +51,7 @@ def campaign(monkeypatch):
     return campaign
 
 
-@pytest.mark.parametrize(
-    "restarts",
-    [
-        False,
-        pytest.param(True, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1725")),
-    ],
-)
+@pytest.mark.parametrize("restarts", [False, True])
 def test_no_carried_slope_is_taken_against_a_stray_time_that_fell_on_a_warmup(campaign, restarts):
     put(run := begin(campaign, 0), [1, 2, 3, 4, 4, 0])
     if restarts:

@@ -444,11 +444,6 @@ def test_error_shows_what_a_noisy_start_has_cost():
     assert worst / 3 < value.error < worst * 3
 
 
-@pytest.mark.xfail(strict=True, reason="bug 213")
-def test_weak_modes_have_their_variances_after_a_noisy_start():
-    assert weak_modes_after_a_noisy_start()[1] < 0.05
-
-
 @pytest.mark.parametrize("static", [False, True])
 def test_weights_bring_features_of_any_size_to_the_front(static):
     rng, scale = np.random.default_rng(0), np.repeat([1e19, 1e-6], 8)

@@ -430,19 +430,36 @@ def test_a_large_integer_is_not_put_among_floats(tmp_path):
     assert (data.value.values[1], data["value#2"].values.tolist()[2]) == (2, 2**53 + 1)
 
 
-def flags_after_a_warmup(directory):
-    record(directory, Job("a", {"x": [Result(0, 0.0, "warmup"), *ok([False, True], 1)]}))
-    return tailrace.open_results(directory)["x"].value
+@pytest.fixture(params=["recorded", "in a table"])
+def gapped(request, tmp_path):
+    """Flags, of which the first is missing."""
+    results = [Result(0, 0.0, "warmup"), *ok([False, True, True], 1)]
+    record(tmp_path, Job("a", {"x": results}))
+    return tailrace.open_results(tmp_path)["x"] if request.param == "recorded" else to_xarray(results)
 
 
-def test_recorded_flags_are_booleans_beside_a_step_without_a_value(tmp_path):
-    flags = flags_after_a_warmup(tmp_path)
-    assert ((~flags[1:]).values.tolist(), flags[:2].any().item()) == ([True, False], False)
+def test_a_step_without_a_value_has_a_flag_that_is_neither_true_nor_false(gapped):
+    flags = gapped.value
+    assert flags.values.tolist() == [flags.sel(step=n).item() for n in range(4)] == [None, False, True, True]
+    assert (flags.count().item(), flags.sum().item(), flags[:2].any().item()) == (3, 2, False)
+    assert gapped.step[flags == 0].values.tolist() == [1]
+    assert np.flatnonzero(flags).tolist() == gapped.where(flags, drop=True).step.values.tolist() == [2, 3]
 
 
-@pytest.mark.xfail(strict=True, reason="bug 320")
-def test_a_step_without_a_value_has_a_flag_that_is_neither_true_nor_false(tmp_path):
-    assert flags_after_a_warmup(tmp_path).notnull().sum() == 2
+def test_the_flags_of_the_steps_that_have_values_are_ordinary_masks(gapped):
+    known = gapped.sel(step=gapped.status == "ok")
+    assert known.value.dtype == bool
+    assert known.step[~known.value].values.tolist() == [1]
+    objects = gapped.value.values[1:]
+    assert ((~objects).tolist(), objects.sum()) == ([True, False, False], 2)
+
+
+def test_large_recorded_masks_are_read_where_they_are_indexed(tmp_path, monkeypatch):
+    monkeypatch.setattr("tailrace.recording.gaps.MOST_READ_AT_ONCE", 0)
+    record(tmp_path, Job("a", {"x": [Result(0, 0.0, "warmup"), *ok([np.eye(2, dtype=bool)], 1)]}))
+    masks = tailrace.open_results(tmp_path)["x"].value
+    assert masks.sel(step=0).isnull().all()
+    assert_array_equal(~masks.sel(step=1), [[False, True], [True, False]])
 
 
 def test_a_table_keeps_keys_apart_that_are_the_same_as_text():

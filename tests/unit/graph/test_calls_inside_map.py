@@ -1,5 +1,6 @@
 """Inside `map`, a NumPy call goes by its arguments as they are at that time, and not by the decomposition."""
 
+import dask.array as da
 import numpy as np
 import pytest
 
@@ -84,10 +85,7 @@ def heights_above(level):
     return lambda a: np.apply_along_axis(height, 1, a)
 
 
-@pytest.mark.parametrize(
-    "level",
-    [0.5, pytest.param(1.0, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1923"))],
-)
+@pytest.mark.parametrize("level", [0.5, 1.0])
 def test_a_ranks_lines_are_not_truncated_because_its_first_gives_an_int(level):
     """At the higher level the trial line of ones gives the int too."""
     (data := DATA[:1].copy())[:, 2] = 0.1
@@ -122,17 +120,26 @@ def test_a_function_of_lines_sees_what_a_wrapped_helper_has_set_by_nonlocal():
     np.testing.assert_allclose(sim.values(sim["x"].map(peaks)), DATA.max(axis=2))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 2103")
 def test_lines_of_ints_stay_ints_though_the_trial_line_gives_a_float():
     sim = Simulation({"x": DATA}, (2, 1))
     places = sim["x"].map(lambda a: np.apply_along_axis(lambda x: x.argmax() if x.std() else np.nan, 1, a))
     assert sim.values(places)[0].dtype.kind == "i"
 
 
-@pytest.mark.filterwarnings("ignore:Casting complex")
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 2162")
 def test_a_rank_keeps_its_imaginary_parts_though_its_first_line_is_real():
     complex_roots, real_roots = [1.0, 0, 1], [1.0, -3, 2]
     sim = Simulation({"x": np.array([[complex_roots, complex_roots, real_roots, complex_roots]])}, (2, 1))
     (roots,) = sim.values(sim["x"].map(lambda a: np.apply_along_axis(np.roots, 1, a)))
     np.testing.assert_allclose(roots[3], roots[0])
+
+
+@pytest.mark.parametrize("then", [np.sum, np.cumsum, np.mean, np.max, lambda a: a.rechunk(-1) * 2])
+def test_further_maths_does_not_truncate_lines_whose_trial_gave_an_int(then):
+    (data := DATA[:1].copy())[:, :2] = 0.1  # So the first rank has only ints.
+    sim = Simulation({"x": data}, (2, 1))
+    (result,) = sim.run(sim["x"].map(lambda a: then(heights_above(1.0)(a))))
+    if then in (np.sum, np.cumsum):
+        assert result.status == "failed" and "give np.apply_along_axis the `dtype`" in result.reason
+    else:
+        heights = [0, 0, *heights_above(1.0)(data[0, 2:])]
+        np.testing.assert_allclose(result.value, then(da.from_array(heights)))

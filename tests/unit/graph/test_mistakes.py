@@ -377,13 +377,35 @@ def test_an_alert_names_the_true_cell_where_a_rolled_array_meets_a_function_of_i
         lambda r: np.emath.sqrt(r * r),
         lambda r: np.gradient(R**2 / 2, r, edge_order=2),
         lambda r: 0 * r + CubicSpline([0, 4, 9], [0, 4, 9])(r),
-        pytest.param(
-            CubicSpline([0, 4, 9], [0, 4, 9]), marks=pytest.mark.xfail(strict=True, reason="bug 1223")
-        ),
     ],
 )
 def test_a_profile_of_the_coordinates_lies_along_their_axis(same):
     np.testing.assert_allclose(SIM.values(X * same(X.coords["r"]))[0], DATA[0] * R[:, None])
+
+
+@pytest.mark.parametrize("take", [lambda x: x.coords["r"], lambda x: next(iter(x.coords.values()))])
+@pytest.mark.parametrize("meet", [np.multiply, lambda x, profile: x.sum((1, 2), where=profile > 0)])
+def test_a_plain_profile_is_refused_once_it_may_be_made_of_another_axis_coordinates(take, meet):
+    r = tuple(R + np.random.default_rng().random())  # No other test has asked for these.
+    x = SIM["x"].labelled(Labels(("r", "z"), {"r": r, "z": tuple(Z)}))
+    along_z = SIM.values(meet(x, np.asarray(x.coords["z"])))
+    profile = CubicSpline([0, 4, 9], [0, 4, 9])(take(x[:, :]))
+    with pytest.raises(ValueError, match="for the last axis, or for 'r'"):
+        meet(abs(x), profile)
+    np.testing.assert_array_equal(SIM.values(meet(x, Z[None])), along_z)
+
+
+def test_the_built_in_maths_of_a_square_grid_is_not_taken_for_such_a_profile():
+    slopes = np.gradient(X, X.coords["r"], X.coords["z"], axis=(1, 2))
+    np.testing.assert_allclose([SIM.values(slope)[0] for slope in slopes], np.gradient(DATA[0], R, Z))
+    for f in (
+        lambda x: np.gradient(x, Z, axis=2),
+        lambda x: np.trapezoid(x, Z, axis=2),
+        lambda x: np.average(x, 2, Z),
+        lambda x: np.einsum("trz,z->tr", x, Z),
+        lambda x: x @ Z,
+    ):
+        np.testing.assert_allclose(SIM.values(f(X)), f(DATA))
 
 
 def test_coordinates_count_after_maths_with_a_field_of_an_alert():

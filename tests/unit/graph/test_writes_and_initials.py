@@ -141,11 +141,10 @@ def test_a_difference_of_unsigned_sums_from_a_plain_zero_does_not_wrap():
     assert sim.values(scan(lambda before, now: (now, now - before), 0, sim["x"].sum(axis=1))) == [5, -2]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1636")
 def test_a_small_count_from_a_plain_zero_does_not_round_a_uint64_output():
     sim = Simulation({"x": np.array([[2**60 + 1]], np.uint64)})
     (result,) = sim.run(scan(lambda count, now: (count + 1, count + now), 0, sim["x"].max(axis=1)))
-    assert result.status == "failed" or int(result.value) == 2**60 + 1
+    assert result.status == "failed" and "np.uint64(0)" in result.reason
 
 
 def test_a_scan_can_keep_its_last_four_steps_from_plain_zeros():

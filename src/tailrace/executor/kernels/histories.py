@@ -9,6 +9,7 @@ once and not on each step. That keeps a step's cost independent of how full the 
 """
 
 from collections.abc import Sequence
+from math import nan
 from typing import Any, NamedTuple, TypeAlias
 
 import numpy as np
@@ -36,6 +37,8 @@ class LagState(NamedTuple):
     """The values of the accepted steps up to `last`. ABSENT stands for a step without one."""
     is_resumed: bool = False
     """Whether it comes from an earlier job, so that this job's first step follows on `last`."""
+    time_before: float = nan
+    """In a history of the simulation's time: the latest time that is no longer among the values."""
 
 
 def _is_large(value: Any) -> bool:
@@ -106,6 +109,28 @@ def look_back(lag: int, stride: int, past: LagState | None, steps: tuple[int, ..
 def remember(length: int, stride: int, past: LagState | None, steps: tuple[int, ...], value: Any) -> LagState:
     newest = value[None] if type(value) is np.ndarray and value.ndim else (value,)
     return LagState(steps[0], _appended(_earlier(stride, past, steps), newest, length))
+
+
+def _times(segments: Sequence[Segment]) -> list[float]:
+    return [time for segment in segments for time in segment if time is not ABSENT]
+
+
+def remember_time(
+    length: int, stride: int, past: LagState | None, steps: tuple[int, ...], value: Any
+) -> LagState:
+    """As `remember`, but keeps one time more. That tells a derivative whether its earliest time went back."""
+    state = remember(length, stride, past, steps, value)
+    known = [past.time_before, *_times(past.segments), value] if past else [nan, value]
+    return state._replace(time_before=known[-1 - len(_times(state.segments))])
+
+
+def time_turned_from(lag: int, stride: int, past: LagState | None, steps: tuple[int, ...]) -> np.float64:
+    """The time that came before that of the step `lag` steps ago, if that one went back. Otherwise NaN."""
+    times = [time for segment in _earlier(stride, past, steps) for time in segment]
+    if past is None or lag > len(times) or (start := times[-lag]) is ABSENT:
+        return np.float64(nan)
+    others = [time for time in (nan, past.time_before, *times[:-lag]) if time is not ABSENT and time != start]
+    return np.float64(others[-1] if others[-1] > start else nan)
 
 
 class WindowState(NamedTuple):

@@ -16,7 +16,7 @@ from tailrace.graph.api.base import ArrayBase
 from tailrace.graph.ir.expressions import with_axis
 from tailrace.graph.ir.fields import Constant
 from tailrace.graph.rules import labelling, selecting
-from tailrace.graph.rules.axis_arrays import AxisArray
+from tailrace.graph.rules.axis_arrays import AxisArray, was_handed_out
 from tailrace.graph.rules.calls import constant
 from tailrace.graph.rules.labelling import Axis
 from tailrace.graph.rules.timeline import Timeline
@@ -91,9 +91,24 @@ def broadcast(given: Sequence[Any], joined: int | None = None) -> list[Any]:
     """
     operands = [*map(_operand, given)]
     lead = max(operands, key=lambda x: (len(x.axes), sum(a.name is not None for a in x.axes), x.first_axis))
+    for x in operands:
+        _require_plain_axis(x, lead)
     operands = [_by_name(x, lead.axes) for x in operands]
     terms = [[None if n == joined else n for n in range(-len(x.axes), 0)] for x in operands]
     return _paired(operands, terms)
+
+
+def _require_plain_axis(x: _Operand, frame: _Operand) -> None:
+    """Refuses a plain profile that NumPy would lay along the last axis, if it may be meant for another."""
+    if x.axes or not isinstance(x.values, np.ndarray | list) or np.ndim(x.values) != 1 or len(x.values) < 2:
+        return
+    for n, axis in enumerate(frame.axes[:-1]):
+        if frame.length(n) == len(x.values) and was_handed_out(axis):
+            raise ValueError(
+                f"a plain array of {len(x.values)} values could be meant for the last axis, or for "
+                f"{axis.name!r}, whose coordinates you have used: write profile[None] for the last axis, or "
+                f"0 * x.coords[{axis.name!r}] + profile for that one"
+            )
 
 
 def paired(given: Sequence[Any], terms: Sequence[Sequence[Hashable]]) -> list[Any]:
@@ -109,6 +124,7 @@ def along(x: ArrayBase, given: Any, axes: Sequence[int]) -> Any:
     """Implements `VirtualArray.aligned`."""
     shape = [x.expression.shape[n] for n in axes]
     frame = _Operand(np.broadcast_to(False, shape), [x.axes[n] for n in axes], is_constant=False)
+    _require_plain_axis(_operand(given), frame)
     operands = [frame, _by_name(_operand(given), frame.axes)]
     return _paired(operands, [range(-len(each.axes), 0) for each in operands])[1]
 

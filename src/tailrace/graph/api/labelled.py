@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 from tailrace.graph.api.base import ArrayBase
 from tailrace.graph.ir.expressions import with_axis
 from tailrace.graph.rules import labelling, selecting
-from tailrace.graph.rules.axis_arrays import AxisArray
+from tailrace.graph.rules.axis_arrays import AxisArray, note_handed_out
 from tailrace.graph.rules.calls import PUT_IT_FIRST, constant
 from tailrace.graph.rules.labelling import Axis
 from tailrace.protocol.arrays.labels import Labels
@@ -19,7 +19,14 @@ from tailrace.protocol.state.public_calls import public_call
 WINDOW_DIM = "window"
 
 
-class _Coordinates(dict[str, NDArray[Any]]):
+class _Coordinates(dict[str, Any]):
+    def __getitem__(self, name: str) -> Any:
+        note_handed_out((coords := super().__getitem__(name)).made_from)
+        return coords
+
+    # Unlike those of a dict, these methods go through `__getitem__`.
+    get, items, values = Mapping.get, Mapping.items, Mapping.values  # type: ignore[assignment]
+
     @property
     def variables(self) -> NoReturn:
         """A ufunc whose first operand is a DataArray asks the others' coordinates for this."""

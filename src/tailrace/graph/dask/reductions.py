@@ -11,8 +11,26 @@ from typing import Any
 
 import numpy as np
 from dask.array import reductions
+from dask.utils import getargspec
 
+from tailrace.executor.kernels import guards
+
+LINES = "along-axis"
+"""The name in Dask's graph of what `np.apply_along_axis` gives."""
 _DASKS: dict[str, Any] = dict(vars(reductions))
+
+
+def _fit_for_sums(x: Any, dtype: Any) -> Any:
+    """The type of lines' results is known only from a trial, and a sum in that type could truncate them."""
+    if dtype is None or not np.can_cast(x.dtype, dtype) or not any(LINES in name for name in x.dask.layers):
+        return x
+    return x.map_blocks(partial(guards.fit_for_sums, np.dtype(dtype)), dtype=dtype)
+
+
+def _reduction(x: Any, chunk: Any, *args: Any, **options: Any) -> Any:
+    if "dtype" in getargspec(chunk).args:
+        x = _fit_for_sums(x, options.get("dtype"))
+    return _DASKS["reduction"](x, chunk, *args, **options)
 
 
 def _moment_combine(*args: Any, **options: Any) -> Any:
@@ -24,6 +42,7 @@ def _cumreduction(
     func: Any, binop: Any, ident: Any, x: Any, axis: Any = None, dtype: Any = None, *args: Any, **options: Any
 ) -> Any:
     """The default method hands on each chunk's last element, which an empty chunk lacks."""
+    x = _fit_for_sums(x, dtype or x.dtype)
     if options.get("preop") and not all(length > 0 for lengths in x.chunks for length in lengths):
         x, options["method"] = x.astype(dtype or x.dtype), "blelloch"
     return _DASKS["cumreduction"](func, binop, ident, x, axis, dtype, *args, **options)
@@ -47,6 +66,7 @@ def _arg_reduction(
 
 
 _CORRECTIONS: dict[str, Callable[..., Any]] = {
+    "reduction": _reduction,
     "moment_combine": _moment_combine,
     "cumreduction": _cumreduction,
     "chunk_min": partial(_chunk_extreme, "chunk_min"),

@@ -143,12 +143,12 @@ def trace_scan(f: Callable[[Any, Any], Any], initial: Any, value: Any) -> Any:
         if callable(initial) and not isinstance(initial, Delayed):
             initial = initial(_recut(stand_in(value)))
         start, states, updates, output = _settle(f, initial, value, ticks.warmup)
-        exact = _unsigned_parts(f, initial, value, ticks.warmup)
-        for number, (key, update) in enumerate(zip(_keys(start), updates, strict=True)):
-            if key in exact and is_sized(update) and update.dtype == np.float64:
-                updates[number] = update.map_blocks(guards.exact_integers, dtype=update.dtype)
-    skeleton, outputs = lazy_leaves(output, "scan")
-    trace = Trace([*updates, *outputs])
+        skeleton, outputs = lazy_leaves(output, "scan")
+        parts, exact = [*updates, *outputs], _unsigned_parts(f, initial, value, ticks.warmup)
+        for number, (key, part) in enumerate(zip(_part_keys(start, outputs), parts, strict=True)):
+            if key in exact and is_sized(part) and part.dtype == np.float64:
+                parts[number] = part.map_blocks(guards.exact_integers, dtype=part.dtype)
+    trace = Trace(parts)
     for state in states:
         state.updates = trace
     numbers = range(len(updates), len(trace.collections))
@@ -180,7 +180,7 @@ def _settle(
 
 
 def _unsigned_parts(f: Callable[[Any, Any], Any], initial: Any, value: Any, warmup: Warmup) -> set[str]:
-    """The keys of the parts of a state that would be uint64, if its plain ints were.
+    """The keys of the parts of a state and an output that would be uint64, if the initial plain ints were.
 
     A plain int counts as int64, so that differences do not wrap. On meeting uint64 it becomes float64.
     """
@@ -188,10 +188,15 @@ def _unsigned_parts(f: Callable[[Any, Any], Any], initial: Any, value: Any, warm
     if has_ints and any(not x.opaque and x.dtype == np.uint64 for x in nested.split(value, Expression)[1]):
         with suppress(Exception):  # The analyst's function need not work on a state that it never gets.
             unsigned = nested.apply(lambda leaf: np.uint64(leaf) if type(leaf) is int else leaf, initial)
-            start, _, updates, _ = _settle(f, unsigned, value, warmup)
-            parts = zip(_keys(start), updates, strict=True)
-            return {key for key, update in parts if is_sized(update) and update.dtype == np.uint64}
+            start, _, updates, output = _settle(f, unsigned, value, warmup)
+            _, outputs = lazy_leaves(output, "scan")
+            parts = zip(_part_keys(start, outputs), [*updates, *outputs], strict=True)
+            return {key for key, part in parts if is_sized(part) and part.dtype == np.uint64}
     return set()
+
+
+def _part_keys(state: Any, outputs: Sequence[Any]) -> list[str]:
+    return [*_keys(state), *(f"output {number}" for number in range(len(outputs)))]
 
 
 @contextmanager

@@ -139,6 +139,8 @@ class Field(ABC):
     origin: Origin | None = None
     places: Places | None = None
     """The indices of its elements in the simulation's array, or None if no axis has any."""
+    remember = staticmethod(histories.remember)
+    """What adds a step's value to the history of a lag that is carried."""
 
     @property
     def form(self) -> tuple[Any, ...] | None:
@@ -165,9 +167,9 @@ class Field(ABC):
         """The same value as `chunk` gives, from one slot that keeps the region's latest values."""
         key, nbytes = (self, region, lag, "remembered"), self.nbytes(region)
         if key not in graph.known:
-            past, update = self._history(graph, region, lag)
+            past, update = self.history(graph, region, lag)
             if lag > update.details[1]:
-                update.details = (histories.remember, lag, graph.stride)
+                update.details = (self.remember, lag, graph.stride)
                 past.nbytes = update.nbytes = nbytes and nbytes * lag
             details = (histories.look_back, lag, graph.stride)
             graph.known[key] = graph.add(CALL, details, [past, graph.step_numbers(1)], nbytes)
@@ -177,7 +179,7 @@ class Field(ABC):
         """The task for the value that a lag keeps as state."""
         return self.chunk(graph, region, 0)
 
-    def _history(self, graph: Graph, region: Region, length: int) -> tuple[Task, Task]:
+    def history(self, graph: Graph, region: Region, length: int) -> tuple[Task, Task]:
         """The tasks for a slot's value before and after the step. `length` counts only on the first call."""
         key, nbytes = (self, region, "history"), self.nbytes(region)
         if key not in graph.known:
@@ -191,7 +193,7 @@ class Field(ABC):
                 chunked=self.chunked,
                 past_of=Past("lag", self, region),
             )
-            details, inputs = (histories.remember, length, graph.stride), [past, graph.step_numbers(1), value]
+            details, inputs = (self.remember, length, graph.stride), [past, graph.step_numbers(1), value]
             graph.known[key] = graph.add(ALWAYS, details, inputs, nbytes, past.fixed_partition)
         return graph.known[key].inputs[0], graph.known[key]
 

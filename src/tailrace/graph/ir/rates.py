@@ -7,8 +7,8 @@ does whatever is computed from it alone.
 from collections.abc import Sequence
 from typing import Any, NamedTuple
 
-from tailrace.executor.kernels import intervals
-from tailrace.executor.program import TIMESTAMP
+from tailrace.executor.kernels import histories, intervals
+from tailrace.executor.program import CALL, TIMESTAMP
 from tailrace.graph.ir.expressions import Elementwise, Expression, Field, Region, Selection
 from tailrace.graph.ir.fields import TIME, Derived
 from tailrace.graph.ir.history import Window
@@ -24,7 +24,7 @@ class Span(NamedTuple):
 
 
 class _TimeBefore(Field):
-    """The time that came before a step's own, or NaN. It takes neither a longer lease nor any state."""
+    """The time that came before a step's own, or NaN. It takes neither a longer lease nor a slot of state."""
 
     edges = ()
     dtype = TIME.dtype
@@ -32,7 +32,9 @@ class _TimeBefore(Field):
 
     def build(self, graph: Graph, region: Region, lag: int) -> Task:
         if TIME.view().is_carried(graph, lag):
-            return graph.add(TIMESTAMP, ("turn", lag, 0), (), self.dtype.itemsize, ANYWHERE)
+            past, _ = TIME.history(graph, (), lag)
+            details = (histories.time_turned_from, lag, graph.stride)
+            return graph.add(CALL, details, [past, graph.step_numbers(1)], self.dtype.itemsize)
         return graph.add(TIMESTAMP, ("before", lag), (), self.dtype.itemsize, ANYWHERE)
 
 

@@ -4,6 +4,7 @@ With a plain array, `x * np.cos(x.coords["lat"])` would put the weights on the l
 """
 
 from typing import Any
+from weakref import WeakValueDictionary
 
 import numpy as np
 
@@ -29,6 +30,20 @@ _OF_THE_FIRST = (
 _SHIFTS = (np.fft.fftshift, np.fft.ifftshift)
 _ALONG_THE_FIRST = (np.diff, np.ediff1d, np.append, np.insert, np.delete, np.pad, np.convolve, *_SHIFTS)
 """Their results lie along the same axis, at other places."""
+
+_HANDED_OUT: WeakValueDictionary[tuple[str | None, int], Any] = WeakValueDictionary()
+"""The axes whose coordinates an analyst has asked for, by name and identity, while some array has them."""
+
+
+def note_handed_out(axis: Axis) -> None:
+    _HANDED_OUT[axis.name, id(axis.whole)] = axis.whole
+
+
+def was_handed_out(axis: Axis) -> bool:
+    """Whether a plain array may have been made from this axis' coordinates, by a library such as SciPy."""
+    return axis.whole is not None and any(
+        name == axis.name and same_coordinates(whole, axis.whole) for (name, _), whole in _HANDED_OUT.items()
+    )
 
 
 class AxisArray(np.ndarray[Any, Any]):
