@@ -23,6 +23,7 @@ MAY_IMPORT = {
     "campaign": {"storage", "protocol", "executor", "graph", "analyses"},
     "client": BASE | {"storage", "graph", "campaign", "executor"},
     "executor": {"protocol", "net", "simd"},
+    "datasets": {"protocol", "graph"},
     "graph": {"protocol", "executor"},
     "analyses": {"protocol", "executor", "graph", "simd"},
 }

@@ -1,12 +1,12 @@
 """Results as pandas and xarray objects, with a row for each step. xarray needs the `tables` extra."""
 
 from collections.abc import Callable, Iterable, Mapping
+from enum import IntFlag
 from typing import TYPE_CHECKING, Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
-from tailrace.client import flags
 from tailrace.client.columns import EXACT_IN_FLOATS, ROW_LABELS, Axes, fields_of, row_labels, unmasked
 from tailrace.protocol.arrays.labels import Labels
 
@@ -30,6 +30,35 @@ class _Column(NamedTuple):
             array.dtype.kind in "iu" and ((array > EXACT_IN_FLOATS) | (array < -EXACT_IN_FLOATS)).any()
             for array in arrays
         )
+
+
+class Flag(IntFlag):
+    """Equal to a `bool`. But `~` negates it, unlike Python's, and a sum counts it, unlike NumPy's."""
+
+    FALSE = 0
+    TRUE = 1
+
+    def __repr__(self) -> str:
+        return repr(bool(self))
+
+
+class _Flags(np.ndarray[Any, Any]):
+    def __getitem__(self, key: Any) -> Any:
+        """A selection that misses no value is an ordinary mask again."""
+        taken = np.asarray(self)[key]
+        return taken if taken is None else with_gaps(np.asarray(taken, bool), np.equal(taken, None))  # type: ignore[call-overload]
+
+
+def with_gaps(flags: NDArray[np.bool_], is_missing: NDArray[np.bool_]) -> Any:
+    """Booleans of which some may be missing, in a form that xarray can hold.
+
+    NumPy's `bool` has no third value, and NaN counts as true. So these are objects, with None for a gap.
+    journal/bugs/320-values-recorded-wrongly.md compares the other ways.
+    """
+    if not is_missing.any():
+        return flags[()]
+    choices = np.array([Flag.FALSE, Flag.TRUE, None], object)
+    return choices[np.where(is_missing, 2, flags), ...].view(_Flags)
 
 
 def to_pandas(results: Iterable["Result"]) -> "pd.DataFrame":
@@ -71,7 +100,7 @@ def to_xarray(
         present = xr.DataArray(stack, {"step": steps}, ("step", *dims), attrs=units)
         every = variables[name] = present.reindex(step=along_step["step"])
         if stack.dtype == bool:
-            variables[name] = every.copy(data=flags.with_gaps(every.values == 1, every.isnull().values))
+            variables[name] = every.copy(data=with_gaps(every.values == 1, every.isnull().values))
     coords = {dim: (dim, list(axis.coords), axis.attrs) for dim, axis in axes.known.items() if axis.coords}
     return xr.Dataset(variables, {name: ("step", label) for name, label in along_step.items()} | coords)
 

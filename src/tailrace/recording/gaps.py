@@ -7,7 +7,7 @@ import xarray as xr
 from xarray.backends import BackendArray
 from xarray.core import indexing
 
-from tailrace.client import flags
+from tailrace.client.tables import with_gaps
 
 MOST_READ_AT_ONCE = 1 << 24
 """A variable with more flags than this, such as a mask of a picture, is read only where it is indexed."""
@@ -23,7 +23,7 @@ class _Gapped(BackendArray):
         return indexing.explicit_indexing_adapter(key, self.shape, indexing.IndexingSupport.OUTER, self.read)
 
     def read(self, key: tuple[Any, ...]) -> Any:
-        return np.asanyarray(flags.with_gaps(self._stored[key].values, self._is_missing[key].values))
+        return np.asanyarray(with_gaps(self._stored[key].values, self._is_missing[key].values))
 
 
 def flags_with_gaps(data: xr.Dataset) -> dict[str, xr.Variable]:

@@ -1,8 +1,13 @@
-"""`tailrace.evaluate`, on NumPy and xarray arrays."""
+"""`tailrace.evaluate`, on arrays in memory and in files."""
 
+import dask.array as da
+import h5py
+import netCDF4
 import numpy as np
 import pytest
+import scipy.io
 import xarray as xr
+import zarr
 
 import tailrace
 from tests.unit.harness import Simulation
@@ -64,6 +69,10 @@ def test_time_is_the_step_by_default_and_a_step_can_be_one_number():
         ({"phi": PHI, "volume": PHI}, {"time": [1, 2]}, "each of the 7 steps"),
         ({"phi": PHI, "volume": PHI}, {"static": ["mesh"]}, "`static` names"),
         ({"phi": np.ma.masked_less(PHI, 0), "volume": PHI}, {}, "masked"),
+        ({"phi": list(np.ma.masked_less(PHI, 0)), "volume": PHI}, {}, "masked"),
+        ({"phi": da.from_array(np.ma.masked_less(PHI, 0)), "volume": PHI}, {}, "masked"),
+        ({"phi": xr.DataArray(PHI, dims=("member", "frame", "z"))}, {}, "name it with `time_dim`"),
+        ({"phi": xr.DataArray(PHI, dims=("member", "frame", "z"))}, {"time_dim": "t"}, "the axes are"),
         (PHI, {}, "by name"),
     ],
 )
@@ -102,3 +111,79 @@ def test_a_packed_variable_has_the_type_of_the_values_that_it_gives():
 
     results = tailrace.evaluate(lambda arrays: {"mean": arrays["x"].mean(axis=1)}, {"x": Packed()})
     assert [each.value for each in results["mean"]] == [0.25, 1]
+
+
+SECONDS = 3600.0 * np.arange(len(PHI))
+DATES = np.datetime64("2020-01-01", "s") + SECONDS.astype("m8[s]")
+
+
+STEPS = range(len(PHI))
+
+
+def assert_means(arrays, times=STEPS, **options):
+    results = tailrace.evaluate(lambda arrays: {"it": arrays["phi"].mean(axis=(-2, -1))}, arrays, **options)
+    assert [result.time for result in results["it"]] == list(times)
+    means = [np.mean(result.value) for result in results["it"]]
+    np.testing.assert_allclose(means, PHI.mean((1, 2)), atol=1e-6)
+
+
+def model(dim="time", **coords):
+    return xr.Dataset({"phi": ((dim, "y", "x"), PHI)}, {name: (dim, times) for name, times in coords.items()})
+
+
+@pytest.mark.parametrize(
+    "dataset",
+    [
+        model("valid", valid=DATES).expand_dims(member=3),
+        model("Time", XTIME=DATES),
+        model(time=DATES).assign(
+            bounds=(("time", "ends"), DATES[:, None]), text=("time", DATES.astype("S19"))
+        ),
+        model(time=xr.date_range("2001-02-28T22", periods=len(PHI), freq="h", calendar="noleap")),
+    ],
+    ids=["ensemble", "dates apart", "unused variables", "no leap years"],
+)
+def test_a_models_output_has_its_own_times(dataset, tmp_path):
+    dataset.to_netcdf(tmp_path / "run.nc")
+    with xr.open_dataset(tmp_path / "run.nc") as opened:
+        assert_means(opened, SECONDS)
+
+
+def test_the_analyst_can_name_the_time_axis_and_give_dates():
+    assert_means(model("frame").expand_dims(member=3), time_dim="frame")
+    assert_means({"phi": np.moveaxis(PHI, 0, -1)}, SECONDS, time=DATES.tolist(), time_dim=-1)
+
+
+def test_files_are_read_through_their_own_libraries(tmp_path):
+    late = model().transpose("y", "time", "x")
+    late.to_netcdf(tmp_path / "4.nc", encoding={"phi": {"zlib": True, "chunksizes": (2, 3, 2)}})
+    late.to_netcdf(tmp_path / "3.nc", engine="scipy")
+    with (
+        netCDF4.Dataset(tmp_path / "4.nc") as new,
+        scipy.io.netcdf_file(tmp_path / "3.nc", mmap=False) as old,
+    ):
+        assert_means(new.variables)
+        assert_means(old.variables)
+    with h5py.File(tmp_path / "run.h5", "w") as file:
+        file["phi"], file["notes/author"] = PHI, "nobody"
+        assert_means(file)
+
+
+@pytest.mark.parametrize(("room_bytes", "reads"), [(1 << 20, 1), (2 * PHI[0].nbytes, 2)])
+def test_a_chunk_of_many_steps_is_read_once_if_there_is_room(room_bytes, reads, monkeypatch):
+    class Counting(zarr.storage.WrapperStore):
+        async def get(self, key, *args, **options):
+            keys.append(key)
+            return await super().get(key, *args, **options)
+
+    def two(arrays):
+        return {"all": arrays["phi"], "some": 2 * arrays["phi"][::2]}
+
+    keys, store = [], zarr.storage.MemoryStore()
+    model().to_zarr(store, encoding={"phi": {"chunks": (4, 6, 5)}}, consolidated=False)
+    monkeypatch.setattr("tailrace.datasets.arrays.READ_AHEAD_BYTES", room_bytes)
+    opened = xr.open_dataset(Counting(store.with_read_only(True)), engine="zarr", consolidated=False)
+    results = tailrace.evaluate(two, opened)
+    np.testing.assert_array_equal([result.value for result in results["all"]], PHI)
+    np.testing.assert_array_equal([result.value for result in results["some"]], 2 * PHI[::2])
+    assert keys.count("phi/c/0/0/0") == reads
