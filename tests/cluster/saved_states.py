@@ -3,6 +3,7 @@
 `python tests/cluster/saved_states.py DIRECTORY` writes a sample in the format of the Tailrace that runs it.
 With `sketch` as a second argument, the sample is of a sketched POD, with `lags` of lags and windows,
 with `float32` of states that follow float32 arithmetic, and with `rates` of maths between two derivatives.
+With `sliced` it is of partial states, which a second run takes to larger blocks.
 """
 
 import sys
@@ -15,7 +16,7 @@ from dask.delayed import delayed
 
 import tailrace
 
-SHAPE, RESTART = (24, 22), 4
+SHAPE, RESTART, SECOND_RESTART = (24, 22), 4, 6
 
 
 def field(step):
@@ -104,6 +105,24 @@ def rates_recipe(arrays):
     return {name: tailrace.time_average(tailrace.derivative(y)) for name, y in between.items()}
 
 
+def sliced_recipe(arrays):
+    """Versions up to 0.6.0 padded these states with zeros when the blocks grew."""
+    phi = arrays["phi"]
+
+    def total(x):
+        return tailrace.scan(lambda old, new: (old + new,) * 2, da.zeros_like, x)
+
+    def blurred(step):
+        return step.map_overlap(lambda block: block + np.roll(block, 1, 0), depth={0: 1}, boundary="reflect")
+
+    return {
+        "row": tailrace.time_average(phi)[:, 1],
+        "halo": total(phi).map(blurred)[:, 1],
+        "profile": total(phi[:, 1:].mean(axis=2))[:, :2],
+        "change": total(phi - phi.lag(3))[:, 1],
+    }
+
+
 def compress(path):
     """Nearly all the buckets of a small field are zero."""
     with zipfile.ZipFile(path) as archive:
@@ -137,7 +156,12 @@ def simulate(address, job, steps, edges, time=float):
 if __name__ == "__main__":
     with tailrace.LocalCluster(1) as cluster, tailrace.Client(cluster.address) as client:
         sampled = client.submit(globals()["_".join([*sys.argv[2:], "recipe"])], name="sample")
-        simulate(cluster.address, sampled, range(RESTART), [0, 10, 24])
+        if sys.argv[2:] == ["sliced"]:
+            simulate(cluster.address, sampled, range(RESTART), [0, 4, 8, 24])
+            sampled.save(sys.argv[1])
+            simulate(cluster.address, sampled, range(RESTART, SECOND_RESTART), [0, 10, 20, 24])
+        else:
+            simulate(cluster.address, sampled, range(RESTART), [0, 10, 24])
         sampled.save(sys.argv[1])
     for saved in Path(sys.argv[1]).glob("*/*.npz"):
         compress(saved)
