@@ -105,7 +105,7 @@ def rates_recipe(arrays):
     return {name: tailrace.time_average(tailrace.derivative(y)) for name, y in between.items()}
 
 
-def sliced_recipe(arrays):
+def sliced_recipe(arrays, then=lambda average: average[:, 1]):
     """Versions up to 0.6.0 padded these states with zeros when the blocks grew."""
     phi = arrays["phi"]
 
@@ -116,7 +116,7 @@ def sliced_recipe(arrays):
         return step.map_overlap(lambda block: block + np.roll(block, 1, 0), depth={0: 1}, boundary="reflect")
 
     return {
-        "row": tailrace.time_average(phi)[:, 1],
+        "row": then(tailrace.time_average(phi)),
         "halo": total(phi).map(blurred)[:, 1],
         "profile": total(phi[:, 1:].mean(axis=2))[:, :2],
         "change": total(phi - phi.lag(3))[:, 1],

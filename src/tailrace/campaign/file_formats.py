@@ -6,19 +6,21 @@ Tailrace has types of its own for the same things, which may.
 
 import re
 from collections.abc import Callable
+from contextlib import suppress
 from pathlib import Path
 from typing import Literal, NamedTuple
 
 import msgspec
 from msgspec import Struct, field
-from msgspec.structs import astuple, replace
+from msgspec.structs import replace
 
+from tailrace.campaign.partial.older_formats import with_kept_elements
 from tailrace.protocol.arrays import boxes
 from tailrace.protocol.control.jobs import StateMap, StateSlot
 from tailrace.protocol.state import formats, snapshots
 from tailrace.protocol.state.snapshots import Clock, History, Moment, Segment, Signature, Snapshot, Times
 
-FORMAT = 3
+FORMAT = 4
 _MOST_PIPELINES = 1 << 20
 """The ids of a job's pipelines count up from its own, which is a random number of 60 bits."""
 
@@ -29,7 +31,6 @@ class Parts(NamedTuple):
     map: StateMap
     files: dict[int, str]
     """By partition, the name of the file that holds its slots."""
-    is_format_1: bool = False
 
 
 class _Run(Struct):
@@ -51,19 +52,21 @@ class _Identity(Struct):
     labels: str = ""
     whole: str = ""
     coverage: str = ""
+    """Up to format 3, this is set for a partial state, and is "padded" if its chunks have zeros in them."""
     doubt: str = ""
     optional: str = ""
     inputs: str = ""
     packages: tuple[tuple[str, str, str], ...] = ()
-    reach: str = ""
     blocks: str = ""
     is_by_block: bool = False
     order: tuple[tuple[str, ...], ...] = ()
     wiring: str = ""
     kept: tuple[str, ...] = ()
-    pasts: str = ""
     uses: tuple[int, ...] = ()
     lags: tuple[str, ...] = ()
+
+
+_SIGNATURE_FIELDS = [name for name in _Identity.__struct_fields__ if name in Signature.__struct_fields__]
 
 
 class _State(Struct):
@@ -114,6 +117,7 @@ class _Map(Struct):
     is_complete: bool
     history: list[_Chunk] = []
     keys: dict[str, str] = {}
+    blocks: dict[str, list[list[int]]] = {}
 
 
 class _Parts(Struct):
@@ -140,7 +144,7 @@ def encode_history(history: History) -> bytes:
     states = [
         _State(
             analysis=each.analysis,
-            signature=_Identity(*(getattr(each.signature, name) for name in _Identity.__struct_fields__)),
+            signature=_Identity(**{name: getattr(each.signature, name) for name in _SIGNATURE_FIELDS}),
             line=each.line,
             run=each.run,
             job=each.job,
@@ -195,25 +199,37 @@ def decode_history(text: bytes, path: Path, read_parts: Callable[[Path], Parts])
         for each in manifest.history.snapshots
     ]
     history = History(segments, states)
-    return _from_format_1(history, read_parts) if manifest.format == 1 else history
+    if manifest.format == 1:
+        history = _from_format_1(history)
+
+    def read_map(folder: str) -> StateMap | None:
+        with suppress(OSError, msgspec.DecodeError):  # Only its own analysis is to suffer, when it resumes.
+            return read_parts(Path(folder)).map
+        return None
+
+    # Format 1 has no mark for padding, so any of its states may have some, unless it has never been resumed.
+    may_be_padded = {
+        state.folder: stored.signature.coverage == "padded"
+        or (not state.signature.scans and state.line != state.pipeline)
+        for state, stored in zip(history.snapshots, manifest.history.snapshots, strict=True)
+        if stored.signature.coverage or manifest.format == 1
+    }
+    return with_kept_elements(history, may_be_padded, read_map) if may_be_padded else history
 
 
 def _signature(stored: _Identity) -> Signature:
     from tailrace.analyses.pca.upgrade import present_shapes
 
-    return replace(Signature(*astuple(stored)), shapes=present_shapes(stored.shapes))
+    signature = Signature(**{name: getattr(stored, name) for name in _SIGNATURE_FIELDS})
+    return replace(signature, shapes=present_shapes(stored.shapes))
 
 
-def _from_format_1(history: History, read_parts: Callable[[Path], Parts]) -> History:
+def _from_format_1(history: History) -> History:
     """Drops the digests, which cannot be made again, and works out what format 1 did not store."""
 
     def upgraded(state: Snapshot) -> Snapshot:
         grid = ", ".join(sorted(set(re.findall(r" of (\w+\[[\d, ]*\])", state.signature.grid))))
-        try:
-            coverage = read_parts(Path(state.folder)).map.coverage
-        except (OSError, msgspec.DecodeError):  # Only its own analysis is to suffer, when it tries to resume.
-            coverage = ""
-        signature = Signature("", grid, state.signature.shapes, coverage=coverage)
+        signature = Signature("", grid, state.signature.shapes)
         return replace(state, signature=signature, since=_first_step(state, history))
 
     marked = [each for each in history.snapshots if each.is_checkpoint]
@@ -256,6 +272,7 @@ def encode_parts(parts: Parts) -> bytes:
         states.is_complete,
         [*map(chunk, states.history)],
         states.keys,
+        states.blocks,
     )
     return msgspec.json.encode(_Parts(stored, parts.files))
 
@@ -275,5 +292,6 @@ def decode_parts(text: bytes) -> Parts:
         stored.is_complete,
         [*map(slot, stored.history)],
         keys=stored.keys,
+        blocks=stored.blocks,
     )
-    return Parts(states, parts.files, any(each.start and not each.strides for each in stored.slots))
+    return Parts(states, parts.files)

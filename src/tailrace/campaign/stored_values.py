@@ -16,7 +16,7 @@ import numpy as np
 
 from tailrace.executor import bytecode
 from tailrace.executor.kernels.histories import LagState, WindowState
-from tailrace.executor.program import ABSENT, COUNTDOWNS
+from tailrace.executor.program import ABSENT, PADDED_STEPS
 from tailrace.protocol.control.jobs import StateMap, StateSlot
 
 LARGEST_RECORD_BYTES = (1 << 31) - (1 << 20)
@@ -55,7 +55,7 @@ def with_classes(value: Any, classes: Sequence[type]) -> Any:
 
 def from_carried(carried: Mapping[int, Any], states: StateMap) -> dict[int, Any]:
     """By slot number: those of a partition's values that outlive a run."""
-    stored = {key: carried[key] for key in COUNTDOWNS if key in carried}
+    stored = {PADDED_STEPS: carried[PADDED_STEPS]} if PADDED_STEPS in carried else {}
     for slot in (each for each in (*states.slots, *states.history) if each.number in carried):
         value = carried[slot.number]
         if slot.kind == "value":
@@ -70,17 +70,11 @@ def to_carried(stored: Mapping[int, Any], states: StateMap) -> dict[int, Any]:
     return {**stored, **{slot.number: _from_record(stored[slot.number], slot) for slot in records}}
 
 
-def blank_like(value: Any, slot: StateSlot, with_all_steps: bool = False) -> Any:
-    """A stored value for the slot, which is like one of another slot but has zeros for its elements.
-
-    `with_all_steps` has it hold zeros too for the steps of a lag that the other slot is too short for.
-    """
+def zeros_like(value: Any, slot: StateSlot) -> Any:
+    """A stored value for the slot, which is like one of another slot but has zeros for its elements."""
     if slot.kind == "value":
         return np.zeros_like(value, shape=slot.shape, order="C", subok=not is_plain(value))
-    length, present = value["length"], value["present"]
-    if (more := slot.length - len(present)) > 0 and with_all_steps:
-        length, present = slot.length, [*present, *[True] * more]
-    return _record(slot, value["values"].dtype, value["last"], length, present)
+    return _record(slot, value["values"].dtype, value["last"], value["length"], value["present"])
 
 
 def widened(value: Any, slot: StateSlot, dtype: str) -> Any:

@@ -18,7 +18,6 @@ from tailrace.errors import ClusterError, JobRefused
 from tailrace.net import loops
 from tailrace.protocol.control.jobs import COORDINATOR, LENDER_ENDED, AnalysisSpec, JobSpec
 from tailrace.protocol.control.placement import Pipeline, Placement
-from tailrace.protocol.state.snapshots import PADDED
 from tailrace.protocol.state_machine import SCHEDULER
 from tailrace.protocol.wire import fragments
 from tailrace.protocol.wire import messages as m
@@ -56,7 +55,7 @@ def with_state_of_job(
             if (
                 job.name in found
                 or pipeline.id in ended
-                or (pipeline.past and pipeline.past.signature.coverage == PADDED)
+                or (pipeline.past and pipeline.past.signature.is_padded)
                 or other.steps != own.steps
                 or not own.state_bytes.keys() <= other.state_bytes.keys()
             ):

@@ -43,8 +43,8 @@ DASK_VERSION = version("dask")
 
 REMARK = -1
 """In a resumed state, in the place of a slot's number: the reason that the first step's result is to have."""
-BLANK_STEPS, UNEVEN_STEPS = COUNTDOWNS = -2, -3
-"""Likewise: for how many more steps some lags hold blanks, and some reach less far back than the others."""
+PADDED_STEPS = -2
+"""Likewise: for how many more steps its lags hold the zeros that Tailrace 0.6.0 has padded them with."""
 
 LITERAL, INPUT, APPLY = range(3)
 Formula: TypeAlias = tuple[Any, ...]

@@ -19,7 +19,7 @@ from tailrace.executor.program import (
     ABSENT,
     ALWAYS,
     CALL,
-    COUNTDOWNS,
+    PADDED_STEPS,
     PIECE,
     PUBLISH,
     RECALL,
@@ -436,7 +436,8 @@ class Runner:
             opened, afresh = arrived
             slots = packing.unpack(opened.packed, opened.blobs.values()) if opened.packed else {}
             step.remark += slots.pop(REMARK, "")
-            slots |= {key: left - 1 for key in COUNTDOWNS if (left := slots.pop(key, 0)) > 1}
+            if (left := slots.pop(PADDED_STEPS, 0)) > 1:
+                slots[PADDED_STEPS] = left - 1
             step.states[task.partition] = (
                 {slot: slots[slot] for slot in slots.keys() - afresh} if afresh else slots
             )

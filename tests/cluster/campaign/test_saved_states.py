@@ -14,6 +14,7 @@ from tailrace.campaign import files
 from tests.cluster.campaigns import Simulation
 from tests.cluster.saved_states import (
     RESTART,
+    SECOND_RESTART,
     field,
     float32_recipe,
     lags_recipe,
@@ -21,6 +22,7 @@ from tests.cluster.saved_states import (
     recipe,
     simulate,
     sketch_recipe,
+    sliced_recipe,
 )
 from tests.system import ROOT
 
@@ -100,7 +102,54 @@ def test_the_lags_and_windows_that_version_0_5_saved_go_on(cluster, client, samp
                 )
 
 
-def test_a_peek_borrows_a_recipes_lags_and_never_the_zeros_of_a_partial_state(cluster, client):
+@pytest.mark.parametrize("number", [1, 2, 3])
+@pytest.mark.parametrize("first_step", [RESTART, SECOND_RESTART], ids=["plain", "padded"])
+def test_the_partial_states_of_each_format_go_on_twice_on_other_ranks(cluster, client, number, first_step):
+    unbroken = tailrace.evaluate(sliced_recipe, {"phi": np.array([*map(field, range(first_step + 4))])})
+    job = client.submit(
+        sliced_recipe, name="sample", resume=ROOT / f"tests/unit/samples/sliced-states-{number}"
+    )
+    for start, edges in (first_step, [0, 13, 24]), (first_step + 2, [0, 24]):
+        results = simulate(cluster.address, job, range(start, start + 2), edges)
+        # Version 0.4.0 saved no lags, and 0.5.0 dropped this one when it padded the state.
+        if number == 1 or (number, first_step) == (2, SECOND_RESTART):
+            del results["change"]
+        for name, own in results.items():
+            assert [(result.status, result.since) for result in own] == [("ok", 0)] * 2, name
+            for result in own:
+                assert_close(result.value, unbroken[name][result.step].value)
+    job.cancel()
+
+
+@pytest.mark.parametrize("number", [1, 2, 3])
+@pytest.mark.parametrize(
+    ("edit", "expected"),
+    [
+        (lambda average: average[:, :3].map(lambda rows: 3 * rows), lambda average: 3 * average[:3]),
+        (
+            lambda average: average.map_blocks(lambda block: block - block.mean())[:, 1],
+            lambda average: average[1] - average[:4].mean(),
+        ),
+        (lambda average: average[:, 5], None),
+    ],
+    ids=["a map after the slice", "a function that mixes its block", "a row of the padding"],
+)
+def test_an_edit_gets_the_true_elements_of_a_padded_state_and_no_others(
+    cluster, client, number, edit, expected
+):
+    path = ROOT / f"tests/unit/samples/sliced-states-{number}"
+    job = client.submit(partial(sliced_recipe, then=edit), name="sample", resume=path)
+    (result,) = simulate(cluster.address, job, [SECOND_RESTART], [0, 10, 20, 24])["row"]
+    job.cancel()
+    assert result.since == (0 if expected else SECOND_RESTART)
+    if expected:
+        average = np.trapezoid([*map(field, range(SECOND_RESTART + 1))], axis=0) / SECOND_RESTART
+        assert_close(result.value, expected(average))
+    else:
+        assert "only a part" in result.reason
+
+
+def test_a_peek_borrows_a_recipes_lags_and_never_more_than_a_partial_state_has(cluster, client):
     def work(phi):
         return tailrace.time_average(phi - phi.lag(1) + 10)
 

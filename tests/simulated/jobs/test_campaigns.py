@@ -6,7 +6,7 @@ from functools import partialmethod
 import pytest
 from msgspec.structs import replace
 
-from tailrace.campaign import files, retention
+from tailrace.campaign import files, helper_tasks, retention
 from tailrace.campaign.rechunk import Rechunk
 from tailrace.protocol.state import snapshots
 from tailrace.scheduler.jobs import restore_sources
@@ -34,8 +34,8 @@ def _without_definition(old, new, original=restore_sources.why_unfit):
     return original(replace(old, scans=new.scans), new)
 
 
-def _without_coverage(old, new, original=restore_sources.why_unfit):
-    return original(replace(old, coverage=""), new)
+def _as_if_whole(old, new, original=restore_sources.why_unfit):
+    return original(replace(old, kept=()), new)
 
 
 @pytest.mark.parametrize(
@@ -73,7 +73,8 @@ def widen_the_slice_on_a_larger_block():
 
 def test_the_blanks_of_a_partial_state_are_found_if_a_planted_bug_takes_it_up(monkeypatch):
     widen_the_slice_on_a_larger_block()
-    monkeypatch.setattr(restore_sources, "why_unfit", _without_coverage)
+    monkeypatch.setattr(restore_sources, "why_unfit", _as_if_whole)
+    monkeypatch.setattr(helper_tasks, "fills", lambda old, new: True)
     with pytest.raises(AssertionError, match=r"'sliced'.*status='ok'.*goes on from"):
         widen_the_slice_on_a_larger_block()
 

@@ -61,25 +61,28 @@ class Chain:
             results = sim.run(replace(spec, steps=Steps(first, self.step)))
         folder = self._save(spec.states, sim.last_run.state)
         owner = "x", past.signature, past.line, run.id, first, first
-        state = Snapshot(*owner, self.step - 1, self.step, True, since=0, folder=str(folder))
+        state = Snapshot(*owner, self.step - 1, self.step, True, since=0, held=False, folder=str(folder))
         self._write(History(segments, [*self._history.snapshots, state]))
         return results
 
     def as_saved_by(self, release):
         """Takes out of the latest state what that release did not know."""
         *others, state = self._history.snapshots
-        old = replace(
-            state.signature, reach="", wiring="", order=(), inputs="", blocks="", kept=(), pasts="", uses=()
-        )
-        old = replace(old, lags=())
+        old = replace(state.signature, wiring="", order=(), inputs="", blocks="", kept=(), uses=(), lags=())
         parts = json.loads((path := Path(state.folder, files.PARTS)).read_text())
         stored, fields = parts["map"], 5 if release == "0.4.0" else 8
         stored |= {key: [chunk[:fields] for chunk in stored[key]] for key in ("slots", "history")}
-        del stored["keys"]
+        del stored["keys"], stored["blocks"]
         path.write_text(json.dumps(parts))
         if release == "0.4.0":
             old = replace(old, scans="", labels="", whole="")
         self._write(History(self._history.segments, [*others, replace(state, signature=old)]))
+        manifest = json.loads((path := self.directory / files.MANIFEST).read_text())
+        manifest["history"]["snapshots"][-1]["signature"]["coverage"] = (
+            "" if stored["is_complete"] else "part"
+        )
+        path.write_text(json.dumps(manifest))
+        self._write(files.read_history(self.directory))
 
     def _compiled(self, analysis, run):
         order = campaign_messages.Compile(1, "job", run.id, None, str(self.directory), 1 << 30, 1)

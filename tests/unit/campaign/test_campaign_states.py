@@ -114,8 +114,8 @@ def test_each_definition_has_its_own_digest_in_any_process_and_decomposition():
 def test_what_follows_a_scan_is_no_part_of_its_state():
     alerts = [lambda x, level=level: tailrace.alert(average(x), above=level) for level in (1, 2)]
     assert signature(alerts[0]).scans == signature(alerts[1]).scans == signature(average).scans
-    assert not signature(alerts[0]).coverage
-    assert signature(lambda x: decaying(0.9)(x)[:, :3]).coverage
+    assert not signature(alerts[0]).kept
+    assert signature(lambda x: decaying(0.9)(x)[:, :3]).kept
 
 
 def test_a_state_that_is_too_large_keeps_one_checkpoint():
@@ -177,7 +177,7 @@ def test_format_1_claims_no_early_steps_for_analyses_that_began_at_unknown_diffe
 
 def test_a_later_format_and_a_damaged_list_are_named(tmp_path):
     path = shutil.copytree(SAMPLE, tmp_path / "states") / files.MANIFEST
-    for text, message in [('{"format": 4}', "format 4.*upgrade"), ('{"format": 1, "hist', "damaged")]:
+    for text, message in [('{"format": 5}', "format 5.*upgrade"), ('{"format": 1, "hist', "damaged")]:
         path.write_text(text)
         with pytest.raises(ValueError, match=message):
             files.read_history(path.parent)

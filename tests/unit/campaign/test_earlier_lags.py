@@ -14,6 +14,8 @@ from tailrace.graph import compile_job
 from tailrace.graph.ir import expressions, history
 from tailrace.protocol.control.jobs import Steps
 from tests.unit import harness
+from tests.unit.campaign.chain import Chain
+from tests.unit.campaign.test_partial_states import assert_goes_on
 
 RESTART, STEPS = 9, 16
 DATA = np.random.default_rng(0).normal(size=(STEPS, 40, 120))
@@ -89,7 +91,6 @@ UNCHANGED = {
     "scan": lambda x: total(change(time_average(x["a"]), 2)),
     "function": lambda x: total(change(x["a"].map_blocks(lambda block: block**3))),
     "object": lambda x: total(change(peak_of_object(x["a"]))),
-    "part of a scan": lambda x: time_average(derivative(x["a"]))[:, 14:18],
 }
 
 
@@ -222,6 +223,7 @@ def with_halo(x):
 
 
 SLICED = {
+    "part of a scan": lambda x: time_average(derivative(x["a"]))[:, 14:18],
     "map": lambda x: total(change(x["a"]).map(lambda step: step * 2)[:, 1]),
     "ufunc on blocks": lambda x: time_average(derivative(x["a"]).map_blocks(np.abs)[:, 1]),
     "halo of a lag": lambda x: total(with_halo(change(x["a"]))[:, 1]),
@@ -231,9 +233,10 @@ SLICED = {
 
 
 @pytest.mark.parametrize("name", SLICED)
-def test_a_scan_misses_no_step_on_larger_blocks_though_only_a_part_was_kept(monkeypatch, name):
-    analysis = SLICED[name]
-    assert_as_if_never_stopped(monkeypatch, restarted(monkeypatch, analysis, analysis, (10,)), analysis)
+def test_a_scan_misses_no_step_on_larger_blocks_though_only_a_part_was_kept(tmp_path, name):
+    analysis, chain = SLICED[name], Chain(tmp_path)
+    chain.run(lambda u: analysis({"a": u}), (10,))
+    assert_goes_on(chain, lambda u: analysis({"a": u}), (3, 2))
 
 
 def test_no_blank_reaches_a_result_beside_a_scan(monkeypatch):

@@ -11,18 +11,16 @@ from types import FunctionType
 from unittest import mock
 
 import cloudpickle
-import dask.array as da
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
 import tailrace
 from tailrace.campaign import digests, earlier_lags, outside, recipes, sources
-from tailrace.campaign.rechunk import Rechunk, check_overlap
 from tailrace.graph.rules import libraries
 from tailrace.protocol.arrays.declaration import assemble
 from tailrace.protocol.control.jobs import NO_ROLE
-from tailrace.protocol.state.snapshots import PADDED, History, Segment, Snapshot
+from tailrace.protocol.state.snapshots import History, Segment, Snapshot
 from tailrace.protocol.wire import campaign_messages
 from tailrace.protocol.wire.documents import Run
 from tailrace.scheduler.jobs import restore_sources
@@ -253,14 +251,9 @@ def test_a_partial_state_never_serves_an_analysis_that_may_read_more():
     def sliced(width, split, then=np.positive):
         return compiled(lambda x: then(tailrace.time_average(x)[:, :width]), split).analyses[0]
 
-    old, in_columns = sliced(2, (2, 1)), sliced(2, (1, 2))
+    old = sliced(2, (2, 1))
     assert restart(old, sliced(2, (2, 1), np.negative)).origin
     assert not restart(old, sliced(36, (2, 1))).origin
-    padded = restart(old, in_columns)
-    assert padded.origin and padded.signature.coverage == PADDED and not in_columns.states.coverage
-    later = history_of(padded.signature)
-    assert restore_sources.restore_source_of(3, old, later, None, 5).origin
-    assert not restore_sources.restore_source_of(3, sliced(36, (1, 2)), later, None, 5).origin
 
 
 def test_a_state_of_format_1_belongs_to_the_definition_that_first_took_it_up():
@@ -445,76 +438,8 @@ def test_a_state_with_a_value_for_each_block_does_not_serve_other_blocks():
     assert restart(old, after(two_points, 7, old)).origin
 
 
-def test_a_threshold_after_a_slice_keeps_a_partial_state_that_was_cut_anew():
-    def watched(level, width=2, split=(1, 2)):
-        return compiled(
-            lambda x: tailrace.alert(abs(tailrace.time_average(x)[:, :width]), above=level), split
-        ).analyses[0]
-
-    later = history_of(restart(watched(1, split=(2, 1)), watched(1)).signature)
-    assert later.snapshots[0].signature.coverage == PADDED
-    assert restore_sources.restore_source_of(3, watched(2), later, None, 5).origin
-    assert not restore_sources.restore_source_of(3, watched(2, width=3), later, None, 5).origin
-
-
-def crossed(x, n):
-    p, q = summed(x, version=1), summed(2 * x, version=1)
-    return p[:, 2] + q[:, 20] if n == 2 else q[:, 2] + p[:, 20]
-
-
 def summed(x, **options):
     return tailrace.scan(lambda a, b: (a + b,) * 2, 0.0, x, **options)
-
-
-@pytest.mark.parametrize(
-    ("analysis", "goes_on"),
-    [
-        (lambda x, n: summed(x)[:, :2].apply(lambda a: n * a.sum(), shape=(), dtype=float), True),
-        (lambda x, n: summed(x)[:, :2].apply(lambda a: np.resize(a, 30), shape=30, dtype=float)[:, n], True),
-        (lambda x, n: summed(x)[:, :2].map_blocks(lambda a: n * a), True),
-        (lambda x, n: np.clip(summed(x)[:, :2], 0, n), True),
-        (lambda x, n: np.where(summed(x)[:, :2] > n, 1, 0), True),
-        (lambda x, n: tailrace.alert(summed(x)[:, :2], above=n)["peak"], True),
-        (
-            lambda x, n: tailrace.scan(lambda a, b: (a + b, da.roll(a + b, -n, 0)), 0.0, x, version=1)[:, 0],
-            False,
-        ),
-        (crossed, False),
-        (lambda x, n: summed(n * x, version=1)[:, :2], True),
-        (lambda x, n: summed(x, version=1)[:, :n], False),
-        (lambda x, n: summed(summed(x)[:, n], version=1), False),
-        (lambda x, n: summed(x).map_blocks(np.abs)[:, n], False),
-        (lambda x, n: summed(x).map(lambda a: a[n]), False),
-        (lambda x, n: np.take(summed(x), n, axis=1), False),
-        (lambda x, n: np.clip(summed(x), 0, 1)[:, n].apply(np.sum, shape=(), dtype=float), False),
-        (lambda x, n: summed(x).sum(axis=2)[:, n], False),
-        (lambda x, n: tailrace.scan(lambda a, b: (a + b, (a + b)[n]), 0.0, x, version=1), False),
-    ],
-)
-def test_a_partial_state_that_was_cut_anew_outlasts_an_edit_that_needs_the_same_elements(analysis, goes_on):
-    def edited(n, split):
-        return compiled(lambda x: analysis(x, n), split).analyses[0]
-
-    later = history_of(restart(edited(2, (2, 1)), edited(2, (1, 2))).signature)
-    assert later.snapshots[0].signature.coverage == PADDED
-    assert bool(restore_sources.restore_source_of(3, edited(20, (1, 2)), later, None, 5).origin) == goes_on
-
-
-def test_a_partial_state_of_format_1_goes_on_under_other_blocks_unless_a_whole_chunk_is_lacking():
-    def sliced(width, split):
-        return compiled(
-            lambda x: tailrace.scan(lambda a, b: (a + b,) * 2, 0.0, x)[:, :width], split
-        ).analyses[0]
-
-    old, new = sliced(2, (2, 1)), sliced(2, (1, 2))
-    history = history_of(replace(old.states.signature, scans="", labels="", whole="", reach=""))
-    assert restore_sources.restore_source_of(2, new, history, None, 5).origin
-    rechunk = Rechunk(old.states, new.states, [0])
-    rechunk.take(0, {slot.number: np.ones(slot.shape) for slot in old.states.slots})
-    (chunk,) = dict(rechunk.states())[0].values()
-    assert (chunk[:18] == 1).all() and not chunk[18:].any()
-    with pytest.raises(LookupError, match="only a part"):
-        check_overlap(old.states, sliced(36, (2, 1)).states)
 
 
 def test_a_state_of_format_1_covers_no_step_that_its_analysis_leaves_out():
@@ -553,7 +478,7 @@ def test_a_state_of_0_5_0_goes_on_though_its_digest_is_made_in_another_way_now()
     order = campaign_messages.Compile(1, "job", run.id, None, "", 1 << 30, 1)
     job = recipes.compile_recipe(packed, run, order)
     as_before = recipes._compile_signed(*recipes._traced(packed, run, order, as_before=True), order)
-    saved = history_of(replace(as_before.analyses[0].states.signature, inputs="", reach=""))
+    saved = history_of(replace(as_before.analyses[0].states.signature, inputs=""))
     assert not restore_sources.restore_source_of(2, job.analyses[0], saved, None, 5).origin
     saved = History(saved.segments, recipes.with_present_digests(saved.snapshots, job, packed, run, order))
     assert restore_sources.restore_source_of(2, job.analyses[0], saved, None, 5).origin
@@ -744,5 +669,5 @@ def test_scans_of_one_version_that_can_be_told_apart_may_be_used_in_another_orde
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1646")
 def test_scans_of_one_version_that_0_5_0_saved_never_exchange_their_states():
     old, new = (analysis_of(recipes.pack(partial(two_scans, gains, 1))) for gains in [(1, 2), (2, 1)])
-    history = history_of(replace(old.states.signature, order=(), uses=(), wiring="", reach="", pasts=""))
+    history = history_of(replace(old.states.signature, order=(), uses=(), wiring=""))
     assert not restore_sources.restore_source_of(2, new, history, None, 5).origin

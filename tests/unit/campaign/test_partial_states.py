@@ -1,6 +1,4 @@
-"""A partial state goes on whenever it holds all that the analysis needs, and never otherwise."""
-
-from types import SimpleNamespace
+"""A partial state goes on whenever it holds all that the analysis needs, and is never padded."""
 
 import dask.array as da
 import numpy as np
@@ -8,10 +6,7 @@ import pytest
 
 from tailrace import derivative, scan, time_average
 from tailrace.campaign.rechunk import WITHOUT_LAGS
-from tailrace.scheduler.jobs import restore_sources
 from tests.unit.campaign.chain import Chain, never_stopped
-from tests.unit.campaign.test_campaign_states import compiled
-from tests.unit.campaign.test_identity import history_of
 
 
 @pytest.fixture
@@ -30,12 +25,19 @@ def blurred(x):
     return x.map(lambda step: step.map_overlap(blur, depth={0: 1}, boundary="reflect"))
 
 
-def assert_goes_on(chain, analysis, split, steps=3):
+def assert_goes_on(chain, analysis, split, steps=3, as_on=None):
+    """`as_on` has the blocks that it is to keep, for an analysis whose values depend on them."""
     results = chain.run(analysis, split, steps)
     assert "afresh" not in chain.remark and "cannot be read" not in chain.remark
-    expected = never_stopped(analysis, split, chain.step)[-len(results) :]
+    expected = never_stopped(analysis, as_on or split, chain.step)[-len(results) :]
     assert [(each.status, each.reason) for each in results] == [("ok", "")] * len(results)
     np.testing.assert_allclose([each.value for each in results], [each.value for each in expected])
+
+
+def assert_warms_up_and_misses_no_step(chain, analysis, split, warm_up):
+    results = chain.run(analysis, split, warm_up + 1)
+    assert [(result.status, result.reason) for result in results] == [("warmup", "")] * warm_up + [("ok", "")]
+    np.testing.assert_allclose(results[-1].value, never_stopped(analysis, split, chain.step)[-1].value)
 
 
 def assert_starts_afresh(chain, analysis, split):
@@ -62,30 +64,6 @@ def test_an_older_state_with_a_halo_goes_on_on_larger_blocks(chain, name, releas
     chain.as_saved_by(release)
     assert_goes_on(chain, HALOS[name], (2,))
     assert_goes_on(chain, HALOS[name], (3, 2))
-
-
-def test_equal_scans_that_0_5_0_has_padded_go_on_on_larger_blocks_again(chain):
-    chain.run(analysis := HALOS["equal scans"], (9,))
-    chain.run(analysis, (6,))
-    chain.as_saved_by("0.5.0")
-    assert_goes_on(chain, analysis, (2,))
-
-
-@pytest.mark.parametrize("release", ["0.4.0", "0.5.0"])
-def test_an_edit_reads_no_blank_that_an_older_release_may_have_left(chain, release):
-    chain.run(lambda u: total(u)[:, 1, 0], (6,))
-    chain.run(lambda u: total(u)[:, 1, 0], (2,))
-    chain.as_saved_by(release)
-    assert_goes_on(chain, lambda u: total(u)[:, 1, 0], (3,))
-    assert_starts_afresh(chain, lambda u: total(u)[:, 9, 0], (3,))
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1647")
-def test_a_state_that_0_5_0_has_padded_outlasts_an_edit_to_a_map_after_its_slice(chain):
-    for split in (6,), (2,):
-        chain.run(lambda u: total(u)[:, :2].map(lambda a: 2 * a), split)
-    chain.as_saved_by("0.5.0")
-    assert_goes_on(chain, lambda u: total(u)[:, :2].map(lambda a: 3 * a), (2,))
 
 
 def variance(u, edit):
@@ -163,7 +141,6 @@ def test_a_scan_misses_no_step_on_larger_blocks_though_its_lags_were_kept_in_par
     assert_goes_on(chain, LAGS[name], (2,))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1641")
 def test_a_scan_misses_no_step_on_larger_blocks_behind_an_analysts_function(chain):
     def analysis(u):
         return total((u - u.lag(1)).map_blocks(lambda block: block**3)[:, 1])
@@ -172,29 +149,26 @@ def test_a_scan_misses_no_step_on_larger_blocks_behind_an_analysts_function(chai
     assert_goes_on(chain, analysis, (2,))
 
 
-@pytest.mark.parametrize("steps_since", [3, 4])
 @pytest.mark.parametrize("is_partial", [False, True])
-def test_an_edit_takes_up_a_padded_lag_only_once_its_blanks_are_gone(chain, is_partial, steps_since):
+def test_an_edit_cannot_have_a_part_of_a_lag_that_was_never_kept(chain, is_partial):
     def analysis(u, edit=False):
         change = doubled_change(u, 4)
         row = total(change)[:, 1] if is_partial else total(change[:, 1])
         return row + change[:, 9] if edit else row
 
     chain.run(analysis, (6,), steps=5)
-    assert_goes_on(chain, analysis, (2,), steps=2)
-    assert_goes_on(chain, analysis, (2,), steps=steps_since - 2)
-    check = assert_goes_on if steps_since == 4 else assert_leaves_out_steps
-    check(chain, lambda u: analysis(u, edit=True), (2,))
+    assert_goes_on(chain, analysis, (2,))
+    assert_warms_up_and_misses_no_step(chain, lambda u: analysis(u, edit=True), (2,), 4)
 
 
-def test_a_scan_misses_no_step_unnoticed_beside_a_lag_that_has_yet_to_fill(chain):
+def test_a_scan_misses_no_step_beside_a_lag_that_has_yet_to_fill(chain):
     def analysis(u, edit=True):
         row = total(doubled_change(u, 3)[:, 1])
         return row + u.lag(3)[:, 9] if edit else row
 
     chain.run(lambda u: analysis(u, edit=False), (6,), steps=4)
     chain.run(analysis, (6,), steps=1)
-    assert_leaves_out_steps(chain, analysis, (2,))
+    assert_warms_up_and_misses_no_step(chain, analysis, (2,), 2)
 
 
 @pytest.mark.parametrize("edit", ["a factor after", "the order", "the order of lags that differ"])
@@ -249,25 +223,50 @@ MIXING = {
 }
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 2001")
-@pytest.mark.parametrize("name", ["the mean", "the row after the last"])
-def test_no_blank_is_mixed_into_a_larger_block(chain, name):
+@pytest.mark.parametrize("name", MIXING)
+def test_a_function_that_mixes_its_block_keeps_the_block_that_it_had(chain, name):
     chain.run(MIXING[name], (6,))
-    assert_starts_afresh(chain, MIXING[name], (2,))
+    for split in (2,), (3, 2), (5,):
+        assert_goes_on(chain, MIXING[name], split, as_on=(6,))
 
 
-def test_no_edit_mixes_a_padded_states_blanks_into_a_block(chain):
+def test_a_function_that_an_edit_adds_gets_the_blocks_that_were_kept(chain):
     for split in (6,), (2,):
         chain.run(lambda u: total(u)[:, 1, 0], split)
-    assert_starts_afresh(chain, MIXING["the mean"], (2,))
+    assert_goes_on(chain, MIXING["the mean"], (2,), as_on=(6,))
 
 
-def test_no_lag_is_padded_for_an_analysts_function_after_an_edit(chain):
+def test_a_lag_keeps_its_blocks_for_an_analysts_function_after_an_edit(chain):
     def analysis(u):
         return total((u - u.lag(1)).map_blocks(centred))[:, 1, 0]
 
     chain.run(analysis, (6,))
-    assert_leaves_out_steps(chain, lambda u: 2 * analysis(u), (2,))
+    assert_goes_on(chain, lambda u: 2 * analysis(u), (2,), as_on=(6,))
+
+
+BESIDE = {
+    "a peak, which ranks would summarise": lambda u: u.max(axis=(1, 2)),
+    "a mean in float32": lambda u: u.astype("f4").astype("f8").mean(axis=(1, 2)),
+    "a list of rows": lambda u: u[:, [0, 3, 5, 7, 8, 20, 35]].sum(axis=(1, 2)),
+    "a reversed stride": lambda u: np.cumsum(u[:, ::-5, ::2], axis=1)[:, 4, 2],
+    "a gradient": lambda u: np.gradient(u, axis=1).std(axis=(1, 2)),
+    "a transform": lambda u: abs(np.fft.rfft(u, axis=1))[:, 2, 4],
+}
+
+
+@pytest.mark.parametrize("name", BESIDE)
+def test_the_rest_of_the_analysis_is_right_on_joined_blocks(chain, name):
+    def analysis(u):
+        return total(u)[:, 1, 0] + BESIDE[name](u)
+
+    chain.run(analysis, (6,))
+    assert_goes_on(chain, analysis, (5, 2))
+
+
+def test_a_state_takes_the_ranks_blocks_again_once_it_fills_them(chain):
+    for split in (6,), (2,):
+        chain.run(MIXING["the mean"], split)
+    assert_goes_on(chain, MIXING["the mean"], (9,))
 
 
 @pytest.mark.parametrize("name", MIXING)
@@ -293,7 +292,7 @@ def only_for_positive_values(block):
         with_next_row,
     ],
 )
-def test_a_function_of_blocks_that_takes_in_no_blank_goes_on_from_0_5_0(chain, function):
+def test_a_function_of_blocks_goes_on_from_0_5_0(chain, function):
     chain.run(lambda u: total(abs(u) + 1).map_blocks(function, dtype=float)[:, 4, 0], (6,))
     chain.as_saved_by("0.5.0")
     assert_goes_on(chain, lambda u: total(abs(u) + 1).map_blocks(function, dtype=float)[:, 4, 0], (2,))
@@ -302,33 +301,24 @@ def test_a_function_of_blocks_that_takes_in_no_blank_goes_on_from_0_5_0(chain, f
 @pytest.mark.parametrize(
     "analysis",
     [
-        pytest.param(
-            lambda u: total((u - u.lag(1)).map_blocks(centred))[:, 1, 0],
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 2001"),
-        ),
+        lambda u: total((u - u.lag(1)).map_blocks(centred))[:, 1, 0],
+        lambda u: total(derivative(u[:, 2:].map_blocks(centred).sum(axis=2)).map_blocks(centred)[:, 1]),
+        lambda u: total(blurred(u - u.lag(1))[:, 1]),
         lambda u: total(doubled_change(u, 2)[:, 1, 0]) + u.lag(2).map_blocks(centred)[:, 1, 0],
         lambda u: total((u - u.lag(1)).map_blocks(centred)[:, 1, 0]),
     ],
 )
-def test_no_blank_of_a_lag_is_mixed_into_a_value(chain, analysis):
+def test_a_lag_keeps_its_blocks_for_a_function_that_mixes_them(chain, analysis):
     chain.run(analysis, (6,))
-    assert_leaves_out_steps(chain, analysis, (2,))
+    assert_goes_on(chain, analysis, (2,), as_on=(6,))
 
 
-def test_a_transform_along_an_uncut_axis_costs_a_sliced_state_no_step(chain):
+@pytest.mark.parametrize("release", ["", "0.5.0"])
+def test_a_transform_along_an_uncut_axis_costs_a_sliced_state_no_step(chain, release):
     def analysis(u):
         return total((u - u.lag(1)).map_blocks(lambda b: abs(np.fft.fft(b, axis=1)), dtype=float))[:, 1, 0]
 
     chain.run(analysis, (6,))
+    if release:
+        chain.as_saved_by(release)
     assert_goes_on(chain, analysis, (2,))
-
-
-def test_the_state_that_a_hung_analysis_hands_on_to_other_blocks_is_marked_as_padded():
-    old, new, wider = (
-        compiled(lambda x, row=row: total(x)[:, row], split).analyses[0]
-        for row, split in [(1, (6, 1)), (1, (2, 1)), (9, (2, 1))]
-    )
-    hung = SimpleNamespace(id=1, past=restore_sources.without_state(1, old, ""))
-    past = restore_sources.awaiting(restore_sources.without_state(2, new, ""), hung)
-    assert past.awaits == hung.id
-    assert not restore_sources.restore_source_of(3, wider, history_of(past.signature), None, 5).origin

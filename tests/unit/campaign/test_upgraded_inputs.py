@@ -15,7 +15,7 @@ def test_an_edited_file_resets_a_state_that_has_grown_from_an_older_one(tmp_path
         return submitted(tmp_path / gain, f"def f(x): return np.loadtxt({str(file)!r})")
 
     second = version("1").states.signature
-    first = replace(second, inputs="", blocks="", reach="") if is_upgraded else second
+    first = replace(second, inputs="", blocks="") if is_upgraded else second
     history = History(
         [Segment("a", 0, 5), Segment("b", 5, 10, "a"), Segment("c", 10, 10, "b")],
         [

@@ -2,7 +2,7 @@
 
 import sys
 from collections import defaultdict
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from dataclasses import replace
 from threading import Lock
@@ -30,6 +30,7 @@ from tailrace.graph.rules.extremes import is_made_of_rounded
 from tailrace.graph.rules.timeline import one_run
 from tailrace.protocol.arrays import boxes
 from tailrace.protocol.arrays.boxes import Box
+from tailrace.protocol.arrays.declaration import Layout
 from tailrace.protocol.arrays.summaries import SummarySpec
 from tailrace.protocol.control.jobs import COORDINATOR, MAX_RESULT_BYTES, AnalysisSpec, JobSpec, Read, Sharer
 from tailrace.protocol.wire import documents, pushdown
@@ -69,14 +70,17 @@ def compile_job(
         specs = [
             _compile({n: reactions[n] for n in names}, names[0] in resumed, Draws()) for names in pipelines
         ]
+    order = list(analyses) if len(specs) < len(analyses) else []
+    return JobSpec(name, run, deadline_s, specs, bytes_read(specs, layouts), order)
+
+
+def bytes_read(specs: Sequence[AnalysisSpec], layouts: Mapping[str, Layout]) -> int:
+    """What all ranks together send for one step of these pipelines."""
     sent = pushdown.on_their_own(specs, layouts)
-    read_bytes = sum(
+    return sum(
         documents.sent_bytes(read, layouts[read.array].dtype)
         for rank in {rank for spec in sent for rank in spec.reads}
         for read in pushdown.distinct(read for spec in sent for read in spec.reads.get(rank, ()))
-    )
-    return JobSpec(
-        name, run, deadline_s, specs, read_bytes, list(analyses) if len(specs) < len(analyses) else []
     )
 
 
@@ -115,11 +119,9 @@ def _compile(analyses: Mapping[str, Reaction], is_resumable: bool, draws: Draws)
         (task.details[-1] or 0 for task in tasks if task.kind in (PIECE, TIMESTAMP, STEPS)), default=0
     )
     state_bytes, renewed_bytes = turnover.state_sizes(tasks)
-    states = scans.map_state(graph, expressions)
+    states = resumable.with_blocks(scans.map_state(graph, expressions), expressions)
     reads = _reads(tasks)
     listed = sorted(documents.lists_of(read for own in reads.values() for read in own))
-    if states.slots:
-        states = resumable.with_mixing(states, expressions)
     return AnalysisSpec(
         name,
         steps,

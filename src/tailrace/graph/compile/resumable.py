@@ -15,7 +15,6 @@ from msgspec.structs import replace
 from tailrace.executor.kernels import histories
 from tailrace.executor.program import PIECE, RECALL, TIMESTAMP
 from tailrace.graph.dask.scans import describe, scans_behind
-from tailrace.graph.dask.tracing import Traced
 from tailrace.graph.ir.expressions import Elementwise, Expression, Field, in_order
 from tailrace.graph.ir.fields import TIME, Derived, Drawn, Source
 from tailrace.graph.ir.history import Window, lagged_views, longest_leased_lag
@@ -55,33 +54,19 @@ def _inputs_of_scans(expressions: Sequence[Expression]) -> list[Expression]:
     return [x for scan in scans_behind(expressions) for x in scan.arguments]
 
 
-def _meets_own_code(expressions: Sequence[Expression]) -> bool:
-    """Whether a lag behind them reaches an analyst's function, for which any element of a chunk may count."""
-    return any(
-        isinstance(field, Traced) and not field.trace.repeats and _looks_back(field.arguments)
-        for field in fields_behind(expressions)
-    )
-
-
-def with_mixing(states: StateMap, expressions: Sequence[Expression]) -> StateMap:
-    """Notes in the map whether an analyst's function could read the blanks of a padded state."""
-    own = [x.view() for x in fields_behind(expressions) if isinstance(x, Traced) and x.trace.may_mix_blocks]
-    return replace(states, may_be_mixed=bool(scans_behind(own)))
+def with_blocks(states: StateMap, expressions: Sequence[Expression]) -> StateMap:
+    """Notes the blocks that a state was made on, in case it cannot fill those of a later run."""
+    if not states.slots:
+        return states
+    sources = [field for field in fields_behind(expressions) if isinstance(field, Source)]
+    return replace(states, blocks={source.layout.name: [*map(list, source.edges)] for source in sources})
 
 
 def with_history(
     states: StateMap, graph: Graph, tasks: Sequence[Task], expressions: Sequence[Expression]
 ) -> StateMap:
     """Adds the slots of the lags and windows to the map, if they can go with a checkpoint."""
-    inputs = _inputs_of_scans(expressions)
-    warmups = [x.warmup for x in (*inputs, *expressions)]
-    states = replace(
-        states,
-        lags_feed_scans=bool(graph.scanned_lags),
-        sheds_blanks=not _meets_own_code(inputs) and all(x.first <= 1 and not x.windowed for x in warmups),
-        past_steps=max(x.first + x.period - 1 for x in warmups),
-        lags_meet_own_code=_meets_own_code(expressions),
-    )
+    states = replace(states, lags_feed_scans=bool(graph.scanned_lags))
     slots = [(slot, slot.past_of) for slot in graph.slots if slot.past_of]
     behind = _fields_behind(graph, _inputs_of_scans(expressions)) | _fields_behind(graph, expressions)
     with_past = {_original(graph, past.field) for _, past in slots}

@@ -1,12 +1,11 @@
 """State that is carried from step to step, one slot for each chunk."""
 
-from collections.abc import Callable, Iterator, Mapping, Sequence
-from contextlib import contextmanager, suppress
-from contextvars import ContextVar
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import suppress
 from dataclasses import dataclass, field, replace
-from itertools import count, product
+from itertools import accumulate, count, product
 from operator import itemgetter
-from typing import Any, TypeAlias
+from typing import Any
 
 import dask.array as da
 import numpy as np
@@ -15,9 +14,9 @@ from dask.delayed import Delayed, delayed
 from tailrace.executor import nested
 from tailrace.executor.kernels import guards
 from tailrace.executor.program import ABSENT, ALWAYS, APPLY, CALL, INPUT, LITERAL, RECALL, Formula
-from tailrace.graph.dask.adapter import Chunks
 from tailrace.graph.dask.chunks import map_chunks
 from tailrace.graph.dask.tracing import LAZY, Shaped, Trace, Traced, is_sized, lazy_leaves, stand_in, tracing
+from tailrace.graph.ir import kept_blocks
 from tailrace.graph.ir.expressions import Expression, Region, cells
 from tailrace.graph.ir.history import Ticks, gates
 from tailrace.graph.ir.subexpressions import fields_behind
@@ -30,9 +29,6 @@ from tailrace.protocol.state.snapshots import REVISED
 
 SPARE_TRACES = 3
 """A scan may be traced this often, and once more for each array, since a delay line widens one at a time."""
-Grids: TypeAlias = Mapping[tuple[int, ...], Chunks]
-"""By an array's shape: the chunks that it is to have."""
-_GRIDS: ContextVar[Grids | None] = ContextVar("grids", default=None)
 
 
 class State(Shaped):
@@ -199,20 +195,17 @@ def _part_keys(state: Any, outputs: Sequence[Any]) -> list[str]:
     return [*_keys(state), *(f"output {number}" for number in range(len(outputs)))]
 
 
-@contextmanager
-def cut_into(grids: Grids) -> Iterator[None]:
-    """Meanwhile those inputs and states of scans that have one of these shapes get its chunks."""
-    token = _GRIDS.set(grids)
-    try:
-        yield
-    finally:
-        _GRIDS.reset(token)
-
-
 def _recut(value: Any) -> Any:
-    if not (grids := _GRIDS.get()):
-        return value
-    return nested.apply(lambda x: x.rechunk(grids.get(x.shape, x.chunks)) if is_sized(x) else x, value)
+    """Gives a scan's inputs or states the chunks of an earlier state, if the analysis is to keep those."""
+    kept = kept_blocks.current().of_scans
+
+    def with_kept_chunks(x: Any) -> Any:
+        if not is_sized(x) or x.shape not in kept:
+            return x
+        edges = kept_blocks.edges_with([[0, *accumulate(axis)] for axis in x.chunks], kept[x.shape])
+        return x.rechunk(tuple(tuple(map(len, cells(axis))) for axis in edges))
+
+    return nested.apply(with_kept_chunks, value) if kept else value
 
 
 def _keys(state: Any, path: str = "") -> Iterator[str]:

@@ -5,6 +5,8 @@ from functools import lru_cache
 from itertools import accumulate, pairwise, product
 from typing import Any
 
+import numpy as np
+
 from tailrace.executor.kernels import elementwise
 from tailrace.executor.kernels.reducers import Reducer
 from tailrace.executor.program import CALL
@@ -52,13 +54,28 @@ def gather(
     graph: Graph, x: Expression, region: Region, lag: int, partition: int | None = None, turn: int = 0
 ) -> Task:
     """One array for an ascending region that may span several cells."""
-    axes = [*map(_cut, x.edges, region)]
-    chunks = [compute(graph, x, part, lag) for part in product(*axes)]
+    return join_cells(
+        graph, x.edges, region, lambda part: compute(graph, x, part, lag), x.dtype, partition, turn
+    )
+
+
+def join_cells(
+    graph: Graph,
+    edges: Sequence[Sequence[int]],
+    region: Region,
+    chunk: Callable[[Region], Task],
+    dtype: np.dtype[Any],
+    partition: int | None = None,
+    turn: int = 0,
+) -> Task:
+    """One array for a region, made of the `chunk` for its part in each cell of a grid."""
+    axes = [*map(_cut, edges, region)]
+    chunks = [chunk(part) for part in product(*axes)]
     if len(chunks) == 1:
         return chunks[0]
     places = _places(tuple([tuple(map(len, axis)) for axis in axes]))
     details = (elementwise.join, tuple(map(len, region)), places)
-    return graph.add(CALL, details, chunks, count(region) * x.dtype.itemsize, partition, turn)
+    return graph.add(CALL, details, chunks, count(region) * dtype.itemsize, partition, turn)
 
 
 _cut = lru_cache(1 << 12)(cut)

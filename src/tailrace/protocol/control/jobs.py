@@ -1,6 +1,5 @@
 """A compiled job as the cluster sees it. Only executors look inside its programs."""
 
-import hashlib
 import re
 import sys
 from collections.abc import Iterable
@@ -170,8 +169,6 @@ class StateMap(Struct, frozen=True):
     """The chunks of its lags and windows, if those go with a checkpoint."""
     lags_feed_scans: bool = False
     """Whether a scan's input has lags or windows, without whose earlier steps the scan misses a step."""
-    sheds_blanks: bool = False
-    """Whether zeros in the unneeded part of a lag's chunk are harmless, and gone after a step."""
     signature: Signature | None = None
     """Only a recipe's analyses have one."""
     optional: str = ""
@@ -184,20 +181,8 @@ class StateMap(Struct, frozen=True):
     """A pickle of the recipe's modules and classes, to which the objects of an earlier state may belong."""
     keys: dict[str, str] = {}
     """By array: the number of its scan, and the keys that lead to it in that scan's state."""
-    past_steps: int = 0
-    """After this many steps, its lags and windows hold nothing that comes from before them."""
-    may_be_mixed: bool = False
-    """Whether a scan's chunks reach an analyst's function, for which any element of a chunk may count."""
-    lags_meet_own_code: bool = False
-    """Whether an analyst's function runs on chunks that come from a lag, and so may mix their elements."""
-
-    @property
-    def coverage(self) -> str:
-        """A digest of which chunks are carried. It is empty if all are."""
-        if self.is_complete:
-            return ""
-        chunks = sorted((slot.array, slot.box) for slot in self.slots)
-        return hashlib.sha256(repr(chunks).encode()).hexdigest()[:32]
+    blocks: dict[str, list[list[int]]] = {}
+    """For each of the simulation's arrays: the edges of the blocks that a recipe's analysis reads it in."""
 
 
 LENDER_ENDED = "the job whose state it needs has ended"

@@ -2,8 +2,13 @@
 
 from collections.abc import Sequence
 
+from msgspec.structs import replace
+
 from tailrace.protocol.control.jobs import only_widens
-from tailrace.protocol.state.snapshots import REVISED, Signature
+from tailrace.protocol.state import kept_elements
+from tailrace.protocol.state.snapshots import REVISED, UNKNOWN_CHUNKS, Signature
+
+LACKS_ELEMENTS = "only a part of its state was kept, and it now needs other parts"
 
 
 def why_unfit(old: Signature, new: Signature) -> str:
@@ -30,13 +35,20 @@ def why_unfit(old: Signature, new: Signature) -> str:
     # Earlier versions left some arithmetic in float32 that is now widened, and with it the states after it.
     if not only_widens(old.shapes, new.shapes):
         return f"its state had the shape {old.shapes}, and now has {new.shapes}"
-    if old.has_chunks_for(new):
-        return ""
-    # An analysis that needs the same elements reads nothing that a partial state lacks, however that is cut.
-    # Format 1 does not say which analysis it served, so there `Rechunk` looks for what is lacking.
-    if not (new.needs_the_same_as(old) or new.is_held_in(old.kept)):
-        return "only a part of its state was kept, and it may now need other parts"
-    return ""
+    # A padded state still serves the analysis that it was padded for. Format 1 does not say which that was.
+    is_padded_for_it = old.is_padded and (not old.whole or new.is_unchanged_since(old))
+    return "" if holds_all(old, new) or is_padded_for_it else LACKS_ELEMENTS
+
+
+def holds_all(old: Signature, new: Signature) -> bool:
+    """Whether the old state is known to have the true value of every element that the new one carries."""
+    needed = next((kept for kept in new.kept if kept != UNKNOWN_CHUNKS), None)
+    return UNKNOWN_CHUNKS not in old.kept and all(kept_elements.holds(kept, needed) for kept in old.kept)
+
+
+def going_on_from(old: Signature, new: Signature) -> Signature:
+    """What the new signature becomes once it has taken up the old state, and with it any padding."""
+    return new if holds_all(old, new) else replace(new, kept=(*new.kept, UNKNOWN_CHUNKS))
 
 
 def _have_changed_places(old: Sequence[tuple[str, ...]], new: Sequence[tuple[str, ...]]) -> bool:
