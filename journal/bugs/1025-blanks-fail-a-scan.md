@@ -25,3 +25,7 @@ See [bug 331](331-sliced-state-of-format-1.md).
 ## What did not work
 
 NaN for states of format 1 alone would fail the same scans there, with an unchanged recipe. Zeros harm only a recipe that was edited against the upgrade step.
+
+## Since then
+
+Padding has been [removed](../partial-states.md), and with it this fix and those of its tests that looked at blanks.

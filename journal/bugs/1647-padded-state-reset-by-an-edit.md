@@ -1,6 +1,6 @@
 # 1647: An edit resets a sliced state that has once been on other ranks
 
-State: partly fixed. Harm: lost. Found by the third tester of the operator's tools. It is what the fix of [332](332-sliced-state-reset-by-a-threshold.md) left.
+State: fixed. Harm: lost. Found by the third tester of the operator's tools. It is what the fix of [332](332-sliced-state-reset-by-a-threshold.md) left.
 
 ## How it showed
 
@@ -12,25 +12,23 @@ Such a state has blanks, and serves only an analysis with the same reach. That w
 
 ## Fix
 
-The reach now names just which elements of which state are needed (`Definition.places`). It passes through slices, and leaves out the input of a scan with a `version`.
-`apply` and `alert` need all of their input, so nothing after them changes it. `map_blocks`, `window` and NumPy's reductions join the list. Both of the tester's cases pass.
+A state is [no longer padded](../partial-states.md), so it serves any edit that needs only elements that it has.
 
-Any other edit is settled by the trial of [1861](1861-older-state-with-a-halo.md). It goes on if it needs only elements that were carried under every decomposition so far, unless the state reaches an analyst's function of blocks ([2011](2011-edit-mixes-blanks-into-a-block.md)).
-
-**What remains:** a state that 0.5.0 has padded, or one of 0.4.0 that has been on other ranks since. Those releases did not save which elements are blanks, so only the digests can speak for such a state.
-An edit in Dask code after it, in a call before its slice, or in the function of a scan with a `version` starts it afresh, and says why.
+For a state that 0.4.0 or 0.5.0 has padded, the true elements are those that every earlier state of its line carried, and the directory shows that.
+If the states of some run in between have been thinned out, nothing can tell the zeros from data. Such a state serves only the unchanged analysis.
 
 ## Test
 
-`test_a_partial_state_that_was_cut_anew_outlasts_an_edit_that_needs_the_same_elements` in `tests/unit/campaign/test_identity.py`, with edits that go on and edits that must not.
-`test_a_state_that_was_cut_anew_outlasts_an_edit_that_needs_no_more_of_it` is in `tests/unit/campaign/test_partial_states.py`. There `test_a_state_that_0_5_0_has_padded_outlasts_an_edit_to_a_map_after_its_slice` is expected to fail.
+`test_a_partial_state_on_other_ranks_outlasts_an_edit_that_needs_the_same_elements` in `tests/unit/campaign/test_partial_states_after_an_edit.py`.
+`test_an_edit_gets_the_true_elements_of_a_padded_state_and_no_others` in `tests/cluster/campaign/test_saved_states.py` uses states that each release wrote and padded.
 
 ## Cost
 
-See 1861.
+See 1641.
 
 ## What did not work
 
+Version 0.6.0 kept a digest of what an analysis needed of its state, and tried other edits on a second compilation. Neither could speak for an older state.
 Comparing the regions that the compiled job asks of the state was rejected on paper. Dask code asks for whole chunks, blanks and all.
 The first fix also let `places` pass through elementwise calls and any versioned function, which caused [1657](1657-edit-reads-a-partial-states-blanks.md).
 An older state's blanks cannot be told by their values, since the scan has gone on adding to them.

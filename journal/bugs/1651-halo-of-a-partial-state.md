@@ -22,3 +22,7 @@ The cases `halo of ...` of `test_a_scan_misses_no_step_on_larger_blocks_though_o
 ## Cost
 
 None that was measured. [1861](1861-older-state-with-a-halo.md) covers an edit, and the first restart after 0.4.0.
+
+## Since then
+
+Padding has been [removed](../partial-states.md), and with it this fix and those of its tests that looked at blanks.

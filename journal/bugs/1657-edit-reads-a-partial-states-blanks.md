@@ -22,8 +22,12 @@ All of the tester's edits now start afresh, and say why. After an edit, a chunk 
 
 ## Test
 
-`tests/unit/campaign/test_blanks_after_an_edit.py`, and two more cases of `test_a_partial_state_that_was_cut_anew_outlasts_an_edit_that_needs_the_same_elements` in `tests/unit/campaign/test_identity.py`.
+`tests/unit/campaign/test_partial_states_after_an_edit.py`, and two more cases of `test_a_partial_state_that_was_cut_anew_outlasts_an_edit_that_needs_the_same_elements` in `tests/unit/campaign/test_identity.py`.
 
 ## Cost
 
 An edit between a partial state and its slice starts it afresh unless the same chunks are carried, as before 1647.
+
+## Since then
+
+Padding has been [removed](../partial-states.md), and with it this fix and those of its tests that looked at blanks.

@@ -25,3 +25,7 @@ See [1641](1641-sliced-lag-on-other-ranks.md).
 ## What did not work
 
 At first only lags of one step were padded beside a complete state, which left longer ones with bug 1641.
+
+## Since then
+
+Padding has been [removed](../partial-states.md), and with it this fix and those of its tests that looked at blanks.

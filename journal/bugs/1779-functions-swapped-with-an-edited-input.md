@@ -18,7 +18,7 @@ An edit that swaps two scans and also changes all that tells them apart is seen 
 
 ## Test
 
-`test_two_functions_do_not_exchange_their_states_while_their_input_is_edited` in `tests/unit/campaign/test_blanks_after_an_edit.py`.
+`test_two_functions_do_not_exchange_their_states_while_their_input_is_edited` in `tests/unit/campaign/test_partial_states_after_an_edit.py`.
 
 ## Cost
 

@@ -16,7 +16,7 @@ After an edit that moves items, every element of every new chunk must have been 
 
 ## Test
 
-`test_an_item_of_a_state_is_not_taken_for_another` in `tests/unit/campaign/test_blanks_after_an_edit.py`.
+`test_an_item_of_a_state_is_not_taken_for_another` in `tests/unit/campaign/test_partial_states_after_an_edit.py`.
 
 ## Cost
 

@@ -19,8 +19,12 @@ Longer lags are merged too, each for as many steps as it holds. A lag that an ed
 
 ## Test
 
-`test_a_scan_misses_no_step_on_larger_blocks_beside_another_slice_of_its_lag` in `tests/unit/campaign/test_blanks_after_an_edit.py`.
+`test_a_scan_misses_no_step_on_larger_blocks_beside_another_slice_of_its_lag` in `tests/unit/campaign/test_partial_states_after_an_edit.py`.
 
 ## Cost
 
 See 1641.
+
+## Since then
+
+Padding has been [removed](../partial-states.md), and with it this fix and those of its tests that looked at blanks.

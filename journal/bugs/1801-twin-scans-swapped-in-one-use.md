@@ -18,7 +18,7 @@ A state of 0.5.0 has no reach. If it has such scans, it goes on only if each new
 
 ## Test
 
-`test_a_scan_does_not_pass_for_its_twin_in_one_of_its_uses` and `test_twins_of_0_5_0_go_on_unless_they_lack_a_chunk` in `tests/unit/campaign/test_blanks_after_an_edit.py`.
+`test_a_scan_does_not_pass_for_its_twin_in_one_of_its_uses` and `test_twins_of_0_5_0_go_on_unless_they_lack_a_chunk` in `tests/unit/campaign/test_partial_states_after_an_edit.py`.
 
 ## Cost
 
@@ -27,3 +27,7 @@ None that was measured.
 ## What did not work
 
 The first fix numbered only scans, and through the whole recipe. An edit to another analysis could change those numbers, and lags had the same bug: [1804](1804-twin-lags-swapped-in-one-use.md).
+
+## Since then
+
+Padding has been [removed](../partial-states.md), and with it this fix and those of its tests that looked at blanks.

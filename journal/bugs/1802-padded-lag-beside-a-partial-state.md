@@ -18,7 +18,7 @@ The case no longer gives a value from blanks, and a threshold can still be chang
 
 ## Test
 
-`test_an_edit_reads_no_new_part_of_a_long_lag_that_was_padded` in `tests/unit/campaign/test_blanks_after_an_edit.py`.
+`test_an_edit_reads_no_new_part_of_a_long_lag_that_was_padded` in `tests/unit/campaign/test_partial_states_after_an_edit.py`.
 
 ## Cost
 
@@ -27,3 +27,7 @@ Such an edit leaves out steps if it comes before the blanks are gone.
 ## What did not work
 
 Never padding a long lag was rejected on paper. An unchanged `time_average(derivative(u, order=2))[:, 1]` would lose steps at a restart on larger blocks.
+
+## Since then
+
+Padding has been [removed](../partial-states.md), and with it this fix and those of its tests that looked at blanks.

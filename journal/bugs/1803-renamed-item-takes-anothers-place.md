@@ -16,7 +16,7 @@ If an item has moved while another was renamed, or while its own shape changed, 
 
 ## Test
 
-`test_an_item_of_a_state_is_not_taken_for_another` and `test_the_fields_of_a_named_tuple_go_on_by_their_names` in `tests/unit/campaign/test_blanks_after_an_edit.py`.
+`test_an_item_of_a_state_is_not_taken_for_another` and `test_the_fields_of_a_named_tuple_go_on_by_their_names` in `tests/unit/campaign/test_partial_states_after_an_edit.py`.
 
 ## Cost
 

@@ -17,8 +17,12 @@ A state of 0.5.0 lacks the digest, so this edit is not seen if it comes together
 
 ## Test
 
-`test_a_lag_is_not_padded_for_a_use_that_its_twin_had` in `tests/unit/campaign/test_blanks_after_an_edit.py`.
+`test_a_lag_is_not_padded_for_a_use_that_its_twin_had` in `tests/unit/campaign/test_partial_states_after_an_edit.py`.
 
 ## Cost
 
 A field in the saved signature. Giving a repeated expression a name now counts as an edit, after which lags are not padded.
+
+## Since then
+
+Padding has been [removed](../partial-states.md), and with it this fix and those of its tests that looked at blanks.

@@ -33,3 +33,7 @@ Two fields in the saved signature. After a change of blocks or an edit, a recipe
 ## What did not work
 
 A run of the recipe for each analysis took 16 s for 16 analyses. One run on the edges of all their states now settles most, and the same recipe took 3 s.
+
+## Since then
+
+Padding has been [removed](../partial-states.md), and with it this fix and those of its tests that looked at blanks.

@@ -33,3 +33,7 @@ A state that an earlier release has padded is left to [1647](1647-padded-state-r
 ## Cost
 
 See 1861.
+
+## Since then
+
+Padding has been [removed](../partial-states.md), and with it this fix and those of its tests that looked at blanks.

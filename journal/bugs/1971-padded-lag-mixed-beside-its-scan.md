@@ -17,3 +17,7 @@ It looks at the whole analysis. Those steps are then left out, with their `reaso
 ## Test
 
 `test_no_blank_of_a_lag_is_mixed_into_a_value` in `tests/unit/campaign/test_partial_states.py`.
+
+## Since then
+
+Padding has been [removed](../partial-states.md), and with it this fix and those of its tests that looked at blanks.

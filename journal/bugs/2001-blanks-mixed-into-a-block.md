@@ -1,6 +1,6 @@
 # 2001: `map_blocks` mixes a partial state's blanks into its result
 
-State: open. Harm: wrong. Found by the developer of saved states, from a tester's lead. 0.4.0 and 0.5.0 pad in the same way.
+State: fixed. Harm: wrong. Found by the developer of saved states, from a tester's lead. 0.4.0 and 0.5.0 pad in the same way.
 
 ## How it showed
 
@@ -13,13 +13,12 @@ Padding rests on the rule that an analysis needs the same elements on any blocks
 
 ## Fix
 
-None. One was built and undone. A lag of a whole state is not padded for an analyst's function, but a partial state and its lags are, and so is any lag for a library's function such as `np.sort`.
-Since [1861](1861-older-state-with-a-halo.md) that also holds for a library's function after an edit that needs no more of the state, and for an unchanged analysis whose older state has a halo.
-For an analyst's function after an edit, see [2011](2011-edit-mixes-blanks-into-a-block.md).
+Nothing is padded. The analysis [keeps its old blocks](../partial-states.md), so the function goes on getting the block that it had.
+A state that an earlier release has padded is cut back to its true elements. Zeros that such a release has already mixed into a state cannot be taken out.
 
 ## Test
 
-`test_no_blank_is_mixed_into_a_larger_block` and `test_no_blank_of_a_lag_is_mixed_into_a_value` in `tests/unit/campaign/test_partial_states.py` have the expected failures.
+`test_a_function_that_mixes_its_block_keeps_the_block_that_it_had` and `test_a_lag_keeps_its_blocks_for_a_function_that_mixes_them` in `tests/unit/campaign/test_partial_states.py`.
 
 ## What did not work
 

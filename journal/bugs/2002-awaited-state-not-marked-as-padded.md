@@ -21,3 +21,7 @@ Awaiting a state marks the signature as taking it up does.
 ## Cost
 
 None that was measured.
+
+## Since then
+
+Padding has been [removed](../partial-states.md), and with it this fix and those of its tests that looked at blanks.

@@ -23,3 +23,7 @@ Nor is a lag padded for an analyst's function after an edit. What the digests al
 ## Cost
 
 Such an edit starts the state afresh or leaves out steps, with a reason, even if the function mixes nothing.
+
+## Since then
+
+Padding has been [removed](../partial-states.md), and with it this fix and those of its tests that looked at blanks.

@@ -25,3 +25,7 @@ A slice that is widened at that very restart, on other blocks, may read zeros, a
 ## What did not work
 
 Taking it up with no other check would bring back the fault of 0.4.0, where a widened slice averaged in zeros. Filling the blanks with NaN closed the rest of that gap, but was undone for [bug 1025](1025-blanks-fail-a-scan.md).
+
+## Since then
+
+Padding has been [removed](../partial-states.md), and with it this fix and those of its tests that looked at blanks.

@@ -25,3 +25,7 @@ A change in a `map` or `apply` after the slice still resets such a state, since 
 ## What did not work
 
 Comparing the last slices is not sound: `np.take` or a `map` after them can need less than the slice, and later more. Carrying the whole state would widen the contract.
+
+## Since then
+
+Padding has been [removed](../partial-states.md), and with it this fix and those of its tests that looked at blanks.

@@ -146,7 +146,9 @@ def crossed(x, n):
         (lambda x, n: tailrace.scan(lambda a, b: (a + b, (a + b)[n]), 0.0, x, version=1), False),
     ],
 )
-def test_a_partial_state_on_other_ranks_outlasts_an_edit_that_needs_the_same_elements(tmp_path, analysis, goes_on):
+def test_a_partial_state_on_other_ranks_outlasts_an_edit_that_needs_the_same_elements(
+    tmp_path, analysis, goes_on
+):
     chain = Chain(tmp_path)
     for n, split in (2, (2, 1)), (2, (1, 2)), (20, (1, 2)):
         chain.run(lambda x, n=n: analysis(x, n), split, steps=1)

@@ -14,11 +14,10 @@ from msgspec.structs import replace
 
 from tailrace.campaign import earlier_lags, rechunk
 from tailrace.graph.compile.compiler import bytes_read
-from tailrace.graph.ir import kept_blocks
-from tailrace.graph.ir.kept_blocks import KeptBlocks, Spans
 from tailrace.protocol.arrays.declaration import Layout
 from tailrace.protocol.control.jobs import AnalysisSpec, JobSpec, StateMap
-from tailrace.protocol.state import changes, kept_elements
+from tailrace.protocol.restarts import changes, kept_blocks, kept_elements
+from tailrace.protocol.restarts.kept_blocks import KeptBlocks, Spans
 from tailrace.protocol.state.snapshots import UNKNOWN_CHUNKS, Signature
 
 

@@ -9,7 +9,7 @@ from collections.abc import Callable, Mapping
 from msgspec.structs import replace
 
 from tailrace.protocol.control.jobs import StateMap
-from tailrace.protocol.state import kept_elements
+from tailrace.protocol.restarts import kept_elements
 from tailrace.protocol.state.snapshots import UNKNOWN_CHUNKS, History, Snapshot
 
 

@@ -16,7 +16,6 @@ from tailrace.executor.kernels import guards
 from tailrace.executor.program import ABSENT, ALWAYS, APPLY, CALL, INPUT, LITERAL, RECALL, Formula
 from tailrace.graph.dask.chunks import map_chunks
 from tailrace.graph.dask.tracing import LAZY, Shaped, Trace, Traced, is_sized, lazy_leaves, stand_in, tracing
-from tailrace.graph.ir import kept_blocks
 from tailrace.graph.ir.expressions import Expression, Region, cells
 from tailrace.graph.ir.history import Ticks, gates
 from tailrace.graph.ir.subexpressions import fields_behind
@@ -25,6 +24,7 @@ from tailrace.graph.ir.warmup import Gate, Warmup
 from tailrace.protocol.arrays import boxes
 from tailrace.protocol.control import clocks
 from tailrace.protocol.control.jobs import OBJECT, StateMap, StateSlot
+from tailrace.protocol.restarts import kept_blocks
 from tailrace.protocol.state.snapshots import REVISED
 
 SPARE_TRACES = 3

@@ -5,7 +5,7 @@ from collections.abc import Sequence
 from msgspec.structs import replace
 
 from tailrace.protocol.control.jobs import only_widens
-from tailrace.protocol.state import kept_elements
+from tailrace.protocol.restarts import kept_elements
 from tailrace.protocol.state.snapshots import REVISED, UNKNOWN_CHUNKS, Signature
 
 LACKS_ELEMENTS = "only a part of its state was kept, and it now needs other parts"
@@ -35,8 +35,11 @@ def why_unfit(old: Signature, new: Signature) -> str:
     # Earlier versions left some arithmetic in float32 that is now widened, and with it the states after it.
     if not only_widens(old.shapes, new.shapes):
         return f"its state had the shape {old.shapes}, and now has {new.shapes}"
-    # A padded state still serves the analysis that it was padded for. Format 1 does not say which that was.
-    is_padded_for_it = old.is_padded and (not old.whole or new.is_unchanged_since(old))
+    # A padded state still serves the analysis that it was padded for. Format 1 does not say which that was,
+    # so it is taken on trust if nothing shows where its zeros are.
+    is_padded_for_it = (
+        old.is_padded and new.is_unchanged_since(old) if old.whole else UNKNOWN_CHUNKS in old.kept
+    )
     return "" if holds_all(old, new) or is_padded_for_it else LACKS_ELEMENTS
 
 
