@@ -20,6 +20,10 @@ All analyses go through the steps together, and a chunk's steps are read at once
 
 The last four tests in `tests/unit/client/test_offline.py`, and the cases of unusable input.
 
+## Cost
+
+None. A mean over 200 steps of 400 x 400 float32, in zlib chunks of all steps, takes 0.50 to 1.04 s in three runs. NumPy takes 0.47 s, and 0.6.0 took 69 s in one run on a busy machine.
+
 ## What did not work
 
 Reading masked floats as NaN was rejected on paper. `put` refuses them, and `evaluate` should not pass what the cluster would not.

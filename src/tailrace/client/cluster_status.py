@@ -221,7 +221,7 @@ def _campaign(campaign: Campaign, placement: Placement, run_state: RunState) -> 
     if not campaign.is_active:
         return (
             status
-            if status.state in ("running", "finished")
+            if status.state in ("running", "finished") or (status.reason and campaign.state == "replaced")
             else replace(status, state="cancelled", reason="")
         )
     if campaign.awaits(placement.run) and placement.run and not run_state.has_ended:

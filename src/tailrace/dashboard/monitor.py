@@ -9,8 +9,7 @@ from typing import Self
 from tailrace.client import Client
 from tailrace.client.cluster_status import Survey
 from tailrace.dashboard.model.board import Board
-from tailrace.dashboard.model.panel import Panel
-from tailrace.dashboard.readers import POLL_S, RETRY_S, TROUBLE, PanelReader, start
+from tailrace.dashboard.readers import POLL_S, TROUBLE, PanelReader, start
 from tailrace.dashboard.views.sheets import Sheet, Viewpoint
 from tailrace.dashboard.views.snapshots import BoardSnapshot
 from tailrace.net import loops
@@ -83,18 +82,5 @@ class Monitor:
         status = loops.call(self._survey.status_now())
         with self._lock:
             fresh = self._board.update(status, time.monotonic())
-        for job_id, panels in fresh.items():
-            start(self._attach, job_id, panels)
-
-    def _attach(self, job_id: int, panels: list[Panel]) -> None:
-        """Finding a job takes the scheduler, whose absence must not hold up the status."""
-        while not (self._closed.is_set() or all(panel.dropped for panel in panels)):
-            try:
-                job = {job.id: job for job in self._client.jobs()}[job_id]
-            except TROUBLE as error:
-                log.debug("Cannot find job %r: %s", panels[0].job, error)
-                self._closed.wait(RETRY_S)
-            else:
-                for panel in panels:
-                    start(PanelReader(job, panel, self._board, self._lock, self._closed).follow)
-                return
+        for panel in fresh:
+            start(PanelReader(self._client, panel, self._board, self._lock, self._closed).follow)

@@ -1,11 +1,13 @@
 """Reads one analysis' results and captures from the cluster, run after run."""
 
 import logging
+import sys
 import threading
 import time
 from collections.abc import Callable
+from typing import NamedTuple
 
-from tailrace.client import Job
+from tailrace.client import Client, Job
 from tailrace.client.recipe_job import RecipeJob
 from tailrace.dashboard.model.board import Board
 from tailrace.dashboard.model.panel import HeldCapture, Panel
@@ -22,57 +24,86 @@ TROUBLE = (ClusterError, OSError, LookupError, ValueError)
 log = logging.getLogger("tailrace")
 
 
+class _Source(NamedTuple):
+    submitted: Job
+    job: Job
+    """The same, or for a recipe its job of one run."""
+
+
 class PanelReader:
     """Fills one panel. `lock` guards the board and its panels, and `closed` stops the reader."""
 
     def __init__(
-        self, job: Job, panel: Panel, board: Board, lock: threading.Lock, closed: threading.Event
+        self, client: Client, panel: Panel, board: Board, lock: threading.Lock, closed: threading.Event
     ) -> None:
-        self._job, self._panel = job, panel
+        self._client, self._panel = client, panel
         self._board, self._lock, self._closed = board, lock, closed
-        self._runs: list[Job] = []
-        """The job of each retained run that has this analysis, oldest first."""
+        self._submitted: dict[int, Job] = {}
+        """Those of the panel's `job_ids`, in their order."""
+        self._sources: list[_Source] = []
         self._lists_captures = False
         self._listing = threading.Lock()
         """Two threads list the captures, and an older list must not replace a newer one."""
 
     def follow(self) -> None:
-        """Between runs it waits for the status to name a new one, and so asks the scheduler nothing."""
-        panel, read = self._panel, set[str]()
+        """Between jobs it waits for the status to name a new one, and so asks the scheduler nothing."""
+        panel, read = self._panel, set[int]()
         while self._is_wanted():
             try:
                 if panel.ended:
                     self._show_history_of(None)
                     self._closed.wait(POLL_S)
                     continue
-                latest = panel.latest_run
-                runs = self._job.runs()
-                self._runs = [job for job in runs if panel.analysis in job.analyses]
-                read &= {job.run for job in runs}
-                for job in (each for each in self._runs if each.run not in read):
-                    self._read_run(job)
-                    read.add(job.run)
+                run, job_ids = panel.latest_run, panel.job_ids
+                self._sources = self._find_sources(run, job_ids)
+                read &= {job.id for _, job in self._sources}
+                for job in (job for _, job in self._sources if job.id not in read):
+                    self._read(job)
+                    read.add(job.id)
                 if self._lists_captures:  # The panel must be complete once it has ended.
                     self._list_captures()
-                panel.finished_run = latest
+                with self._lock:
+                    panel.finished_run = run if panel.job_ids == job_ids else None
             except TROUBLE as error:
                 log.debug("Cannot open job %r: %s", panel.job, error)
                 self._closed.wait(RETRY_S)
+
+    def _find_sources(self, run: str, job_ids: list[int]) -> list[_Source]:
+        """The jobs with this analysis, oldest first: those of this run and the campaign's earlier ones."""
+        known = self._submitted
+        if not known.keys() >= set(job_ids):
+            known = {job.id: job for job in self._client.jobs()} | known
+        self._submitted = {job_id: known[job_id] for job_id in job_ids}
+        line, runs = _line_of(known[job_ids[-1]]), [segment.run for segment in self._segments()]
+        sources = [
+            _Source(submitted, job)
+            for submitted in self._submitted.values()
+            for job in submitted.runs()
+            if self._panel.analysis in job.analyses and (job.run == run or _line_of(submitted) == line)
+        ]
+        places = {name: place for place, name in enumerate([*runs, run])}
+        return sorted(sources, key=lambda source: places.get(source.job.run, -1))
+
+    def _segments(self) -> list[snapshots.Segment]:
+        """The runs of the campaign, if the latest job is a recipe."""
+        latest = next(reversed(self._submitted.values()), None)
+        return latest.known_campaign().history.segments if isinstance(latest, RecipeJob) else []
 
     def _show_history_of(self, run: str | None) -> None:
         """Has the panel show what a recording shows while that run is the latest.
 
         None stands for a last run that has no job, since it has superseded steps all the same.
         """
-        if isinstance(self._job, RecipeJob):
-            segments = lineage.without_strangers(self._job.known_campaign().history.segments)
-            if segments and (run or segments[-1].unserved):
-                with self._lock:
-                    self._board.go_on_with(self._panel, snapshots.surviving_in(segments, run or ""))
+        segments = lineage.without_strangers(self._segments())
+        if run or (segments and segments[-1].unserved):
+            stops = snapshots.surviving_in(segments, run or "") or {run or "": sys.maxsize}
+            with self._lock:
+                self._board.go_on_with(self._panel, stops)
 
-    def _read_run(self, job: Job) -> None:
+    def _read(self, job: Job) -> None:
         panel = self._panel
         self._show_history_of(job.run)
+        panel.has_new_job = panel.step is not None
         panel.legend = Legend.of(job.schema(panel.analysis))
         if panel.legend.captures and not self._lists_captures:
             self._lists_captures = True
@@ -87,7 +118,8 @@ class PanelReader:
             except StopIteration:
                 return
             except TimeoutError:
-                continue
+                if self._is_overtaken(job):
+                    return
             except ResultsMissed as missed:
                 with self._lock:
                     panel.miss(job.run, missed.steps)
@@ -98,6 +130,17 @@ class PanelReader:
                     return  # An earlier run that cannot be read must not hide the present one.
                 self._closed.wait(POLL_S)
 
+    def _is_overtaken(self, job: Job) -> bool:
+        """Whether a job that has taken this one's name has results. One that hangs must not hide those."""
+        panel = self._panel
+        submitted = next(source.submitted for source in self._sources if source.job is job)
+        with self._lock:
+            if submitted.id == panel.job_ids[-1] or not (published := panel.published):
+                return False
+            if panel.step is not None and (unread := range(panel.step + 1, published.start)):
+                panel.miss(job.run, unread)
+        return True
+
     def _poll_captures(self) -> None:
         """No result says that a capture has grown, or has made room for another job, so it asks."""
         while self._is_wanted():
@@ -107,17 +150,19 @@ class PanelReader:
     def _list_captures(self) -> None:
         try:
             with self._listing:
-                self._panel.captures = [held for job in self._runs for held in self._captures_of(job)]
+                self._panel.captures = [
+                    held for source in self._sources for held in self._captures_of(*source)
+                ]
         except TROUBLE as error:
             log.debug("Cannot list the captures of job %r: %s", self._panel.job, error)
 
-    def _captures_of(self, job: Job) -> list[HeldCapture]:
+    def _captures_of(self, submitted: Job, job: Job) -> list[HeldCapture]:
         found = []
         try:
             for capture in job.captures().get(self._panel.analysis, []):
                 steps = capture.steps
                 found.append(
-                    HeldCapture(str(self._job.id), job.run, capture.step, steps[0], steps[-1], capture.nbytes)
+                    HeldCapture(str(submitted.id), job.run, capture.step, steps[0], steps[-1], capture.nbytes)
                 )
         except CaptureLost:
             return []
@@ -125,6 +170,11 @@ class PanelReader:
 
     def _is_wanted(self) -> bool:
         return not (self._closed.is_set() or self._panel.dropped)
+
+
+def _line_of(submitted: Job) -> int:
+    """Recipes that have replaced one another within one campaign have this in common."""
+    return submitted.known_campaign().cluster if isinstance(submitted, RecipeJob) else submitted.id
 
 
 def start(work: Callable[..., None], *arguments: object) -> None:

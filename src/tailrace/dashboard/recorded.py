@@ -6,16 +6,17 @@ Numbers and curves are read once, for the plots over time. A step's whole value 
 import logging
 import threading
 import time
-from functools import lru_cache
+from functools import cache, lru_cache
 from itertools import groupby
 from pathlib import Path
 
 import numpy as np
 
+from tailrace import storage
 from tailrace.client import Result
 from tailrace.dashboard.model.conditions import Condition
 from tailrace.dashboard.model.history import Frame, Reel
-from tailrace.dashboard.model.panel import Panel
+from tailrace.dashboard.model.panel import HeldCapture, Panel
 from tailrace.dashboard.replay import RecordedResults
 from tailrace.dashboard.views import plots
 from tailrace.dashboard.views.sheets import Sheet, Viewpoint, compose
@@ -29,6 +30,7 @@ from tailrace.dashboard.views.snapshots import (
 )
 from tailrace.dashboard.views.values import counted
 from tailrace.recording import manifest, schemas, stores
+from tailrace.recording.captures import FOLDER as CAPTURES
 from tailrace.recording.reading import read_datasets
 
 RELOAD_S = 2.0
@@ -138,8 +140,8 @@ class Recording:
                 log.warning("Cannot read the recording again: %s", error)
 
     def _written_ns(self) -> int:
-        """A store's `zarr.json` is written last whenever rows are added."""
-        files = self._directory.glob("*.zarr/zarr.json")
+        """A store's `zarr.json` is written last whenever rows are added, and a capture changes its folder."""
+        files = [*self._directory.glob("*.zarr/zarr.json"), *self._directory.glob(f"{CAPTURES}/*")]
         return max((file.stat().st_mtime_ns for file in files), default=0)
 
     def _open(self) -> None:
@@ -148,6 +150,7 @@ class Recording:
         datasets, paths = read_datasets(self._directory, superseded=True), stores.by_analysis(self._directory)
         results = {name: RecordedResults(data, schemas.read(paths[name])) for name, data in datasets.items()}
         job = about.job or self._directory.resolve().name
+        captures = {name: _saved_captures(self._directory, name) for name in results}
         with self._lock:
             panels = {panel.analysis: panel for panel in self._panels}
             if not all(
@@ -159,7 +162,7 @@ class Recording:
                 panels.get(name) or _RecordedPanel(job, name, each) for name, each in results.items()
             ]
             for panel in self._panels:
-                panel.disk.results = results[panel.analysis]
+                panel.disk.results, panel.captures = results[panel.analysis], captures[panel.analysis]
         self._runs, self._counts, self._opened_ns = (
             len(about.runs),
             _counts(list(results.values())),
@@ -193,6 +196,27 @@ class Recording:
             alerts=listed_stretches(panels),
             panels=[PanelView.of(panel, Condition("recorded", "neutral")) for panel in panels],
         )
+
+
+def _saved_captures(directory: Path, analysis: str) -> list[HeldCapture]:
+    found = []
+    for path in (directory.resolve() / CAPTURES / storage.file_name(analysis)).glob("step-*.zarr"):
+        try:
+            found.append(_saved_capture(path))
+        except (OSError, ValueError, RuntimeError) as error:
+            log.warning("%s is damaged, and is left out: %s", path, error)
+    return found
+
+
+@cache
+def _saved_capture(path: Path) -> HeldCapture:
+    """A saved capture never changes. Its name has the step that triggered it, and the run."""
+    import zarr
+
+    store = zarr.storage.LocalStore(path, read_only=True)
+    steps, values = (zarr.open_array(store, path=name, mode="r") for name in ("step", "value"))
+    (first, last), (_, step, run) = np.asarray(steps)[[0, -1]].tolist(), path.stem.split("-", 2)
+    return HeldCapture("", run, int(step), first, last, values.nbytes, str(path))
 
 
 def _counts(analyses: list[RecordedResults]) -> StepCounts:

@@ -253,7 +253,7 @@ def test_exploring_shows_and_saves_the_true_values(live, page):
         waterfall = card(page, "row").locator("figure.waterfall")
         expect(hover(waterfall, 0.999)).to_contain_text(f"step {steps[-1]}")
         np.testing.assert_array_equal(
-            np.reshape(saved_table(waterfall)[1], (64, 12, 3))[..., 2].T, data[:, 301]
+            np.reshape(saved_table(waterfall)[1], (64, 12, 4))[..., 2].T, data[:, 301]
         )
 
         # A zoom holds for every series, a click goes to a step, and a switch outlasts a reload.
@@ -311,7 +311,7 @@ def test_a_campaign_with_captures_through_a_restart_and_a_refusal(live, page, tm
         expect(card(page, "kept").locator(".summary")).to_have_text("a capture was triggered")
         expect(card(page, "row of 16").locator(".when")).to_contain_text("step 3")
         monkeypatch.chdir(tmp_path)
-        exec(page.inner_text("#captures-code"), {"tailrace": tailrace, "address": live.cluster.address})
+        exec(page.inner_text("#captures-code"), {"address": live.cluster.address})
         assert xr.open_zarr("capture-3.zarr")["value"][:, 0, 0].values.tolist() == [0.1, 0.2, 3, 0.4]
         page.click("#pause")
     expect(page.locator("#alarm.neutral")).to_contain_text("The run has ended")
@@ -484,7 +484,7 @@ def test_the_line_to_copy_saves_the_capture_that_was_clicked(live, page, tmp_pat
         row.click()
         expect(row).to_have_class(re.compile("chosen"))
         shutil.rmtree("capture-1.zarr", ignore_errors=True)
-        exec(page.inner_text("#captures-code"), {"tailrace": tailrace, "address": live.cluster.address})
+        exec(page.inner_text("#captures-code"), {"address": live.cluster.address})
         return xr.open_zarr("capture-1.zarr")["value"].max().values.item()
 
     monkeypatch.chdir(tmp_path)
@@ -505,7 +505,42 @@ def test_a_saved_file_says_if_it_is_thinned(live, page):
     with simulated(live, 0, [1], shape=(40, 3000)):
         expect(card(page, "row").locator("figure")).to_have_count(2)
         expect(card(page, "picture").locator("figure")).to_have_count(1)
-        headings = [saved_table(each)[0][-1] for each in page.locator("#panels figure").all()]
+        headings = [
+            next(name for name in saved_table(each)[0] if "value" in name)
+            for each in page.locator("#panels figure").all()
+        ]
     assert headings[0] == "value (thinned: the extreme of up to 1 x 3 cells)"
     assert re.fullmatch(r"value \(thinned: \d+ of 3000 points\)", headings[1])
     assert headings[2] == "value (thinned: the extreme of up to 12 x 1 cells)"
+    assert saved_table(card(page, "row").locator("figure").last)[0][-1] == "time"
+
+
+def test_replacements_and_a_restart_go_on_in_the_same_cards(live, page):
+    def recipe(arrays):
+        hot = tailrace.alert(arrays["phi"], above=1)
+        return {"hot": hot, "kept": tailrace.capture(arrays["phi"], when=hot["fired"])}
+
+    page.goto(link(live.url, live.cluster.token))
+    arrays = {"phi": tailrace.Block((2, 2), (0, 0), (2, 2), "float64")}
+    with tailrace.Bridge(live.cluster.address, rank=0, size=1, arrays=arrays) as bridge:
+        peaks = []
+        for _ in range(3):
+            job = live.client.submit(recipe, name="job", replace=True)
+            while not list(job.results("hot").so_far()):
+                peaks.append(0 if peaks else 5)
+                assert bridge.wait_for_analysis(60)
+                bridge.put({"phi": np.full((2, 2), float(peaks[-1]))}).wait(60)
+        with pytest.raises(tailrace.JobRefused):
+            live.client.submit(lambda arrays: {"hot": arrays["psi"]}, name="job", replace=True)
+        expect(page.locator("#refused")).to_contain_text("psi")
+    with (
+        simulated(live, len(peaks), [0, 7], shape=(2, 2)),
+        Command("dashboard", live.cluster.address, "--port", 0) as late,
+    ):
+        for url in live.url, late.line("http://"):
+            page.goto(link(url, live.cluster.token))
+            expect(page.locator("#panels .analysis")).to_have_text(["hot", "kept"])
+            expect(page.locator("#alerts tbody td:nth-child(2)")).to_have_text([str(len(peaks) + 1), "0"])
+            expect(page.locator("#captures tbody tr")).to_have_count(2)
+            expect(card(page, "hot").locator(".when")).to_contain_text(f"step {len(peaks) + 1}")
+            assert [row[-1] for row in saved_table(card(page, "hot").locator("figure"))[1]] == [*peaks, 0, 7]

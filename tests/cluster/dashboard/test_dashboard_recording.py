@@ -202,6 +202,23 @@ def test_a_recording_shows_the_steps_that_triggered_a_capture(tmp_path):
     assert sheets[0].plots[0].lines[0].values.tolist() == [0, 1, 0]
 
 
+def test_the_page_lists_a_recordings_captures_and_its_tables_have_units(tmp_path):
+    def recipe(arrays):
+        phi = arrays["phi"]
+        return {"field": phi, "a::b": tailrace.capture(phi, when=phi.max(axis=(1, 2)) > 0, before=1)}
+
+    results = tailrace.evaluate(recipe, {"phi": np.arange(2.0)[:, None, None] * np.ones((4, 3))})
+    record_job(tmp_path, Job("first", results, {"": PLANE}))
+    results["a::b"][1].value.save(tmp_path / "captures" / "a%3A%3Ab" / "step-1-first.zarr")
+    with Command("dashboard", tmp_path, "--port", 0) as dashboard, open_page() as page:
+        token = Path(re.search(r"the file (\S+)\.", dashboard.line("the file"))[1]).read_text().strip()
+        page.goto(f"{dashboard.line('http://')}#token={token}")
+        expect(page.locator("#captures td")).to_contain_text(["a::b", "1", "0\N{EN DASH}1", "192 B"])
+        exec(page.inner_text("#captures-code"), names := {})
+        assert names["capture"]["value"][:, 0, 0].values.tolist() == [0, 1]
+        assert "V" in saved_table(card(page, "field").locator("figure"))[0][2]
+
+
 def test_the_page_shows_a_growing_campaign_in_physical_coordinates(tmp_path):
     first, second = np.random.default_rng(0).random((2, 6, 4, 3))
     first[[1, 5], 1, 2] = 3
@@ -223,7 +240,7 @@ def test_the_page_shows_a_growing_campaign_in_physical_coordinates(tmp_path):
         expect(page.locator("#alerts tbody tr")).to_have_count(1)
         _, rows = saved_table(card(page, "row").locator("figure.waterfall"))
         survived = np.concatenate([first[:4], second])
-        np.testing.assert_array_equal(np.reshape(rows, (3, 10, 3))[..., 2].T, survived[:, 0])
+        np.testing.assert_array_equal(np.reshape(rows, (3, 10, 4))[..., 2].T, survived[:, 0])
 
         page.click("#alerts tbody tr")
         expect(card(page, "field").locator(".when")).to_contain_text("step 1")

@@ -55,7 +55,7 @@ class Room:
             contract_share=1,
             analyses=analyses,
         )
-        ((self.panel,),) = self.wait(0).values()
+        (self.panel,) = self.wait(0)
 
     def wait(self, seconds, scheduler_answers=True):
         self.now += seconds
@@ -210,7 +210,7 @@ def test_the_stretches_of_an_alert_are_bounded():
 def test_a_noisy_alert_does_not_push_a_rare_one_out_of_the_table():
     room = Room()
     room.job = replace(room.job, analyses=[*room.job.analyses, AnalysisStatus("rare", Steps(), 0)])
-    ((rare,),) = room.wait(1).values()
+    (rare,) = room.wait(1)
     for step in range(1000):
         room.publish(step, alert(11 * (step % 2)))
         value = alert(12 * (step == 3))
@@ -255,7 +255,7 @@ def test_a_value_says_which_steps_it_covers_until_a_restart_goes_back_over_that(
 def test_a_peek_is_not_shown():
     room = Room()
     room.news = {"jobs": [room.job, replace(room.job, name="peek", id=1, priority=PEEK_PRIORITY)]}
-    assert room.wait(1) == {} and len(room.snapshot.jobs) == 1
+    assert room.wait(1) == [] and len(room.snapshot.jobs) == 1
 
 
 def test_a_restart_whose_first_results_were_missed_keeps_the_steps_in_order():
@@ -369,32 +369,50 @@ def test_the_time_before_the_first_step_is_not_the_usual_interval():
 
 
 @pytest.mark.parametrize("priority", [-1, 0, 1])
-def test_an_alert_counts_until_its_replacement_has_a_value(priority):
+def test_an_alert_stays_red_until_its_replacement_has_a_quiet_step(priority):
+    def is_red():
+        return (room.snapshot.banner.state, room.metric("alert_fired")) == ("ALERT", 1)
+
     room = Room()
     room.put(alert(11))
     new = replace(room.job, id=1, priority=priority, state="starting", first_step=None, analyses=[])
     room.news = {"jobs": [room.job, new]}
     room.put(alert(11))
-    assert (room.snapshot.banner.state, room.metric("alert_fired")) == ("ALERT", 1)
-    # A job that has stopped is listed first, even if it began later.
-    room.news = {"jobs": [replace(new, state="running", first_step=3, analyses=room.job.analyses), room.job]}
-    ((successor,),) = room.wait(1).values()
-    assert (room.snapshot.banner.state, room.metric("alert_fired")) == ("ALERT", 1)
-    room.publish(3, alert(2), panel=successor)
-    room.publish(2, alert(12))
+    assert is_red()
+    old = replace(room.job, state="cancelled")
+    room.news, room.panel.finished_run = {"jobs": [old, new]}, "run"
+    assert room.wait(1) == [] and is_red()
+    begun = replace(new, state="running", first_step=2, analyses=[AnalysisStatus("hot", Steps(), 2)])
+    room.news = {"jobs": [old, begun]}
+    assert room.wait(1) == [] and is_red()
+    room.put(status="warmup")
+    assert is_red()
+    room.put(alert(2))
     assert (room.snapshot.banner.tone, room.metric("alert_fired")) == ("good", 0)
-    room.publish(4, alert(13), panel=successor)
-    assert (room.metric("alert_fired"), room.metric("result_value")) == (1, 13)
+    assert (len(room.snapshot.panels), len(room.snapshot.jobs)) == (1, 1)
+    assert room.sheet().plots[0].lines[0].values.tolist() == [11, 11, 2]
 
 
-def test_the_metrics_drop_an_alert_that_has_ended_though_its_replacement_has_no_value():
+@pytest.mark.parametrize(("value", "status"), [(None, "warmup"), (3.0, "ok")])
+def test_a_replacement_that_warms_up_or_is_no_alert_is_not_called_quiet(value, status):
     room = Room()
     room.put(alert(1))
-    room.news = {"jobs": [replace(room.job, id=1, first_step=1), room.job]}
-    room.wait(1)
-    assert room.metric("alert_fired") == 0
-    room.panel.finished_run = "run"
-    assert "\ntailrace_alert_fired{" not in generate_latest(SnapshotCollector(room.snapshot)).decode()
+    room.news = {"jobs": [replace(room.job, state="cancelled"), replace(room.job, id=1, first_step=1)]}
+    room.panel.has_new_job = True
+    room.put(value, status)
+    assert room.snapshot.banner.tone != "good" and math.isnan(room.metric("alert_fired"))
+
+
+def test_a_cancelled_alert_leaves_the_banner_to_the_others_and_its_card_comes_last():
+    room = Room()
+    room.news = {"jobs": [replace(room.job, state="cancelled"), replace(room.job, name="other", id=1)]}
+    room.publish(0, alert(1))
+    (room.panel,) = room.wait(1)
+    room.put(alert(1))
+    assert (
+        room.snapshot.banner.tone == "good" and "no longer watched: job / hot" in room.snapshot.banner.detail
+    )
+    assert [panel.job for panel in room.snapshot.panels] == ["other", "job"]
 
 
 @pytest.mark.parametrize(("peak", "expected"), [(1, "nan"), (11, "1.0")])
@@ -412,9 +430,10 @@ def test_a_refused_replacement_leaves_the_banner_to_the_job_that_goes_on():
     room.news = {"jobs": [room.job, new]}
     room.put(alert(11))
     assert room.snapshot.banner.state == "ALERT"
-    room.news = {"jobs": [replace(new, state="cancelled"), room.job]}
+    room.news = {"jobs": [new, room.job]}
     room.put(alert(1))
     assert room.snapshot.banner.tone == "good"
+    assert [job.status.reason for job in room.snapshot.jobs] == ["", "it raises"]
 
 
 def test_an_alert_that_the_replacement_lacks_counts_until_its_last_result():

@@ -4,7 +4,7 @@ import math
 import time
 from collections import defaultdict
 from collections.abc import Iterator, Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from tailrace.client import Result
 from tailrace.dashboard.model import conditions
@@ -38,8 +38,21 @@ STALLS = "stalls"
 
 @dataclass
 class _Job:
-    status: JobStatus
-    panels: list[Panel]
+    """What the page shows under one name. A replacement takes over the panels of the job that it replaces."""
+
+    statuses: list[JobStatus] = field(default_factory=list)
+    """Of the jobs that have had the name. The last is the one that counts."""
+    panels: dict[str, Panel] = field(default_factory=dict)
+
+    @property
+    def status(self) -> JobStatus:
+        return self.statuses[-1]
+
+    def status_for(self, analysis: str) -> JobStatus:
+        """That of the latest job which has the analysis, or which may turn out to have it."""
+        having = (job for job in self.statuses[::-1] if any(own.name == analysis for own in job.analyses))
+        latest = next(having, self.status)
+        return self.status if latest.state == "cancelled" and self.status.state == "starting" else latest
 
 
 class Board:
@@ -48,7 +61,7 @@ class Board:
         self.workers_heard_at = self.scheduler_heard_at = now
         # Starting from the clock keeps versions and keys apart when the server restarts under an open page.
         self._version = time.time_ns() // 1000
-        self._jobs: dict[int, _Job] = {}
+        self._jobs: dict[str, _Job] = {}
         self._pace: RunPace | None = None
         self._strips: defaultdict[str, Strip] = defaultdict(Strip)
         """By run, since a run's first results can come before the status that names it."""
@@ -60,8 +73,8 @@ class Board:
         over = bool(run and run.state != "running" and all(panel.ended for panel in self._panels()))
         return over or not self._workers_answer(now)
 
-    def update(self, status: Status, now: float) -> dict[int, list[Panel]]:
-        """Takes a new status, and returns by job id the panels that it shows for the first time."""
+    def update(self, status: Status, now: float) -> list[Panel]:
+        """Takes a new status, and returns the panels that it shows for the first time."""
         earlier, self.status = self.status, status
         are_silent = {worker.state for worker in status.workers} == {"unreachable"}
         self.workers_heard_at = -math.inf if are_silent else now
@@ -103,20 +116,25 @@ class Board:
         scheduler_answers = now - self.scheduler_heard_at <= SCHEDULER_SILENT_S
         cluster = conditions.of_cluster(status, workers_answer, scheduler_answers)
         run = conditions.of_run(status, pace, workers_answer and scheduler_answers, now)
-        serving = self._serving()
         jobs, views, watches = [], [], []
         for job in sorted(self._jobs.values(), key=lambda job: -job.status.priority):
-            waits_s = [self._waited_s(panel, job, now) for panel in job.panels]
+            waits_s = [self._waited_s(panel, job, now) for panel in job.panels.values()]
             jobs.append(_job_view(job, waits_s))
-            for panel, waited_s in zip(job.panels, waits_s, strict=True):
-                condition = conditions.of_analysis(panel, job.status, run, waited_s, pace)
-                views.append(PanelView.of(panel, condition, is_replaced=panel not in serving))
-                if panel in serving and (panel.alerts or not panel.latest):
+            jobs += [JobView(other, None, None) for other in job.statuses[:-1] if other.state == "refused"][
+                -1:
+            ]
+            for panel, waited_s in zip(job.panels.values(), waits_s, strict=True):
+                own = job.status_for(panel.analysis)
+                condition = conditions.of_analysis(panel, own, run, waited_s, pace)
+                is_replaced = own is not job.status and bool(job.status.analyses) and panel.ended
+                views.append(PanelView.of(panel, condition, is_replaced))
+                if not is_replaced and (panel.is_alert or not panel.latest):
                     watches.append(WatchedAlert(panel, condition))
+        views.sort(key=lambda view: view.is_replaced or view.condition.state == "cancelled")
         frames = [panel.reel.frames for panel in self._panels() if panel.latest]
         put = status.run if status else None
         strip = self._strips[put.id] if put else Strip()
-        latest = list(latest_jobs(status).values()) if status else []
+        latest = [job.status for job in self._jobs.values()]
         return BoardSnapshot(
             up=bool(status) and workers_answer and scheduler_answers,
             cluster=cluster,
@@ -140,58 +158,35 @@ class Board:
         panels = {panel.key: panel for panel in self._panels()}
         return compose(panels[key], view, [panel for panel in panels.values() if panel.alerts])
 
-    def _serving(self) -> list[Panel]:
-        """The panels that speak for their names, to the banner and the metrics.
-
-        Of the jobs that share a name, the one that began last serves it. But an earlier job's analysis counts
-        until its own last result, unless its namesake has a value before that.
-        """
-        run = self.status.run.id if self.status and self.status.run else ""
-        begun = [job for job in self._jobs.values() if job.panels]
-        begun.sort(key=lambda job: (job.status.run == run, job.status.first_step or 0))
-        serving: list[Panel] = []
-        for job in begun:
-            successors = {panel.analysis: panel for panel in job.panels}
-            for panel in [each for each in serving if each.job == job.status.name]:
-                successor = successors.get(panel.analysis)
-                if panel.ended or (successor and successor.latest):
-                    serving.remove(panel)
-            serving += job.panels
-        return serving
-
-    def _update_jobs(self, status: Status) -> dict[int, list[Panel]]:
+    def _update_jobs(self, status: Status) -> list[Panel]:
         """A job that has stopped stays on the board until the next run begins. A peek is no job to watch."""
-        listed = {
-            job.id: job
-            for job in status.jobs
-            if job.priority != PEEK_PRIORITY
-            and (job.state not in ("finished", "cancelled") or not status.run or job.run == status.run.id)
-        }
-        for gone in self._jobs.keys() - listed.keys():
-            for panel in self._jobs.pop(gone).panels:
-                panel.dropped = True
-        fresh = {}
-        for job in listed.values():
-            shown = self._jobs.setdefault(job.id, _Job(job, []))
-            shown.status = job
-            if job.first_step is not None and job.analyses and (added := self._update_panels(shown)):
-                fresh[job.id] = added
-        return fresh
-
-    def _update_panels(self, job: _Job) -> list[Panel]:
-        """Returns the new panels. A recipe may give other analyses for each run."""
-        status, earlier = job.status, {panel.analysis: panel for panel in job.panels}
-        job.panels, added = [], []
-        for analysis in status.analyses:
-            if (panel := earlier.pop(analysis.name, None)) is None:
-                panel = Panel(str(self._tick()), status.name, analysis.name)
-                added.append(panel)
-            if panel.latest_run != status.run:
-                panel.expect_run(status.run, analysis.steps, analysis.committed)
-            job.panels.append(panel)
-        for panel in earlier.values():
+        earlier, before, self._jobs = self._jobs, set(self._panels()), {}
+        latest = latest_jobs(status)
+        for job in status.jobs:
+            has_stopped = job.state in ("finished", "cancelled") or (
+                job.state == "refused" and job is not latest[job.name]
+            )
+            if job.priority != PEEK_PRIORITY and not (
+                has_stopped and status.run and job.run != status.run.id
+            ):
+                self._jobs.setdefault(job.name, _Job()).statuses.append(job)
+        for name, shown in self._jobs.items():
+            job_ids = [job.id for job in status.jobs if job.name == name and job.first_step is not None]
+            self._update_panels(shown, earlier.get(name, _Job()).panels, job_ids)
+        for panel in before.difference(self._panels()):
             panel.dropped = True
-        return added
+        return [panel for panel in self._panels() if panel not in before]
+
+    def _update_panels(self, shown: _Job, earlier: dict[str, Panel], job_ids: list[int]) -> None:
+        """A recipe may give other analyses for each run. Until it has begun, those of the last run stay."""
+        if shown.status.first_step is None:
+            shown.panels = dict(earlier)
+        begun = [job for job in shown.statuses if job.first_step is not None]
+        latest = {analysis.name: (job, analysis) for job in begun for analysis in job.analyses}
+        for job, analysis in latest.values():
+            panel = earlier.get(analysis.name) or Panel(str(self._tick()), job.name, analysis.name)
+            panel.expect(job.run, job_ids, analysis.steps, range(job.first_step or 0, analysis.committed))
+            shown.panels[analysis.name] = panel
 
     def _make_room(self, grown: Panel) -> None:
         """Thins the earlier frames of the panel that has too many, or else of the one that takes most memory.
@@ -209,14 +204,14 @@ class Board:
         full.thin({stretch.worst.step for stretch in listed_stretches(self._panels())})
 
     def _waited_s(self, panel: Panel, job: _Job, now: float) -> float:
-        due = panel.next_step(job.status.first_step or 0)
+        due = panel.next_step(job.status_for(panel.analysis).first_step or 0)
         return self._pace.waited_s(due, now) if self._pace and due is not None else 0.0
 
     def _workers_answer(self, now: float) -> bool:
         return now - self.workers_heard_at <= WORKERS_SILENT_S
 
     def _panels(self) -> Iterator[Panel]:
-        return (panel for job in self._jobs.values() for panel in job.panels)
+        return (panel for job in self._jobs.values() for panel in job.panels.values())
 
     def _tick(self) -> int:
         self._version += 1
@@ -230,10 +225,10 @@ def _counts(run: RunStatus | None) -> StepCounts:
 def _job_view(job: _Job, waits_s: list[float]) -> JobView:
     shares = [
         sum(status not in ("skipped", "lost") for status in panel.statuses) / len(panel.statuses)
-        for panel in job.panels
+        for panel in job.panels.values()
         if panel.statuses
     ]
     if not shares:
         return JobView(job.status, None, None)
-    delay_s = max(*waits_s, *(panel.delay_s for panel in job.panels))
+    delay_s = max(*waits_s, *(panel.delay_s for panel in job.panels.values()))
     return JobView(job.status, min(shares), delay_s if job.status.state == "running" else None)

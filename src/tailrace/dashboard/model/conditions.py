@@ -23,6 +23,9 @@ class Condition(Struct, frozen=True):
     detail: str = ""
 
 
+STARTING = Condition("starting", "warning", "its job is starting")
+
+
 class WatchedAlert(NamedTuple):
     """An analysis that is an alert, or has had no value yet and so may be one."""
 
@@ -89,16 +92,17 @@ def of_analysis(
     firing = panel.alerts and panel.alerts.firing
     if job.state == "refused":
         return Condition("refused", "warning", "its job is refused for this run")
-    if job.state == "starting":
-        return Condition("starting", "warning", "its job is starting")
+    is_starting = job.state == "starting"
+    if is_starting and not firing:
+        return STARTING
     has_seen_all = run.state in ("ended", "aborted") and not waited_s
-    if panel.ended or has_seen_all or job.state == "cancelled":
+    if not is_starting and (panel.ended or has_seen_all or job.state == "cancelled"):
         state = "cancelled" if job.state == "cancelled" else "ended"
         detail = f"{state} before any result" if panel.step is None else f"{state} at step {panel.step}"
         return Condition(state, "neutral", detail + " while firing" * bool(firing))
     if panel.is_catching_up(job.first_step or 0):
         return Condition("unknown", "warning", "reading earlier results")
-    impairment = _impairment(panel, job, run, waited_s, pace)
+    impairment = STARTING if is_starting else _impairment(panel, job, run, waited_s, pace)
     if firing:
         since = f"since step {firing.first_step}{' or earlier' * firing.maybe_earlier}"
         found = firing.latest
@@ -109,10 +113,10 @@ def of_analysis(
             f"{detail} (as of step {found.step}; {impairment.detail})" if impairment else detail,
         )
     if impairment:
-        return Condition("unknown", "warning", impairment.detail) if panel.alerts else impairment
+        return Condition("unknown", "warning", impairment.detail) if panel.is_alert else impairment
     if not panel.latest:
         return Condition("waiting", "neutral", "no value yet")
-    return Condition("quiet" if panel.alerts else "live", "good")
+    return Condition("quiet" if panel.is_alert else "live", "good")
 
 
 def banner(
@@ -144,11 +148,11 @@ def banner(
     if over:
         return Condition("The run has ended", "neutral", stopped)
     quiet = listed(lambda _, condition: condition.tone == "good")
-    if stopped:
-        others = f" · {counted(len(quiet), 'other alert')} quiet" if quiet else ""
-        return Condition("No longer watched", "neutral", stopped + others)
     if quiet:
-        return Condition("No alert is firing", "good", f"{counted(len(quiet), 'alert')} watching")
+        others = f" · no longer watched: {stopped}" if stopped else ""
+        return Condition("No alert is firing", "good", f"{counted(len(quiet), 'alert')} watching{others}")
+    if stopped:
+        return Condition("No longer watched", "neutral", stopped)
     return Condition("No alert is watching", "neutral")
 
 

@@ -23,7 +23,7 @@ GAP = plots.Drawing("", {}, [])
 
 
 class HeldCapture(Struct, frozen=True):
-    """A capture that the cluster holds. Its steps and its size include those that are still to come."""
+    """A capture on the cluster or in a recording. Its steps and size include those still to come."""
 
     job_id: str
     """As text, since JavaScript would round the number."""
@@ -33,6 +33,8 @@ class HeldCapture(Struct, frozen=True):
     first_step: int
     last_step: int
     size_bytes: int
+    path: str = ""
+    """Where a recording has it."""
 
 
 class Panel:
@@ -45,6 +47,10 @@ class Panel:
         self.key, self.job, self.analysis = key, job, analysis
         self.latest_run = ""
         """The latest run that the status has named for its job."""
+        self.job_ids: list[int] = []
+        """The jobs that have begun under its job's name. Each took over from the one before."""
+        self.published = range(0)
+        """The steps that the last of them has settled in the latest run."""
         self.finished_run: str | None = None
         """The results of this run, and of all before it, have been read."""
         self._steps, self._backlog_end = Steps(), 0
@@ -69,6 +75,10 @@ class Panel:
         self._runs_read: set[str] = set()
         self.captures: list[HeldCapture] = []
         self._after_gap = False
+        self.is_alert = False
+        """Whether its latest value is an alert's. A replacement may give the name to something else."""
+        self.has_new_job = False
+        """No value has come from the job that is being read, so a warm-up is not a pause between hops."""
         self.run: str | None = None
         """The run that `step` belongs to."""
 
@@ -99,9 +109,13 @@ class Panel:
         """The latest failure, which stays after the analysis has recovered."""
         return self.past.problem.text
 
-    def expect_run(self, run: str, steps: Steps, backlog_end: int) -> None:
-        """The run's results before `backlog_end` were published before the dashboard learned of it."""
-        self.latest_run, self._steps, self._backlog_end = run, steps, backlog_end
+    def expect(self, run: str, job_ids: list[int], steps: Steps, published: range) -> None:
+        """What a run has `published` when the dashboard learns of it is a backlog, and no news."""
+        if run != self.latest_run:
+            self._backlog_end = published.stop
+        if job_ids[-1:] != self.job_ids[-1:]:
+            self.finished_run = None
+        self.latest_run, self.job_ids, self._steps, self.published = run, job_ids, steps, published
 
     def next_step(self, first_step: int) -> int | None:
         """The step whose result is due next, if the job began at `first_step` in its latest run."""
@@ -120,6 +134,7 @@ class Panel:
         if result.status in ("failed", "lost"):
             self.complain(f"Step {result.step} {result.status}: {result.reason}")
         if result.status == "warmup":
+            self.interrupted |= self.has_new_job
             return
         self.interrupted = drawing is None
         if drawing is None:
@@ -129,8 +144,11 @@ class Panel:
             self.past.notes.append(
                 Note(result.step, f"Step {result.step}: {result.reason}"[:REASON_CHARACTERS])
             )
-        self.failing = False
+        self.failing = self.has_new_job = False
         alert = most_urgent(result.value)
+        self.is_alert = alert is not None
+        if self.alerts and not alert:
+            self.alerts.close()
         if alert:
             self.past.alerts = self.alerts or AlertLog(self.job, self.analysis)
             self.past.alerts.record(result.step, alert, self._after_gap)

@@ -233,13 +233,15 @@ export function drawImage(tile, first) {
 
   // One line for each cell, which any tool can read and pivot. Where a waterfall's columns stand for
   // several steps, each line also has the last of them.
-  function table({ x, y, values, counts, last_steps, thinned }) {
+  function table({ x, y, title, values, counts, last_steps, thinned }) {
     const isPooled = counts?.some((count) => count > 1);
-    const rows = [[axisLabel(y), axisLabel(x), valueHeading("value", thinned), ...(isPooled ? ["last step"] : [])]];
+    const perColumn = [...(isPooled ? [["last step", last_steps]] : []), ...(x.times ? [["time", x.times]] : [])];
+    const heading = valueHeading(title || "value", thinned);
+    const rows = [[axisLabel(y), axisLabel(x), heading, ...perColumn.map(([name]) => name)]];
     values.forEach((value, cell) => {
       const [row, column] = [Math.floor(cell / x.values.length), cell % x.values.length];
       if (counts?.[column] === 0) return;
-      rows.push([y.values[row], x.values[column], value, ...(isPooled ? [last_steps[column]] : [])]);
+      rows.push([y.values[row], x.values[column], value, ...perColumn.map(([, cells]) => cells[column])]);
     });
     return rows;
   }

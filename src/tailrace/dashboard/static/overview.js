@@ -89,10 +89,10 @@ export function showAlerts({ alerts, panels }) {
 const captureKey = ({ panel, run, step }) => JSON.stringify([panel.key, run, step]);
 let clickedCapture = null;
 
-export function showCaptures({ panels, status }) {
+export function showCaptures({ panels, status, recorded }) {
   const capturing = panels.filter((panel) => panel.captures);
   const held = capturing.flatMap((panel) => panel.captures.map((capture) => ({ panel, ...capture })));
-  const isEarlier = (capture) => capture.run !== status.run?.id;
+  const isEarlier = (capture) => capture.run !== (recorded ? capture.panel.run : status.run?.id);
   held.sort((a, b) => isEarlier(a) - isEarlier(b) || b.step - a.step);
   const atStep = held.filter((capture) => !isEarlier(capture) && capture.step === view.step);
   const clicked = held.find((capture) => captureKey(capture) === clickedCapture);
@@ -109,22 +109,25 @@ export function showCaptures({ panels, status }) {
     onclick: () => {
       clickedCapture = captureKey(capture);
       if (!isEarlier(capture)) goTo(capture.step);
-      showCaptures({ panels, status });
+      showCaptures({ panels, status, recorded });
     },
   }));
   byId("captures-card").hidden = !capturing.length;
   fillTable(byId("captures"), rows);
-  write(byId("captures-total"), `${rows.length || "none"} held on the workers`);
+  write(byId("captures-total"), `${rows.length || "none"} ${recorded ? "saved" : "held on the workers"}`);
   const chosen = marked ?? held[0];
   byId("captures-help").hidden = !chosen;
+  write(byId("captures-how"), `To get the data, run this in Python${recorded ? "" : " with the cluster's address"}:`);
   if (chosen) write(byId("captures-code"), savingCode(chosen));
 }
 
 // The Python that saves a capture. It finds the job by its id, since a replacement has the same name.
 // A JSON string is a Python string too, so a name stays text.
-function savingCode({ panel, job_id, run, step }) {
+function savingCode({ panel, job_id, run, step, path }) {
+  if (path) return `import xarray, zarr\ncapture = xarray.open_zarr(zarr.storage.LocalStore(${JSON.stringify(path)}))`;
   const [runId, analysis] = [run, panel.analysis].map((name) => JSON.stringify(name));
-  return `job = {each.id: each for each in tailrace.Client(address).jobs()}[${job_id}]
+  return `import tailrace
+job = {each.id: each for each in tailrace.Client(address).jobs()}[${job_id}]
 held = {each.run: each for each in job.runs()}[${runId}].captures()[${analysis}]
 {each.step: each for each in held}[${step}].save("capture-${step}.zarr")`;
 }
@@ -159,7 +162,7 @@ export function showJobs({ jobs, status }) {
 }
 
 // Every worker is one square. The table names the troubled ones, and then the fullest.
-export function showWorkers({ status }) {
+export function showWorkers({ status, cluster }) {
   const fullness = (worker) => worker.memory_bytes / worker.memory_limit_bytes || 0;
   const memory = (worker) => `${size(worker.memory_bytes)} of ${size(worker.memory_limit_bytes)}`;
   const silences = (status?.silent ?? []).filter((silence) => silence.role === "worker");
@@ -167,7 +170,9 @@ export function showWorkers({ status }) {
   const departed = status?.departed ?? [];
   const listed = [...(status?.workers ?? []), ...departed.map((name) => ({ name, state: "gone" }))];
   const workers = listed.map((worker) =>
-    silentS.has(worker.name) ? { ...worker, state: "silent" } : worker,
+    cluster.state === "unreachable" && worker.state !== "gone"
+      ? { name: worker.name, state: "unreachable" }
+      : { ...worker, state: silentS.has(worker.name) ? "silent" : worker.state },
   );
   const troubled = workers.filter((worker) => worker.state !== "serving");
   const serving = workers.filter((worker) => worker.state === "serving");

@@ -45,7 +45,7 @@ class PanelView(Struct, frozen=True):
     captures: list[HeldCapture] | None
     """None unless the analysis captures."""
     is_replaced: bool
-    """Another job has taken over its job's name."""
+    """The job that has replaced its own lacks this analysis."""
 
     @classmethod
     def of(cls, panel: Panel, condition: Condition, is_replaced: bool = False) -> Self:
@@ -67,7 +67,7 @@ class PanelView(Struct, frozen=True):
             summary=latest.drawing.summary if latest else "",
             numbers=latest.drawing.numbers if latest else {},
             superseded_firings=panel.fired_steps - (panel.alerts.fired_steps if panel.alerts else 0),
-            captures=panel.captures if panel.legend.captures else None,
+            captures=panel.captures if panel.captures or panel.legend.captures else None,
             is_replaced=is_replaced,
         )
 
