@@ -1,6 +1,6 @@
 # 512: `put` overruns on a core that it shares with many busy processes
 
-State: open. Harm: promise. Found by the record tester.
+State: a limit, which the manual states. Harm: promise. Found by the record tester.
 
 ## How it showed
 
