@@ -364,6 +364,31 @@ def dashboard(address: str, host: str | None, interface: str | None, port: int, 
         _stay_up(link, "The page needs the token in its link, or the one in the contact file.")
 
 
+@app.command(epilog=f"{ADDRESS} PATH is HDF5, netCDF, Zarr or openPMD, such as diags/data%T.h5.")
+@click.argument("address")
+@click.argument("path", type=Path)
+@number("--ranks", default=1, help="How many ranks to divide the arrays among.")
+@click.option("--array", "names", multiple=True, metavar="NAME", help="Play only these arrays.")
+@click.option("--static", multiple=True, metavar="NAME", help="An array that has no time axis.")
+@click.option("--time", metavar="NAME", help="The array that has each step's time.")
+@click.option("--time-dim", type=options.parse_axis, metavar="AXIS", help="The time axis' name or number.")
+def replay(
+    address: str,
+    path: Path,
+    ranks: int,
+    names: tuple[str, ...],
+    static: tuple[str, ...],
+    time: str | None,
+    time_dim: str | int | None,
+) -> None:
+    """Play a file's arrays into a cluster as a simulation, at the pace of its jobs."""
+    _interrupt_once()
+    log_as("replay")
+    from tailrace.cli.replay import Choice, replay
+
+    replay(address, path.expanduser(), ranks, Choice(names, static, time, time_dim))
+
+
 @app.command()
 @flag("--cflags", help="The compiler's flags.")
 @flag("--libs", help="The linker's flags.")

@@ -17,6 +17,10 @@ def parse_seconds(text: str) -> float:
     return value
 
 
+def parse_axis(text: str) -> str | int:
+    return int(text) if re.fullmatch(r"-?[0-9]+", text) else text
+
+
 def listen_on(host: str | None, interface: str | None) -> str | None:
     """Reads the interface's own address, so no route is needed. IPv4 comes first."""
     if interface is None:

@@ -108,9 +108,7 @@ class SavedRun:
     def open(self, name: str) -> SavedArray:
         if name not in self.opened:
             if name not in self.names:
-                raise KeyError(
-                    f"the recipe asks for the array {name!r}, but those of numbers are {self.names}"
-                )
+                raise KeyError(f"there is no array {name!r}; those of numbers are {self.names}")
             stored = dlpack.readable(self._given[name])
             if not hasattr(stored, "shape") or hasattr(stored, "iloc"):
                 stored = np.ma.asarray(stored)  # The steps of a list may have masks.

@@ -1,6 +1,6 @@
 """Which axis of some saved arrays is time, and which times it has. What is not evident is refused."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from typing import Any
 
 import numpy as np
@@ -36,6 +36,20 @@ def find_time_dim(arrays: Iterable[Any]) -> Any:
     if len(found := evident or [name for name in names if name == "dim_0"]) != 1:
         raise ValueError(f"cannot tell which of the axes {found or names} is time: name it with `time_dim`")
     return found[0]
+
+
+def find_times_among(arrays: Mapping[Any, Any]) -> str | None:
+    """The name of the array that has the steps' times, in a file that has no coordinates for them."""
+    found = [
+        name
+        for name, array in arrays.items()
+        if str(name).rpartition("/")[2] in ("time", "times", "Time", "t")
+        and len(array.shape) == 1
+        and array.dtype.kind in "iufMm"
+    ]
+    if len(found) > 1:
+        raise ValueError(f"each of {found} could have the steps' times: pass one as `time`")
+    return found[0] if found else None
 
 
 def _time_coordinates(array: Any, dim: Any) -> list[Any]:

@@ -64,7 +64,7 @@ def test_time_is_the_step_by_default_and_a_step_can_be_one_number():
 @pytest.mark.parametrize(
     ("arrays", "options", "words"),
     [
-        ({"phi": PHI}, {}, "asks for the array 'volume'"),
+        ({"phi": PHI}, {}, "there is no array 'volume'"),
         ({"phi": PHI, "volume": VOLUME}, {}, "name those that have no time axis in `static`"),
         ({"phi": PHI, "volume": PHI}, {"time": [1, 2]}, "each of the 7 steps"),
         ({"phi": PHI, "volume": PHI}, {"static": ["mesh"]}, "`static` names"),
