@@ -34,6 +34,10 @@ about_job() { squeue --noheader --states=all --jobs="$SLURM_JOB_ID" --format="$1
 commas() { (IFS=, && echo "$*"); }
 # Each step has --overlap, or on a shared node it would wait for the other to end.
 step() { srun --overlap --no-kill=off "$@"; }
+signal_step() {
+    squeue --noheader --steps --jobs="$SLURM_JOB_ID" --format='%i %j' | awk -v name="$1" '$2 == name { print $1 }' |
+        xargs -r scancel --signal="$2"
+}
 
 # The last nodes analyse and the rest simulate. A single node does both. Slurm runs this script on the first
 # node, so that must not be a node whose loss the job should survive.
@@ -63,8 +67,10 @@ withdraw_next_link() {
             '$3 == chain && $2 ~ "^afterany:" job "([^0-9]|$)" { print $1 }' | xargs -r scancel
 }
 # The queue forgets an ended job after some minutes. The site's accounting, if it has any, does not.
+# Without either, a file shows that the job ended while it was suspended or back in the queue.
 was_cancelled() {
-    squeue --noheader --me --states=CANCELLED --format=%A | grep -xF "$1" >/dev/null ||
+    rm "tailrace-$1.interrupted" 2>/dev/null ||
+        squeue --noheader --me --states=CANCELLED --format=%A | grep -xF "$1" >/dev/null ||
         [[ $(sacct --noheader --allocations --parsable2 --jobs="$1" --format=State 2>/dev/null) == CANCELLED* ]]
 }
 if [[ ${TAILRACE_CHAIN:-} ]]; then
@@ -112,14 +118,19 @@ settle_next_link() {
 
 export warned=$PWD/tailrace-$SLURM_JOB_ID.warned
 export recorded=$PWD/tailrace-$SLURM_JOB_ID.recorded # Only this shows a good end: srun gives 0 for a lost node too.
+export interrupted=$PWD/tailrace-$SLURM_JOB_ID.interrupted
 contact=$PWD/tailrace-$SLURM_JOB_ID.json
 stopping=$PWD/tailrace-$SLURM_JOB_ID.stopping
-rm -f "$contact" "$warned" "$recorded" "$stopping" # A job that was requeued may have left them.
+rm -f "$contact" "$warned" "$recorded" "$stopping" "$interrupted" # A job that was requeued may have left them.
 
-# The steps are stopped through Slurm, because srun answers a SIGTERM by killing its tasks outright. The script
+# The other steps are stopped through Slurm, because srun answers a SIGTERM by killing its tasks outright. The script
 # stays until they have ended, which at the time limit leaves the ranks time for a last checkpoint.
 stop_steps() {
     : >"$stopping" || true
+    kill "${node_watcher:-}" 2>/dev/null || true
+    node_watcher=
+    # SIGTERM would not end workers that hold an unsaved state.
+    [[ ! -s $contact ]] || tailrace stop "$contact" --timeout 5 || signal_step workers KILL || true
     until scancel --signal=TERM "$SLURM_JOB_ID" 2>/dev/null || [[ $(about_job %T) != RUNNING ]]; do sleep 2; done
     until wait; do :; done
     rm -f "$contact" "$PWD/.${contact##*/}".* "$warned" "$recorded" "$stopping"
@@ -168,13 +179,14 @@ has_lost() {
 listen_for_warning() {
     trap ': >"$warned"' USR1 USR2
     trap ': >"$warned"; exit 0' TERM
+    trap ': >"$interrupted"' TSTP # Slurm sends this before it suspends the job.
+    trap 'rm -f "$interrupted"' CONT
     until [[ -e $warned ]]; do sleep 60 & wait $!; done
     while [[ $SECONDS -lt ${stop_at:=$((SECONDS + $1))} ]]; do sleep 1 & wait $!; done
-    squeue --noheader --steps --jobs="$SLURM_JOB_ID" --format='%i %j' | awk '$2 == "simulation" { print $1 }' |
-        xargs -r scancel --signal=TERM
+    signal_step simulation TERM
 }
 step --mpi=none --job-name=warning --nodelist="${nodes[0]}" --nodes=1 --ntasks=1 \
-    bash -c "$(declare -f squeue listen_for_warning); listen_for_warning $CHECKPOINT_S" &
+    bash -c "$(declare -f squeue signal_step listen_for_warning); listen_for_warning $CHECKPOINT_S" &
 
 # With --no-kill, Slurm 22.05 keeps the job even if it loses this script's node. Another node then has it requeued.
 requeue_without() {
@@ -182,7 +194,9 @@ requeue_without() {
     while :; do
         sleep "${WATCH_S:-30}" &
         wait $!
-        if has_lost "$1"; then scontrol requeue "$SLURM_JOB_ID" || scancel "$SLURM_JOB_ID"; fi
+        has_lost "$1" || continue
+        : >"$interrupted"
+        scontrol requeue "$SLURM_JOB_ID" || scancel "$SLURM_JOB_ID"
     done
 }
 on_analysis_node watchdog bash -c "$(declare -f squeue about_job has_lost requeue_without); requeue_without ${nodes[0]}" &
@@ -197,7 +211,22 @@ done
 
 step --mpi=none --job-name=workers --kill-on-bad-exit=0 --no-kill --nodelist="$(commas "${analysis_nodes[@]}")" \
     --nodes="${#analysis_nodes[@]}" --ntasks="${#analysis_nodes[@]}" --cpus-per-task="$SLURM_CPUS_ON_NODE" \
+    bash -c 'exec "$@" --machine "$SLURMD_NODENAME"' workers \
     tailrace worker "$contact" --interface "$INTERFACE" --count "$WORKERS_PER_NODE" --memory-limit "$WORKER_MEMORY" &
+
+# The cluster waits for silent workers that may hold a last copy. A node that the job has lost never returns to it.
+give_up_lost_nodes() {
+    local node
+    while sleep "${WATCH_S:-30}"; do
+        for node in "${analysis_nodes[@]}"; do
+            if has_lost "$node" && tailrace give-up "$contact" "$node" --timeout 5 2>/dev/null; then
+                say "the workers of node $node are given up"
+            fi
+        done
+    done
+}
+give_up_lost_nodes &
+node_watcher=$!
 
 if [[ $KEEP ]]; then
     on_analysis_node recorder bash -c 'trap : TERM; "$@" && : >"$recorded"' recorder \

@@ -71,11 +71,11 @@ def _announce_cluster(workers: int) -> None:
     note(f"Waiting for a scheduler and {workers} worker{'s' * (workers > 1)} to start")
 
 
-def _stay_up(address: str, remark: str) -> None:
+def _stay_up(address: str, remark: str, is_up: Callable[[], bool] = lambda: True) -> None:
     with suppress(KeyboardInterrupt):
         say(address)
         note(f"{remark} Ctrl-C stops it.")
-        while True:
+        while is_up():
             time.sleep(1)  # A signal that lands on another thread is handled only when this one wakes.
 
 
@@ -116,7 +116,11 @@ def cluster(workers: int, memory_limit: int | None) -> None:
     log_as("cluster", logging.WARNING)
     _announce_cluster(workers)
     with tailrace.LocalCluster(workers=workers, memory_limit=memory_limit) as local:
-        _stay_up(local.address, "The cluster is up at that address, waiting for ranks and analysts.")
+        _stay_up(
+            local.address,
+            "The cluster is up at that address, waiting for ranks and analysts.",
+            lambda: any(process.pids for process in (local.scheduler, *local.workers)),
+        )
 
 
 @app.command()
@@ -332,7 +336,17 @@ def cancel(address: str, job: str, timeout: float) -> None:
         cancel(client, job)
 
 
-@app.command("give-up", epilog=f"{ADDRESS} WHO is a silent worker's name as the status shows it, or `ranks`.")
+@app.command(epilog=ADDRESS)
+@click.argument("address")
+@options.timeout(default=60)
+def stop(address: str, timeout: float) -> None:
+    """Stop the scheduler and all workers. Whatever is neither saved nor recorded is lost."""
+    log_as("stop")
+    with _connect(address, timeout) as client:
+        client.stop_cluster()
+
+
+@app.command("give-up", epilog=f"{ADDRESS} WHO is a silent worker's name or machine, or `ranks`.")
 @click.argument("address")
 @click.argument("who")
 @options.timeout(default=60)

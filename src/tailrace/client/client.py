@@ -182,6 +182,10 @@ class Client:
         if refusal := loops.call(self._directory.ask(m.GiveUp(worker), m.Answer))[0].refusal:
             raise ClusterError(refusal)
 
+    def stop_cluster(self) -> None:
+        """Stops the scheduler and all workers. Whatever is neither saved nor recorded is lost."""
+        loops.call(self._directory.stop_cluster())
+
     def scheduler_statistics(self) -> SchedulerStatistics:
         return loops.call(self._directory.ask(m.Count(), m.Counted))[0].statistics
 

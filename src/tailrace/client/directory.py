@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from tailrace.client import deadlines
 from tailrace.errors import ClusterError
 from tailrace.net.calls import PATIENCE_S, Caller
-from tailrace.net.waiting import Waiting
+from tailrace.net.waiting import Waiting, logger
 from tailrace.protocol.control.placement import Placement
 from tailrace.protocol.state_machine import SCHEDULER, TICK_S, Message, Payload
 from tailrace.protocol.wire import documents
@@ -81,6 +81,19 @@ class Directory:
                 if (await self.probe_root()).ending_run == overview.open_run:
                     return replace(overview, open_run="", waiting_for="the next run")
         return overview
+
+    async def stop_cluster(self) -> None:
+        """The scheduler tells the workers that it has a link to. Each is also told directly, and awaited."""
+        await self.describe()
+        await self.ask(m.Stop(), m.Answer)
+        workers = [*self.placement.members, *self.placement.benched, *self.placement.absent]
+        await asyncio.gather(*(self._stop_worker(worker.address) for worker in workers))
+        for worker in self.placement.absent:
+            logger.warning("Worker %s is silent, and may not have stopped.", worker.name)
+
+    async def _stop_worker(self, address: str) -> None:
+        with suppress(ClusterError):  # It gives no answer, and its link closes as it ends.
+            await self.caller.ask(address, m.Stop(), m.Answer)
 
     async def probe(self, address: str) -> m.WorkerStats:
         return (await self.caller.ask(address, m.Probe(), m.WorkerStats))[0]

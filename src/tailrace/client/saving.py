@@ -63,8 +63,9 @@ async def save(
         deadline, misses = None, Counter[tuple[int, int]]()
         while True:
             try:
-                run = await _try_to_save(directory, campaign, path, keep_bytes, lock, misses)
-                done = Pin(campaign, str(path), keeps, run)
+                saved = await _try_to_save(directory, campaign, path, keep_bytes, lock, misses)
+                run = saved.segments[-1].run if saved.segments else ""
+                done = Pin(campaign, str(path), keeps, run, [state.id for state in saved.snapshots])
                 await directory.ask(done, Pinned, patience_s=directory.timeout_s)
                 return
             except _DisturbedError as error:
@@ -86,8 +87,8 @@ async def _try_to_save(
     keep_bytes: int | None,
     lock: WriterLock,
     misses: Counter[tuple[int, int]],
-) -> str:
-    """Makes one attempt at a save, and returns the latest run that the directory then lists.
+) -> History:
+    """Makes one attempt at a save, and returns what the directory then lists.
 
     `misses` counts how often each state was not with its holders.
     """
@@ -116,7 +117,7 @@ async def _try_to_save(
     if not lock.is_held():
         raise ClusterError(f"it was held up for so long that it is no longer the writer of {path}")
     await asyncio.to_thread(files.write_history, lock, History(everything.segments, kept))
-    return segments[-1].run if segments else ""
+    return History(segments, kept)
 
 
 async def _with_folders(

@@ -17,7 +17,8 @@ from tailrace.net.contact import Contact
 from tailrace.net.shell import Shell
 from tailrace.net.system import hosts
 from tailrace.protocol.state_machine import SCHEDULER, TICK_S, Ending, Link, Message, Payload
-from tailrace.protocol.wire.messages import Counted, Join, Seal, Wait
+from tailrace.protocol.timeouts import TIMEOUTS
+from tailrace.protocol.wire.messages import Answer, Counted, Join, Stop, Wait
 from tailrace.scheduler import history, succession
 from tailrace.scheduler.audit import AuditLog
 from tailrace.scheduler.recovery.takeover import Predecessor
@@ -36,7 +37,7 @@ def serve(
     lost_timeout_s: float | None = None,
     rank_timeout_s: float = 5.0,
 ) -> None:
-    """Runs a scheduler until SIGTERM or SIGINT. Raises ClusterError once another takes the contact file."""
+    """Runs a scheduler until it is told to stop. Raises ClusterError once another takes the contact file."""
     earlier = succession.read_earlier(contact_file)
     begins_empty = contact_file is not None and not storage.exists(contact_file)
     token = succession.choose_token(contact_file, earlier)
@@ -60,7 +61,7 @@ def serve(
         if contact_file:
             own = replace(own, path=str(contact_file.parent.resolve() / contact_file.name))
             machine.ended_clusters = history.add(own, found_no_file=begins_empty)
-        shell = _SchedulerShell(machine, own, file_limit)
+        shell = _SchedulerShell(machine, own, file_limit, stop)
         # Those who have no contact file cannot know its name.
         shell.names = [own.name, own.address, SCHEDULER]
         shell.start()
@@ -87,9 +88,9 @@ def serve(
 
 
 class _SchedulerShell(Shell[Scheduler]):
-    def __init__(self, machine: Scheduler, own: Contact, file_limit: int) -> None:
+    def __init__(self, machine: Scheduler, own: Contact, file_limit: int, ended: asyncio.Event) -> None:
         super().__init__(machine, token=own.token)
-        self._own, self._file_limit = own, file_limit
+        self._own, self._file_limit, self._ended = own, file_limit, ended
         self._traffic = Traffic()
         self._audit = AuditLog(machine)
         self._said = ""
@@ -103,6 +104,9 @@ class _SchedulerShell(Shell[Scheduler]):
         return made
 
     def received(self, link: Link, message: Message, payload: Payload) -> None:
+        if isinstance(message, Stop):
+            self.machine.send(link, Answer())
+            self.spawn(self._stop_cluster())
         if isinstance(message, Join):
             needed = message.size + len(self.machine.membership.workers) + SPARE_FILES
             if needed > self._file_limit:
@@ -115,6 +119,17 @@ class _SchedulerShell(Shell[Scheduler]):
         self._audit.received(link, message, payload)
         super().received(link, message, payload)
 
+    async def _stop_cluster(self) -> None:
+        """The scheduler goes last, so that no worker takes its end for a fault."""
+        for _ in range(TIMEOUTS.failover):
+            for link in self.machine.membership.workers:
+                self.machine.send(link, Stop())
+            self.flush()
+            await asyncio.sleep(TICK_S)
+            if not self.machine.membership.workers:
+                break
+        self._ended.set()
+
     def lost(self, link: Link, reason: str, ending: Ending) -> None:
         self._audit.lost(link)
         super().lost(link, reason, ending)
@@ -122,8 +137,6 @@ class _SchedulerShell(Shell[Scheduler]):
     def send(self, link: Link, to: Connection, message: Message, payload: Payload) -> None:
         if isinstance(message, Counted):
             message = replace(message, statistics=replace(message.statistics, **vars(self._traffic)))
-        elif isinstance(message, Seal):
-            message = replace(message, contact_file=self._own.path, first_epoch=self._own.epoch)
         self._audit.sent(link, message)
         to.send(message, payload)
 

@@ -101,8 +101,8 @@ class Scheduler(Machine):
             return "a worker"
         if awaited := self._awaited():
             return f"{name_workers(awaited)}, which may hold the only copies of some data"
-        if self._are_all_leaving and self.absences.absent and not self._is_closing:
-            return f"{name_workers(self.absences.absent)} to take the leaving workers' data, or be given up"
+        if all(worker.leaving for worker in self.membership.workers.values()):
+            return "another worker to take the leaving workers' data, or `tailrace stop`"
         if self._takeover.awaits_ranks(self.placement):
             return "a rank, to show whether the lost workers went on alone"
         if self._awaits_old_workers and self.predecessor is Predecessor.SILENT:
@@ -322,7 +322,9 @@ class Scheduler(Machine):
         if name is None:
             self._giving_up_until = self.ticks + self._rank_timeout_ticks + TIMEOUTS.failover
             return "" if self.placement.run else "there is no run"
-        absent = [member for member in self.absences.absent if name in (member.name, member.address)]
+        absent = [
+            member for member in self.absences.absent if name in (member.name, member.address, member.machine)
+        ]
         for member in absent:
             self.absences.give_up(member.id)
         silent = name_workers(self.absences.absent) if self.absences.absent else "no worker"
@@ -366,7 +368,7 @@ class Scheduler(Machine):
         is_sealed = self.phase is not phase  # The root's silence may just have caused that.
         if is_sealed or self.membership.blocklist.has_detour_begun(self.ticks):
             return True
-        if self.registry.admission.needs_new_epoch or (self._is_closing and not self.placement.closing):
+        if self.registry.admission.needs_new_epoch:
             return True
         moving = self._balance.wants_move
         planned = (
@@ -491,19 +493,6 @@ class Scheduler(Machine):
         """Whether an earlier scheduler's workers may yet come. Nobody else knows of their jobs."""
         return self.ticks < self.predecessor.value and not self.placement.documents()
 
-    @property
-    def _is_closing(self) -> bool:
-        """Whether every worker wants to leave, and no silent or new one might come for what they hold."""
-        has_data = self.registry.jobs or self.registry.table.campaigns
-        # A worker that has started while no scheduler ran is in no placement, and may still be on its way.
-        is_early = self.predecessor is not Predecessor.NONE and self.ticks < TIMEOUTS.failover
-        may_find_taker = bool(has_data and (self.absences.absent or self._applicants or is_early))
-        return self._are_all_leaving and not may_find_taker
-
-    @property
-    def _are_all_leaving(self) -> bool:
-        return all(each.leaving for each in self.membership.workers.values())
-
     def _awaited(self) -> list[Member]:
         """The silent workers without which the cluster cannot safely go on."""
         if isinstance(self.phase, Running):
@@ -535,7 +524,6 @@ class Scheduler(Machine):
             placement,
             rank_timeout_ticks=self._rank_timeout_ticks,
             timeout_factor=self.membership.timeout_factor.factor(self.ticks),
-            closing=self._is_closing,
             absent=self.absences.absent,
             departed=departed_workers(before, placement),
             former_holders=sorted(self.absences.pairs),

@@ -10,6 +10,7 @@ import signal
 import socket
 import time
 from contextlib import suppress
+from typing import Any
 
 import psutil
 from msgspec.structs import replace
@@ -38,15 +39,14 @@ from tailrace.protocol.wire.messages import (
     Dismissed,
     Padding,
     Register,
-    Seal,
     ShardCopy,
     StateCopy,
+    Stop,
     Stuck,
     TileCopy,
     Wait,
     WorkerStats,
 )
-from tailrace.worker.cluster.notes import Notes
 from tailrace.worker.execution import cpu_shares, executors, memory_shares, starting
 from tailrace.worker.execution.batches import Batches
 from tailrace.worker.execution.executors import Executor
@@ -78,9 +78,9 @@ def serve(
     memory_limit_bytes: int | None = None,
     machine: str | None = None,
 ) -> None:
-    """Runs a worker until SIGTERM or SIGINT, and then hands its data over.
+    """Runs a worker until its cluster is stopped, or it has retired after SIGTERM or SIGINT.
 
-    It raises `ClusterError` if it has to leave although other workers might have taken that data.
+    It raises `ClusterError` if a second signal makes it leave with what may be the last copy of something.
     `host` defaults to the local address that leads to the scheduler, and `machine` to the host name.
     """
     scheduler = contact.check(address)
@@ -115,15 +115,14 @@ def serve(
             shell.accept, sock=listener, backlog=loops.BACKLOG
         )
         logger.info("listening at %s", own)
-        if "://" not in scheduler:
-            shell.exchange_notes_beside(scheduler)
-        stopping: asyncio.Future[bool] = asyncio.create_task(stop.wait())
+        stopping: asyncio.Future[Any] = asyncio.create_task(stop.wait())
         await asyncio.wait([stopping, shell.cluster_ended], return_when=asyncio.FIRST_COMPLETED)
         stopping.cancel()
         failure = await shell.hand_over(stop) if stop.is_set() else ""
         server.close()
         shell.stop()
-        await shell.withdraw_notes()
+        if shell.cluster_ended.done() and isinstance(shell.cluster_ended.result(), Stop):
+            stop.set()
         if error := shell.machine.refusal or failure:
             raise ClusterError(error)
 
@@ -149,8 +148,8 @@ class _StoreShell(Shell[Store]):
     def __init__(self, machine: Store, *, scheduler: str, token: str) -> None:
         super().__init__(machine, scheduler=scheduler, token=token)
         member = machine.member
-        self.cluster_ended = asyncio.Future[bool]()
-        """Done once the scheduler of another cluster has dismissed this worker."""
+        self.cluster_ended = asyncio.Future[Dismissed | Stop]()
+        """Done once the cluster is stopped, or the scheduler of another has dismissed this worker."""
         self._arena = Arena(limits.arena_span_bytes(member.memory_limit_bytes or member.most_bytes))
         own = psutil.Process().memory_info()
         self._started_bytes: int = own.rss - own.shared
@@ -168,10 +167,6 @@ class _StoreShell(Shell[Store]):
         """Why the scheduler last could not take this worker on."""
         self._executor_bytes = 0
         """The memory of all the executors, as last measured."""
-        self._noting: dict[str, tuple[Notes, asyncio.Task[None]]] = {}
-        """By contact file. Each has its own task, so that a stalled folder does not hold up another."""
-        self._first_epoch = 0
-        """That of the latest scheduler to seal this worker. An old copy of the contact file lacks it."""
 
     @property
     def _limit_bytes(self) -> int:
@@ -196,31 +191,6 @@ class _StoreShell(Shell[Store]):
         task_bytes = self._shares.task_bytes + len(self._executors) * memory.EXECUTOR_BASE_BYTES
         return min(self._arena_room_bytes, self._shares.common_bytes - task_bytes)
 
-    def exchange_notes_beside(self, contact_file: str) -> None:
-        if contact_file and contact_file not in self._noting:
-            notes = Notes(contact_file, self.machine.member)
-            self._noting[contact_file] = notes, asyncio.create_task(self._exchange_notes(notes))
-
-    async def withdraw_notes(self) -> None:
-        for _, task in self._noting.values():
-            task.cancel()
-        await asyncio.gather(*(notes.withdraw() for notes, _ in self._noting.values()))
-
-    async def _exchange_notes(self, notes: Notes) -> None:
-        """While the scheduler is away, a new worker leaves a note, and a leaving one looks for such notes."""
-        store = self.machine
-        while True:
-            await asyncio.sleep(TIMEOUTS.beat * TICK_S)
-            if store.view.epoch:
-                await notes.withdraw()
-            if (known := self._locator.known) and store.departure.lacks_scheduler:
-                self.exchange_notes_beside(known.path)
-                epoch = max(known.epoch, self._first_epoch)
-                if not store.view.epoch:
-                    await notes.post(epoch)
-                elif store.leaving:
-                    store.departure.hear_of(await notes.read(epoch))
-
     async def hand_over(self, stop: asyncio.Event) -> str:
         """Waits until the store may leave, or `stop` is set again. Returns what went wrong, if anything."""
         store = self.machine
@@ -229,10 +199,14 @@ class _StoreShell(Shell[Store]):
             await asyncio.wait_for(self._until_free(asyncio.Event()), PATIENCE_S)
         if not self._is_free:
             stop.clear()
-            logger.info("waiting for other workers to take this one's data; signal again to stop at once")
+            logger.warning(
+                "waiting for other workers to take %s; use `tailrace stop` to end the whole cluster, "
+                "or signal again to stop at once",
+                store.last_copies or "this one's data",
+            )
             await self._until_free(stop)
             stop.set()
-        if store.is_drained or self.cluster_ended.done() or not store.departure.has_takers(store.view):
+        if self.cluster_ended.done() or not store.last_copies:
             return ""
         return "stopped before other workers had taken its data, of which it may have held the only copies"
 
@@ -268,10 +242,10 @@ class _StoreShell(Shell[Store]):
             logger.warning("waiting, because %s", message.reason)
         elif isinstance(message, Dismissed) and not self.cluster_ended.done():
             logger.warning("the scheduler leads a new cluster, so this worker starts again, empty")
-            self.cluster_ended.set_result(True)
-        elif isinstance(message, Seal):
-            self._first_epoch = message.first_epoch
-            self.exchange_notes_beside(message.contact_file)
+            self.cluster_ended.set_result(message)
+        elif isinstance(message, Stop) and not self.cluster_ended.done():
+            logger.info("the cluster is stopped")
+            self.cluster_ended.set_result(message)
         if isinstance(message, Attach) and not message.bulk:
             self.connections[link].make_control_link()
             self.watch_peers_machine(link)

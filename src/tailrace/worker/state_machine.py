@@ -20,7 +20,7 @@ from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire import blobs, campaign_messages, documents, tasks
 from tailrace.protocol.wire import messages as m
 from tailrace.protocol.wire.documents import Run
-from tailrace.worker.cluster.departure import Departure
+from tailrace.worker.cluster.departure import Departure, irreplaceable_data
 from tailrace.worker.cluster.downloads import Downloads
 from tailrace.worker.cluster.peers import Peers
 from tailrace.worker.cluster.reconnection import Reconnection
@@ -51,7 +51,7 @@ class Store(Machine):
         super().__init__()
         self.member = member
         self.view = View(Placement(), RunState(), member.id, {}, {})
-        self.departure = Departure(self)
+        self.departure = Departure()
         self.timing: StepTiming | None = None
         """How long this worker takes over a step. The shell measures and sets it."""
         self.refusal = ""
@@ -104,15 +104,26 @@ class Store(Machine):
         return self.departure.is_wanted
 
     @property
+    def last_copies(self) -> str:
+        """Names something that must not be lost, and of which this worker may hold the last copy."""
+        if self.is_drained or self.departure.is_released:
+            return ""
+        return irreplaceable_data(self.view.placement, self._results.followed)
+
+    @property
     def may_leave(self) -> bool:
-        """Whether everything has been handed over, or there is nobody to take it."""
-        return bool(self.refusal) or self.departure.may_go(self.view, self.is_drained)
+        is_handing_over = self.departure.is_handing_over(
+            self.view,
+            has_scheduler=self._scheduler_link.is_answered,
+            misses_peer=bool(self.suspects) and not self.is_drained,
+        )
+        return bool(self.refusal) or not (self.last_copies or is_handing_over)
 
     def leads_to_rank(self, link: Link) -> bool:
         return self._ranks.owns(link)
 
     def leave(self) -> None:
-        self.departure.begin()
+        self.departure.is_wanted = True
         self._scheduler_link.tell_once(self._registration())
 
     def _registration(self) -> m.Register:
@@ -122,8 +133,6 @@ class Store(Machine):
         self._dirty = self._dirty or not isinstance(message, _ROUTINE)
         if isinstance(message, m.EpochChecked) and self._epoch_check:
             self._epoch_check.answered(link, message)
-        elif self.departure.owns(link):
-            self.departure.answered(link, message)
         elif link in self._reconnection.links:
             self._reconnection.answered()
         elif self._ranks.owns(link):
@@ -144,9 +153,6 @@ class Store(Machine):
         if link == self._scheduler_link.link:
             self._scheduler_link.closed()
             self._downloads.abandon()
-            self.departure.scheduler_closed(ending)
-        elif self.departure.owns(link):
-            self.departure.closed(link, ending)
         elif link in self._reconnection.links:
             self._reconnection.links.remove(link)
         elif self._ranks.owns(link):
@@ -168,9 +174,7 @@ class Store(Machine):
         if self._scheduler_link.is_dead:
             self._drop_scheduler_link()
         self._downloads.watch(heard)
-        self.departure.watch(
-            self.view, has_scheduler=self._scheduler_link.is_answered, is_empty=self.is_drained
-        )
+        self.departure.watch(is_drained=self.is_drained)
         self._reconnection.watch()
         for link in self._peers.watch(heard):
             self.hangup(link)
@@ -229,7 +233,6 @@ class Store(Machine):
 
     def _from_scheduler(self, message: Message, payload: Payload) -> None:
         self._scheduler_link.heard()
-        self.departure.scheduler_heard()
         match message:
             case RunState() if self._relay:
                 self._follow(message)
@@ -374,7 +377,6 @@ class Store(Machine):
             member=self.member.id,
             version=self.view.placement.version,
             stale=self._scheduler_link.stale_ticks > TIMEOUTS.retry,
-            leaving=self.leaving,
             silent_ranks=self._ranks.silent(),
             checkpoint=self._timestamps.latest_checkpoint,
             ending_run=self.view.placement.run if self._ranks.has_any_left else "",

@@ -104,6 +104,17 @@ def test_a_chain_outlives_an_analysis_node_and_goes_on_from_the_step_of_a_warnin
     assert f"Stopped with a checkpoint after step {last}\n" in (folder / f"slurm-{first}.out").read_text()
 
 
+def test_a_chain_goes_on_after_a_link_was_suspended_and_resumed(slurm, folder):
+    first = start_chain(slurm, folder)
+    wait_for_recorded_steps(folder)
+    slurm.run("scontrol", "suspend", first)
+    eventually((sign := folder / f"tailrace-{first}.interrupted").exists, "the job's suspension")
+    slurm.run("scontrol", "resume", first)
+    eventually(lambda: not sign.exists(), "the job to go on")
+    slurm.run("scancel", "--signal=USR1", first)
+    slurm.wait_for("COMPLETED", "RUNNING", "PENDING")
+
+
 def test_a_requeued_link_has_one_successor_and_its_ranks_write_a_checkpoint_at_the_time_limit(slurm, folder):
     simulation = (folder / "restarting.py").read_text()
     slow = simulation.replace(
@@ -180,13 +191,7 @@ def test_cancelling_a_suspended_link_ends_its_chain(slurm, folder):
     assert len(slurm.jobs()) == 2
 
 
-@pytest.mark.parametrize(
-    "has_accounting",
-    [
-        True,
-        pytest.param(False, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1403")),
-    ],
-)
+@pytest.mark.parametrize("has_accounting", [True, False])
 def test_a_chain_ends_although_slurm_has_forgotten_its_cancelled_link(
     slurm, folder, tmp_path, has_accounting
 ):
@@ -198,6 +203,9 @@ def test_a_chain_ends_although_slurm_has_forgotten_its_cancelled_link(
     first = start_chain(slurm, folder, PATH=f"{tmp_path}:{BIN}:{os.environ['PATH']}")
     wait_for_recorded_steps(folder)
     slurm.run("scontrol", "suspend", first)
+    eventually((sign := folder / f"tailrace-{first}.interrupted").exists, "the job's suspension")
+    if has_accounting:
+        sign.unlink()
     slurm.run("scancel", first)
     eventually(lambda: len(jobs := slurm.jobs()) > 2 or set(jobs.values()) <= {"CANCELLED", "COMPLETED"})
     assert len(slurm.jobs()) == 2

@@ -212,11 +212,16 @@ def test_a_worker_runs_under_a_sites_limits_and_through_its_warning_signals(path
         assert all(helper.status() != psutil.STATUS_ZOMBIE for helper in helpers)
 
 
-@pytest.mark.skipif(sys.version_info >= (3, 15), reason="there a worker starts with such a folder")
-def test_a_temporary_folder_too_long_for_a_socket_is_named(tmp_path):
+def test_a_worker_starts_with_a_temporary_folder_too_long_for_a_socket(path, tmp_path):
     (folder := tmp_path / ("long" * 30)).mkdir()
-    code, _, said = commands.run("worker", tmp_path / "absent", env={"TMPDIR": str(folder)})
-    assert code == 1 and "TMPDIR" in said
+    with (
+        Command("scheduler", "--contact-file", path),
+        Command("worker", path, env={"TMPDIR": str(folder)}),
+        tailrace.Client(path) as client,
+        commands.one_rank(path) as put,
+    ):
+        job = client.submit({"peak": client.array("phi", timeout=60).max(axis=(1, 2))})
+        assert next(job.results("peak", start=put(7.0), timeout=60)).value == 7.0
 
 
 def serving(client):

@@ -1,4 +1,4 @@
-"""A worker that is told to stop stays while another could take its data, and no longer."""
+"""A worker that retires stays while it may hold the last copy of a job's data or of an unsaved state."""
 
 from unittest import mock
 
@@ -7,8 +7,11 @@ import pytest
 from tailrace.protocol.state_machine import TICK_S
 from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire import messages as m
+from tailrace.protocol.wire.campaign_messages import Follow, Pin
+from tests.simulated.campaign import Campaign, Edition, HeadReader, Run, expected
 from tests.simulated.scenario import LONG_S
 from tests.simulated.story import Story
+from tests.simulated.users import Operator
 from tests.simulated.world import both_ways
 
 QUICK_S = TIMEOUTS.failover * TICK_S + 1.5
@@ -49,104 +52,100 @@ def test_it_waits_for_the_next_scheduler_beside_peers_that_stay():
     assert story.finish() == []
 
 
-def test_it_waits_for_a_taker_that_is_paused_between_runs():
-    story = Story(workers=3)
-    end_the_run(story)
-    leaving = coordinators(story)
-    (taker,) = set(story.cluster.workers).difference(leaving)
-    taker.paused = True
-    have_left = retire(story, leaving)
-    story.world.run(LONG_S)
-    story.world.resume(taker)
-    assert story.world.run(10, have_left)
-    assert_results_kept(story)
+class BetweenRuns(Campaign):
+    """A recipe whose first run has ended, and has left states that are not saved."""
+
+    def __init__(self):
+        super().__init__(0)
+        self.world.task_s, self.summed = 0.001, []
+        self.propose(Edition())
+        self.play("first", 0)
+        self.old = list(self.cluster.workers)
+
+    def play(self, name, first_step):
+        run = Run(self.world, name, first_step, 0.2)
+        assert self.world.run(30, run.is_admitted)
+        pipeline = self.placement.jobs[-1].by_name()["chunked"].id
+        reader = self.world.start(f"reader of {name}", HeadReader(self.world, pipeline, "chunked")).machine
+        run.stop = first_step + 4
+        run.put()
+        self.world.run(3)
+        run.end(killed=False)
+        assert self.world.run(20, lambda: reader.done)
+        self.world.run(1)
+        used = [got for got in reader.reading.results if got.status == "ok"]
+        self.summed += [run.weights[got.step] for got in used]
+        assert used[-1].value == expected("chunked", self.summed, Edition())
+
+    def ask(self, request):
+        asker = self.world.start(f"asker{len(self.world.nodes)}", Operator(self.world, request)).machine
+        assert self.world.run(10, lambda: asker.done)
+
+    def add_taker(self):
+        self.cluster.add_worker()
+        return self.cluster.workers[-1]
 
 
-def test_it_waits_for_a_taker_that_is_paused_while_the_scheduler_restarts():
-    story = Story(workers=3)
-    end_the_run(story)
-    leaving = coordinators(story)
-    (taker,) = set(story.cluster.workers).difference(leaving)
-    story.world.kill(story.cluster.scheduler)
-    taker.paused = True
-    have_left = retire(story, leaving)
-    story.world.run(LONG_S)
-    assert any(node.alive for node in leaving)
-    story.world.resume(taker)
-    story.cluster.restart_scheduler()
-    assert story.world.run(10, have_left)
-    assert_results_kept(story)
-
-
-def test_the_next_scheduler_does_not_let_all_go_before_a_new_worker_has_found_it():
-    story = Story(workers=2)
-    end_the_run(story)
-    story.world.kill(story.cluster.scheduler)
-    story.cluster.add_worker()
-    story.world.run(5)
-    *leaving, taker = story.cluster.workers
-    have_left = retire(story, leaving)
-    for node in leaving:
-        node.machine.departure.hear_of([taker.machine.member])
-    assert not story.world.run(LONG_S, have_left)
-    taker.paused = True  # It reads the contact file a little later than the others.
-    story.cluster.restart_scheduler()
-    for _ in range(2000):  # The workers' clocks have not ticked yet when the placement has just come.
-        story.world.run(0.001)
-        assert not any(node.machine.may_leave for node in leaving)
-    story.world.resume(taker)
-    assert story.world.run(10, have_left)
-    assert_results_kept(story)
-
-
-@pytest.mark.xfail(strict=True, reason="bug 1045")
-def test_it_waits_for_a_new_worker_that_has_started_while_the_scheduler_is_away():
-    """The worker leaves no note, like one that was given `tcp://`."""
-    story = Story(workers=2)
-    end_the_run(story)
-    leaving = list(story.cluster.workers)
-    story.world.kill(story.cluster.scheduler)
-    story.cluster.add_worker()
-    assert not story.world.run(LONG_S, retire(story, leaving))
+@pytest.mark.parametrize("scheduler", ["stays", "crashes"])
+@pytest.mark.parametrize("taker", ["is paused", "is not yet known", "starts later"])
+def test_it_waits_with_an_unsaved_state_however_late_the_taker_is(scheduler, taker):
+    story = BetweenRuns()
+    world = story.world
+    if taker == "is paused":
+        node = story.add_taker()
+        world.run(5)
+        node.paused = True
+    if scheduler == "crashes":
+        world.kill(story.cluster.scheduler)
+    if taker == "is not yet known":
+        (node := story.add_taker()).paused = True
+    have_left = retire(story, story.old)
+    assert not world.run(LONG_S, have_left)
+    world.resume(story.add_taker() if taker == "starts later" else node)
+    if scheduler == "crashes":
+        story.cluster.restart_scheduler()
+    assert world.run(10, have_left)
+    story.play("second", 4)
 
 
 def test_it_waits_for_a_taker_that_is_cut_off_with_the_scheduler():
-    story = Story(workers=3)
-    end_the_run(story)
-    leaving = coordinators(story)
-    cuts = both_ways(leaving, {story.cluster.scheduler, *story.cluster.workers}.difference(leaving))
+    story = BetweenRuns()
+    cuts = both_ways(story.old, [story.cluster.scheduler, story.add_taker()])
+    story.world.run(5)
     story.world.cuts |= cuts
-    have_left = retire(story, leaving)
+    have_left = retire(story, story.old)
     story.world.run(2 * LONG_S)
     story.world.heal(cuts)
     assert story.world.run(30, have_left)
-    assert_results_kept(story)
+    story.play("second", 4)
 
 
-def test_the_last_worker_waits_for_a_new_one_that_the_scheduler_is_still_checking():
-    story = Story(workers=1)
-    end_the_run(story)
-    story.cluster.add_worker()
-    leaving, taker = story.cluster.workers
-    while not story.scheduler._applicants:
-        story.world.run(0.0001)
-    taker.paused = True
-    have_left = retire(story, [leaving])
-    story.world.run(2)
-    story.world.resume(taker)
-    assert story.world.run(10, have_left)
-    assert_results_kept(story)
-
-
-def test_it_leaves_once_the_silent_taker_is_known_to_be_dead():
-    story = Story(workers=3)
-    *leaving, taker = story.cluster.workers
-    story.world.kill(taker, silently=True)
-    have_left = retire(story, leaving)
+def test_it_leaves_once_the_states_are_saved_and_the_results_recorded():
+    story = BetweenRuns()
+    (recipe,), (job,) = story.placement.campaigns, story.placement.jobs
+    story.ask(Follow(recipe.id, [recipe.id]))
+    have_left = retire(story, story.old)
+    story.ask(Pin(recipe.id, "/states", states=[state.id for state in recipe.history.snapshots]))
     assert not story.world.run(10, have_left)
-    assert story.scheduler.waiting_for.endswith("to take the leaving workers' data, or be given up")
-    story.world.reboot(taker)
+    story.ask(Follow(recipe.id, [recipe.id], written=[job.id]))
+    assert story.world.run(1, have_left)
+
+
+def test_it_hands_a_finished_jobs_results_to_a_peer_that_is_there():
+    story = Story(workers=3)
+    end_the_run(story)
+    assert story.world.run(QUICK_S, retire(story, coordinators(story)))
+    assert_results_kept(story)
+
+
+def test_all_workers_go_on_serving_a_run_until_new_ones_come():
+    story = Story(workers=3)
+    have_left, published = retire(story, list(story.cluster.workers)), len(story.results)
+    story.world.run(10)
+    assert len(story.results) > published + 40 and "tailrace stop" in story.scheduler.waiting_for
+    story.cluster.add_worker()
     assert story.world.run(10, have_left)
+    assert story.finish() == []
 
 
 def test_one_that_reaches_no_peer_leaves_once_they_have_everything_and_does_not_disturb_them():
@@ -160,23 +159,22 @@ def test_one_that_reaches_no_peer_leaves_once_they_have_everything_and_does_not_
 
 
 @pytest.mark.parametrize("scheduler", ["stays", "stops"])
-def test_a_whole_cluster_stops_quickly(scheduler):
+def test_a_whole_cluster_with_nothing_to_lose_retires_quickly(scheduler):
     story = Story(workers=5)
+    end_the_run(story)
     if scheduler == "stops":
         story.world.kill(story.cluster.scheduler)
     assert story.world.run(QUICK_S, retire(story, story.cluster.workers))
 
 
-@pytest.mark.parametrize("has_run_ended", [False, True])
-def test_it_stops_without_a_machine_that_was_lost(has_run_ended):
+def test_it_stops_without_a_machine_that_was_lost():
     story = Story(workers=3)
-    if has_run_ended:
-        end_the_run(story)
+    end_the_run(story)
     lost, *others = story.cluster.workers
     story.world.lose_power(lost)
     story.world.run(5)
     story.world.kill(story.cluster.scheduler)
-    assert story.world.run(TIMEOUTS.rejoin * TICK_S + 1, retire(story, others))
+    assert story.world.run(1, retire(story, others))
 
 
 def test_its_silent_standby_is_not_waited_for_though_its_handover_ends_during_a_seal():

@@ -8,7 +8,6 @@ from tests.simulated.story import Story
 from tests.simulated.world import both_ways
 
 
-@pytest.mark.xfail(strict=True, reason="bug 1043")
 def test_workers_stop_after_the_run_although_another_is_silent_for_good():
     story = Story(workers=3)
     *leaving, lost = story.cluster.workers

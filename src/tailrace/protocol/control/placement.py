@@ -316,6 +316,8 @@ class Campaign(Struct, frozen=True):
     """Names that recorder's process."""
     saved_run: str = ""
     """The latest run that has been saved in `saved`."""
+    saved_states: list[tuple[int, int]] = []
+    """The ids of the states in its history that are in that directory too."""
 
     @property
     def document(self) -> str:
@@ -370,8 +372,6 @@ class Placement(Struct, frozen=True):
     rank_timeout_ticks: int = 0
     timeout_factor: int = 1
     """The factor by which the timeouts for a silent worker are lengthened."""
-    closing: bool = False
-    """Every worker wants to leave, and none is expected back, so there is nobody to hand over to."""
     revision: int = 0
     """Counts the changes of `jobs`, which need no new epoch."""
     weights: list[float] = []

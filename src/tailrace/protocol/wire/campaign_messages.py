@@ -40,6 +40,8 @@ class Pin(Message):
     """That directory is a recorder's, so a save to any other is only a backup."""
     run: str = ""
     """The latest run that it lists."""
+    states: list[tuple[int, int]] = []
+    """The ids of the states that it has."""
 
 
 class Pinned(Message):

@@ -85,6 +85,8 @@ class Campaigns:
     def __init__(self, registry: JobRegistry) -> None:
         self._registry = registry
         self._offers: dict[int, _Offer] = {}
+        self._last_saves: dict[str, list[tuple[int, int]]] = {}
+        """By name: the states of a recipe's latest save. Workers hear of a job's only once it is over."""
         self._held_until: dict[int, int] = {}
         """By pipeline: the tick at which the states that were held for a save are let go."""
         self._wanted_since: dict[str, int] = {}
@@ -122,7 +124,8 @@ class Campaigns:
             if saved == old.saved:
                 listed = [recipe for recipe in old.recorded if recipe in self._table.campaigns]
                 recorded = [*listed, new.id] if old.recorded else []
-                new = replace(new, recorded=recorded, recorder=old.recorder, saved_run=old.saved_run)
+                new = replace(new, recorded=recorded, recorder=old.recorder)
+                new = replace(new, saved_run=old.saved_run, saved_states=old.saved_states)
         if old:
             self._table.retire_campaign(old.name, "replaced")
         self._table.put_campaign(new)
@@ -213,10 +216,16 @@ class Campaigns:
         if request.saved:
             if request.keeps or not campaign.is_kept:
                 saved = replace(campaign, saved=request.saved, is_kept=request.keeps, saved_run=request.run)
-                self._table.put_campaign(saved)
+                self._last_saves[campaign.name] = request.states
+                self._table.put_campaign(self._with_saved_states(replace(saved, saved_states=[])))
             return Pinned(History())
         self._pin_states(campaign, ticks)
         return Pinned(self._with_live_states(campaign, self._registry.admission.run_state.schedule.reached))
+
+    def _with_saved_states(self, campaign: Campaign) -> Campaign:
+        saved = {*campaign.saved_states, *self._last_saves.get(campaign.name, ())}
+        in_history = {state.id for state in campaign.history.snapshots}
+        return replace(campaign, saved_states=sorted(saved & in_history))
 
     def follow(self, request: Follow) -> int:
         """Returns the revision of the placement that has the change."""
@@ -308,7 +317,8 @@ class Campaigns:
                 history = History(campaign.history.segments, [*campaign.history.snapshots, *ended])
                 self._table.put_campaign(replace(campaign, history=history))
         for campaign in [each for each in self._table.campaigns.values() if each.is_active]:
-            self._table.put_campaign(replace(campaign, history=self._pruned(campaign)))
+            pruned = replace(campaign, history=self._pruned(campaign))
+            self._table.put_campaign(self._with_saved_states(pruned))
         in_use = {job.campaign for job in registry.unfinished()}
         in_use |= {self._table.jobs[job_id].campaign for job_id in self._table.unrecorded_jobs()}
         retired = [c.id for c in self._table.campaigns.values() if not c.is_active and c.id not in in_use]

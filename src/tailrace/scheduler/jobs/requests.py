@@ -77,6 +77,9 @@ class RequestHandler:
                     answer = self._propose(request, packed, placement)
                 case Pin():
                     answer = self._campaigns.pin(request, self._machine.ticks)
+                    # Whoever has saved the states may stop the workers next, so they must know of it.
+                    if request.saved and self.revision < self._registry.table.revision:
+                        answer = None
                 case Follow():
                     answer = m.Answer() if self.revision >= self._campaigns.follow(request) else None
                 case m.Cancel():

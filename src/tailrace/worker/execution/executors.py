@@ -53,10 +53,8 @@ def prepare() -> None:
     first = starting.context.Process(target=int)
     try:
         starting.start(first)
-    except OSError as error:  # The fork server listens on a socket there, whose path has 107 bytes at most.
-        raise ClusterError(
-            f"executors cannot start: {error}. If TMPDIR is long, set it to a short path such as /tmp"
-        ) from None
+    except OSError as error:
+        raise ClusterError(f"executors cannot start: {error}") from None
     first.join()
 
 

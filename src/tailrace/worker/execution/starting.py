@@ -5,8 +5,8 @@ import multiprocessing
 import os
 import resource
 import tempfile
-from collections.abc import Sequence
-from contextlib import suppress
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager, suppress
 from multiprocessing import forkserver, util
 from multiprocessing.process import BaseProcess
 from typing import Any
@@ -73,8 +73,23 @@ def _hold_socket() -> None:
     """
     server: Any = forkserver._forkserver
     before = server._forkserver_address
-    server.ensure_running()
-    if not server._forkserver_address.startswith(OWN_FILES):
-        server._forkserver_address = f"{OWN_FILES}{os.open(server._forkserver_address, os.O_PATH)}"
-        if before and before.startswith(OWN_FILES):
-            os.close(int(before.removeprefix(OWN_FILES)))
+    with _short_temporary_folder():
+        server.ensure_running()
+        if server._forkserver_address != before:
+            server._forkserver_address = f"{OWN_FILES}{os.open(server._forkserver_address, os.O_PATH)}"
+            if before and before.startswith(OWN_FILES):
+                os.close(int(before.removeprefix(OWN_FILES)))
+
+
+@contextmanager
+def _short_temporary_folder() -> Iterator[None]:
+    """Names the folder of `multiprocessing` by a descriptor, since a socket's path has 107 bytes at most."""
+    own: Any = multiprocessing.current_process()
+    folder = util.get_temp_dir()
+    descriptor = os.open(folder, os.O_PATH)
+    own._config["tempdir"] = f"{OWN_FILES}{descriptor}"
+    try:
+        yield
+    finally:
+        own._config["tempdir"] = folder
+        os.close(descriptor)

@@ -44,7 +44,7 @@ class ResultStore:
         self._logs: dict[int, ResultLog] = {}
         self._grown: set[int] = set()
         """The pipelines whose logs have yet to be packed and fitted into the room."""
-        self._followed: dict[int, int] = {}
+        self.followed: dict[int, int] = {}
         """The priority of each pipeline that a recorder reads, even one that is away."""
         self._senders: dict[int, set[tuple[int, int]]] = {}
         """By worker: the coordinators and priorities of those that run, and whose results it holds."""
@@ -67,10 +67,10 @@ class ResultStore:
 
     def _find_followed(self) -> None:
         view = self._view
-        self._followed, self._senders = view.placement.recorded_pipelines(self._ended_recorders), {}
-        for pipeline in (view.pipelines[each] for each in self._followed if each in view.analyses):
+        self.followed, self._senders = view.placement.recorded_pipelines(self._ended_recorders), {}
+        for pipeline in (view.pipelines[each] for each in self.followed if each in view.analyses):
             for worker in pipeline.coordinators:
-                sender = (pipeline.coordinators[0], self._followed[pipeline.id])
+                sender = (pipeline.coordinators[0], self.followed[pipeline.id])
                 self._senders.setdefault(worker, set()).add(sender)
 
     def note_recorded(self, message: Recorded) -> None:
@@ -96,16 +96,16 @@ class ResultStore:
         `displaced` has the captures that it would drop. A pipeline whose results are all on disk may add one,
         so that running jobs never wait for each other, unless what stopped jobs have left fills the room.
         """
-        if pipeline.id not in self._followed:
+        if pipeline.id not in self.followed:
             return False
         log = self._logs[pipeline.id]
         if any(event.step >= log.captured for event in displaced):
             return True
-        view, priority = self._view, self._followed[pipeline.id]
+        view, priority = self._view, self.followed[pipeline.id]
         if not (own_bytes := log.unrecorded_bytes + unsent_bytes):
             stopped = (other for other in self._logs if other not in view.analyses)
             return sum(map(self._pinned_bytes, stopped)) > UNRECORDED_SHARE * self._room_bytes(view.me)
-        others = (n for n in self._logs if n != pipeline.id and self._followed.get(n) == priority)
+        others = (n for n in self._logs if n != pipeline.id and self.followed.get(n) == priority)
         taken_bytes = own_bytes + sum(
             self._pinned_bytes(other)
             for other in others
@@ -227,7 +227,7 @@ class ResultStore:
         """What a log holds for a recorder, besides a running job's latest result, which stays in any case."""
         log = self._logs[pipeline]
         latest_bytes = log.latest_bytes if pipeline in self._view.analyses else 0
-        return max(0, log.unrecorded_bytes - latest_bytes) if pipeline in self._followed else 0
+        return max(0, log.unrecorded_bytes - latest_bytes) if pipeline in self.followed else 0
 
     def _make_room(self) -> None:
         """Drops the oldest results of the largest log until all fit. Stopped jobs give way first.
@@ -243,7 +243,7 @@ class ResultStore:
             givers = stopped if sum(stopped.values()) > STOPPED_SHARE * room_bytes else sizes
             largest = max(givers, key=givers.__getitem__)
             log, keep_step = self._logs[largest], self._step_to_keep(view.pipelines[largest])
-            if log.drop_oldest(min(keep_step, log.recorded) if largest in self._followed else keep_step):
+            if log.drop_oldest(min(keep_step, log.recorded) if largest in self.followed else keep_step):
                 sizes[largest] = log.size_bytes
             else:
                 pinned_bytes += self._pinned_bytes(largest)

@@ -30,9 +30,6 @@ class Seal(Message):
     epoch: int
     known: list[tuple[int, int]] = []
     """The versions of the placements that the scheduler has, and that a report can therefore leave out."""
-    contact_file: str = ""
-    first_epoch: int = 0
-    """The scheduler's contact file and the epoch in it, for those given `tcp://`. The shell fills them in."""
 
 
 class Report(Message):

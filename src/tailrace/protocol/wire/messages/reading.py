@@ -99,7 +99,6 @@ class WorkerStats(Message):
     """The version of the worker's placement."""
     stale: bool = False
     """It has no link to the scheduler."""
-    leaving: bool = False
     silent_ranks: dict[int, float] = {}
     """For each of its ranks that it has not heard lately: for how many seconds."""
     checkpoint: int | None = None

@@ -78,6 +78,10 @@ class GiveUp(Message):
     worker: str | None
 
 
+class Stop(Message):
+    """From an operator, and then from the scheduler to each worker: the cluster ends."""
+
+
 class Answer(Message):
     """The scheduler's answer to a request. An empty `refusal` means that it was granted."""
 
@@ -87,5 +91,5 @@ class Answer(Message):
 
 
 AboutRequests: TypeAlias = (
-    Describe | Overview | Count | Counted | Submit | Cancel | Hold | Steer | GiveUp | Answer
+    Describe | Overview | Count | Counted | Submit | Cancel | Hold | Steer | GiveUp | Stop | Answer
 )
