@@ -15,6 +15,8 @@ When all got SIGTERM and the new ones came 10 s later, they exited with code 0 a
 | Stay while something is irreplaceable, and otherwise leave without a word | Rejected on paper. Two coordinators that retire together would take a finished job's results with them, beside an idle peer. |
 | Stay while something is irreplaceable. Otherwise hand over only what a peer takes now. Stop by a command. | Chosen. The flag, the probes and the notes are gone. |
 
+With the same replacement, on steps of 5 s, no step is now skipped or lost. That is from one run.
+
 ## Details that mattered
 
 - Workers did not know which states are saved. A save now tells the scheduler, and returns only once they have heard, since a signal may follow at once.
@@ -22,3 +24,5 @@ When all got SIGTERM and the new ones came 10 s later, they exited with code 0 a
 - Results that a recorder has yet to write count as irreplaceable, or retiring would bring back [326](bugs/326-results-never-recorded.md).
 - The rule asks whether the cluster holds such data, and not whether this worker's copy is the last. Two holders that each counted on the other would both leave.
 - On `tailrace stop` the scheduler goes last, so that no worker takes its end for a fault.
+- When Slurm ends a job it signals the scheduler too, so `tailrace stop` may find nobody. In the test of a requeue the workers then stayed until Slurm killed their parent, and the job was not back in the queue after 60 s.
+  The batch script now repeats the signal, and so does a worker whose parent command is gone.

@@ -34,10 +34,6 @@ about_job() { squeue --noheader --states=all --jobs="$SLURM_JOB_ID" --format="$1
 commas() { (IFS=, && echo "$*"); }
 # Each step has --overlap, or on a shared node it would wait for the other to end.
 step() { srun --overlap --no-kill=off "$@"; }
-signal_step() {
-    squeue --noheader --steps --jobs="$SLURM_JOB_ID" --format='%i %j' | awk -v name="$1" '$2 == name { print $1 }' |
-        xargs -r scancel --signal="$2"
-}
 
 # The last nodes analyse and the rest simulate. A single node does both. Slurm runs this script on the first
 # node, so that must not be a node whose loss the job should survive.
@@ -129,8 +125,7 @@ stop_steps() {
     : >"$stopping" || true
     kill "${node_watcher:-}" 2>/dev/null || true
     node_watcher=
-    # SIGTERM would not end workers that hold an unsaved state.
-    [[ ! -s $contact ]] || tailrace stop "$contact" --timeout 5 || signal_step workers KILL || true
+    [[ ! -s $contact ]] || tailrace stop "$contact" --timeout 5 || true
     until scancel --signal=TERM "$SLURM_JOB_ID" 2>/dev/null || [[ $(about_job %T) != RUNNING ]]; do sleep 2; done
     until wait; do :; done
     rm -f "$contact" "$PWD/.${contact##*/}".* "$warned" "$recorded" "$stopping"
@@ -183,10 +178,11 @@ listen_for_warning() {
     trap 'rm -f "$interrupted"' CONT
     until [[ -e $warned ]]; do sleep 60 & wait $!; done
     while [[ $SECONDS -lt ${stop_at:=$((SECONDS + $1))} ]]; do sleep 1 & wait $!; done
-    signal_step simulation TERM
+    squeue --noheader --steps --jobs="$SLURM_JOB_ID" --format='%i %j' | awk '$2 == "simulation" { print $1 }' |
+        xargs -r scancel --signal=TERM
 }
 step --mpi=none --job-name=warning --nodelist="${nodes[0]}" --nodes=1 --ntasks=1 \
-    bash -c "$(declare -f squeue signal_step listen_for_warning); listen_for_warning $CHECKPOINT_S" &
+    bash -c "$(declare -f squeue listen_for_warning); listen_for_warning $CHECKPOINT_S" &
 
 # With --no-kill, Slurm 22.05 keeps the job even if it loses this script's node. Another node then has it requeued.
 requeue_without() {
@@ -209,9 +205,16 @@ until [[ -s $contact ]]; do
     sleep 0.2
 done
 
+# SIGTERM only retires a worker. When Slurm ends the job no other will come, so the signal is repeated.
+run_workers() {
+    trap '' USR1 USR2
+    "$@" --machine "$SLURMD_NODENAME" &
+    trap 'while kill $! 2>/dev/null; do sleep 0.5; done' TERM
+    wait $!
+}
 step --mpi=none --job-name=workers --kill-on-bad-exit=0 --no-kill --nodelist="$(commas "${analysis_nodes[@]}")" \
     --nodes="${#analysis_nodes[@]}" --ntasks="${#analysis_nodes[@]}" --cpus-per-task="$SLURM_CPUS_ON_NODE" \
-    bash -c 'exec "$@" --machine "$SLURMD_NODENAME"' workers \
+    bash -c "$(declare -f run_workers); run_workers \"\$@\"" workers \
     tailrace worker "$contact" --interface "$INTERFACE" --count "$WORKERS_PER_NODE" --memory-limit "$WORKER_MEMORY" &
 
 # The cluster waits for silent workers that may hold a last copy. A node that the job has lost never returns to it.

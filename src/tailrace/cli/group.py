@@ -5,6 +5,7 @@ import os
 import signal
 import sys
 import threading
+import time
 from collections.abc import Callable, Sequence
 
 _REQUESTS = {signal.SIGINT, signal.SIGTERM}
@@ -34,7 +35,9 @@ def run_group(commands: Sequence[Callable[[], int]]) -> int:
 def _member(command: Callable[[], int], read_end: int, write_end: int) -> None:
     def leave_with_parent() -> None:
         os.read(read_end, 1)  # Returns only once the parent is gone, even if it was killed outright.
-        os.kill(os.getpid(), signal.SIGTERM)
+        while True:  # Nobody is left to send the second signal, which ends a worker that finds no taker.
+            os.kill(os.getpid(), signal.SIGTERM)
+            time.sleep(1)
 
     os.close(write_end)
     os.setsid()  # Ctrl-C then arrives once, through the parent.

@@ -8,6 +8,7 @@ import pytest
 import tailrace
 from tests.cluster.batch_jobs import RECIPE, bridge_at, put, simulate
 from tests.cluster.commands import Command, run
+from tests.promises.harness.processes import paused
 from tests.system import PATIENCE_S, eventually
 
 WAITING = "take an unsaved state of job 'edge'"
@@ -68,6 +69,16 @@ def test_stop_ends_the_whole_cluster_in_the_middle_of_a_run(cluster, are_retirin
             worker.process.terminate()
         assert run("stop", cluster.contact)[0] == 0
         assert [command.wait() for command in (cluster.scheduler, *cluster.workers)] == [0, 0, 0]
+
+
+def test_a_silent_machine_is_given_up_by_its_name():
+    with tailrace.LocalCluster(2) as local, tailrace.Client(local.address) as client:
+        stores = [local.add_worker(machine="cn7").pids[0] for _ in range(2)]
+        with paused(stores):
+            local.workers[0].kill()
+            eventually(lambda: len(client.status().silent) == 2)
+            eventually(lambda: run("give-up", local.address, "cn7")[0] == 0)
+            eventually(lambda: not client.status().silent)
 
 
 def test_stop_ends_the_command_that_runs_a_local_cluster():
