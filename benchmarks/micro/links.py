@@ -1,4 +1,4 @@
-"""The sender's CPU time for each GB, through the event loop and through the native sender, over loopback.
+"""Both ends' CPU time for 48 MB, through the event loop and through the native sender, over loopback.
 
 uv run python -m benchmarks.micro.links
 """
@@ -8,21 +8,25 @@ import multiprocessing
 import os
 import socket
 import time
+from itertools import count
 from statistics import median
 
-import numpy as np
 import uvloop
 
-from tailrace.net import connection, contact, frames
+from tailrace.net import bulk, connection, contact, frames
+from tailrace.net.filling import Fillers
+from tailrace.net.system import pages
 from tailrace.protocol.state_machine import Use
 from tailrace.protocol.wire.messages import Beat
 
 TOTAL_BYTES = 1_000_000_000
 REPEATS = 7
+RING_BYTES = 192_000_000
+"""Each end goes round this much memory, so that no piece is still in the cache."""
 
 
 class End:
-    """Either end's listener. The receiver answers each piece, and the sender waits for that."""
+    """Either end's listener. The receiver answers each piece with its CPU time."""
 
     def __init__(self, answers: bool) -> None:
         self.answers = answers
@@ -31,10 +35,10 @@ class End:
 
     def received(self, message, payload) -> None:
         if self.answers:
-            self.connection.send(Beat())
+            self.connection.send(Beat(intake_s=time.process_time()))
             self.connection.drain()
         else:
-            self.answered.put_nowait(None)
+            self.answered.put_nowait(message.intake_s)
 
     def opened(self) -> None:
         pass
@@ -43,28 +47,39 @@ class End:
         pass
 
 
+def ring_of_pieces():
+    """Returns a function that gives the next piece of a size."""
+    ring, turns = pages.allocate(RING_BYTES), count()
+    ring[:] = 1
+    return lambda size: ring.data[next(turns) % (RING_BYTES // size) * size :][:size]
+
+
 async def receive(listener: socket.socket) -> None:
-    room = np.ones(48_000_000, np.uint8).data
+    next_piece, fillers = ring_of_pieces(), Fillers()
 
     def accept():
         end = End(answers=True)
-        end.connection = connection.Connection(end, "token", dialled=False, allocate=lambda _, n: room[:n])
+        end.connection = connection.Connection(
+            end, "token", dialled=False, allocate=lambda _, size: next_piece(size)
+        )
+        end.connection.fillers = fillers
         return end.connection
 
     await (await asyncio.get_running_loop().create_server(accept, sock=listener)).serve_forever()
 
 
-async def cpu_s_per_gb(address: str, use: Use, piece_bytes: int) -> float:
-    end, piece = End(answers=False), np.ones(piece_bytes, np.uint8).data
-    link = connection.dial(end, "token", use, frames.allocate)
+async def cpu_ms_for_48_mb(address: str, use: Use, piece_bytes: int) -> tuple[float, float]:
+    """Returns the sender's time and the receiver's."""
+    end, next_piece, clocks = End(answers=False), ring_of_pieces(), []
+    link = bulk.dial(end, "token", use, frames.allocate)
     await link.open(address)
-    count, began_s = TOTAL_BYTES // piece_bytes, time.process_time()
-    for _ in range(count):
-        link.send(Beat(), piece)
+    for _ in range(TOTAL_BYTES // piece_bytes):
+        link.send(Beat(), next_piece(piece_bytes))
         link.drain()
-        await end.answered.get()
+        clocks.append((await end.answered.get(), time.process_time()))
     link.close()
-    return (time.process_time() - began_s) * 1e9 / (count * piece_bytes)
+    scale = 48e9 / ((len(clocks) - 1) * piece_bytes)
+    return (clocks[-1][1] - clocks[0][1]) * scale, (clocks[-1][0] - clocks[0][0]) * scale
 
 
 def main() -> None:
@@ -75,14 +90,15 @@ def main() -> None:
     os.sched_setaffinity(0, {receiving})
     fork.Process(target=lambda: uvloop.run(receive(listener)), daemon=True).start()
     os.sched_setaffinity(0, {sending})  # A rank and its threads usually have one core.
-    for piece_bytes in (48_000_000, 4_000_000, 1 << 20):
+    for piece_bytes in (48_000_000, 4_000_000, 100_000):
         costs = {Use.PLAIN: [], Use.BULK: []}
         for _ in range(REPEATS):
             for use, found in costs.items():
-                found.append(uvloop.run(cpu_s_per_gb(address, use, piece_bytes)))
+                found.append(uvloop.run(cpu_ms_for_48_mb(address, use, piece_bytes)))
         for use, found in costs.items():
-            spread = f"{min(found):.3f} to {max(found):.3f}"
-            print(f"{piece_bytes:>10,} bytes, {use.name:5}: {median(found):.3f} s/GB ({spread})")
+            for side, times in zip(("sender", "receiver"), zip(*found, strict=True), strict=True):
+                spread = f"{min(times):.1f} to {max(times):.1f}"
+                print(f"{piece_bytes:>10,} bytes, {use.name:5} {side:8}: {median(times):.1f} ms ({spread})")
 
 
 if __name__ == "__main__":

@@ -247,6 +247,7 @@ def _workers(placement: Placement, stats: list[m.WorkerStats | None]) -> list[Wo
                 memory_limit_bytes=member.memory_limit_bytes or 0,
                 received_bytes=own.received_bytes if own else 0,
                 cpu_s=own.cpu_s if own else 0.0,
+                damaged_frames=own.damaged_frames if own else 0,
             )
         )
     return found

@@ -22,6 +22,7 @@ from tailrace.executor import children, failures
 from tailrace.executor.runner import UNPLANNED_BYTES, Runner
 from tailrace.net import frames
 from tailrace.net.activity import IDLE, LOADING, SPOILED_STATUS, Activity
+from tailrace.net.stream.parsing import Reader
 from tailrace.protocol.state_machine import Message, Payload
 from tailrace.protocol.wire import tasks
 
@@ -190,7 +191,7 @@ class Inbox:
         parser = frames.parse(
             lambda *frame: self._frames.append(frame), shared=lambda at, size: arena[at : at + size]
         )
-        self._reader = frames.FrameReader(parser, INBOX_BYTES)
+        self._reader = Reader(parser, INBOX_BYTES)
 
     def take(self, *, wait: bool) -> list[tuple[tasks.Input, Payload]]:
         """The frames that have arrived. With `wait`, there is at least one."""

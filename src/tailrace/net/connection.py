@@ -5,31 +5,29 @@ holds the GIL, and must not blame the peer for that.
 """
 
 import asyncio
-import errno
 import socket
-from bisect import bisect_right
-from collections import deque
 from collections.abc import Sequence
 from dataclasses import dataclass
-from itertools import accumulate
+from functools import partial
 from math import inf
 from time import perf_counter
 from typing import Protocol, cast
 
 from tailrace.errors import ClusterError
 from tailrace.net import _sender, contact, frames, handshake, sockets
-from tailrace.net.filling import Filled, Fillers
-from tailrace.net.signing import Signing
-from tailrace.net.system import hosts, pages
+from tailrace.net.filling import Fillers
+from tailrace.net.stream import segments
+from tailrace.net.stream.parsing import Parser, Reader
+from tailrace.net.stream.segments import Segments
+from tailrace.net.stream.signing import Signing
+from tailrace.net.system import hosts
 from tailrace.protocol.state_machine import TICK_S, Ending, Message, Payload, Use
 
 CHECK_S = 0.5
 CONNECT_TIMEOUT_S = 3.0
 HANDSHAKE_TIMEOUT_S = 20.0
-JOIN_BYTES = 16 << 10
-"""Payloads up to this size are copied into one write with their neighbours."""
-WRITE_BYTES = 256 << 20
-"""The most in one write, and about the most that waits in the transport. At 2 GiB uvloop closes the link."""
+BACKLOG_BYTES = 256 << 20
+"""About the most that waits in the transport. At 2 GiB uvloop closes the link."""
 BEHIND_BYTES = 64 << 10
 """With more than this waiting in the transport, a message that a later one may replace is held back."""
 REJECTED = "the peer hung up in the handshake, as one with another token does"
@@ -75,6 +73,8 @@ class Connection(asyncio.BufferedProtocol):
         self.greeted_at = -inf
         """When the latest bytes of the handshake were read, by `perf_counter`."""
         self.traffic = Traffic()
+        self.damaged_frames = 0
+        """How often bytes were damaged on their way, in either direction, and so were sent again."""
         self.fillers: Fillers | None = None
         """Set it to have large payloads received in threads."""
         self._held = self._filling = False
@@ -82,22 +82,31 @@ class Connection(asyncio.BufferedProtocol):
         self._dialled, self._use = dialled, use
         self._allocate = allocate
         self._transport: asyncio.Transport | None = None
-        self._reader: frames.FrameReader | None = None
+        self._reader: Reader | None = None
+        """It takes what the socket brings."""
+        self._segments: Segments | None = None
+        self._checked_reader: Reader | None = None
+        """It takes what `_segments` has checked. A socket pair crosses no network, and has neither."""
         self._signing: Signing | None = None
         self._backed_up = False
         self._queue: list[Payload] = []
+        """The parts of the frames that wait for `drain`."""
+        self._unsent: list[Payload] = []
+        """What has been drained, or is to be sent again, and waits for room in the transport."""
         self._latest: dict[type[Message], Message] = {}
         """Messages that come after all of the queue, and that a later one of their kind still replaces."""
         self._fd = -1
         self._forks_before = _sender.forks()
         self._timer: asyncio.TimerHandle | None = None
+        self._address = ""
+        self._second_dial: asyncio.Task[None] | None = None
 
     async def open(self, address: str, name: str = "") -> None:
         """Dials the address, which is also the peer's name by default.
 
         A failure is not raised, but reported to the listener like any later one.
         """
-        self.names = [name or address]
+        self._address, self.names = address, [name or address]
         connecting = asyncio.create_task(self._connect(address))
         try:
             for _ in range(round(CONNECT_TIMEOUT_S / CHECK_S)):
@@ -120,8 +129,8 @@ class Connection(asyncio.BufferedProtocol):
             self._queue_latest()
         self.traffic.messages_out += 1
         self._queue.append(frames.head(message, len(payload), offset))
-        if offset == frames.INLINE:
-            self._queue += (payload[at : at + WRITE_BYTES] for at in range(0, len(payload), WRITE_BYTES))
+        if payload and offset == frames.INLINE:
+            self._queue.append(payload)
 
     def send_latest(self, message: Message) -> None:
         """Like `send`, but replaces an unsent message of the same kind, so that these never pile up."""
@@ -137,17 +146,12 @@ class Connection(asyncio.BufferedProtocol):
             self._queue_latest()
         elif self._latest and not self._timer:
             self._timer = asyncio.get_running_loop().call_later(TICK_S, self._drain_again)
-        while self._queue and not self._backed_up and not transport.is_closing():
-            totals = list(accumulate(map(len, self._queue)))
-            count = max(1, bisect_right(totals, WRITE_BYTES))
-            batch, self._queue = self._queue[:count], self._queue[count:]
-            self.traffic.bytes_out += totals[count - 1]
-            if self._signing:
-                batch = [*self._signing.sign(batch)]
-            if max(map(len, batch)) <= JOIN_BYTES:
-                transport.write(b"".join(batch))
-            else:
-                transport.writelines(batch)
+        self._unsent += self._signing.sign(self._queue) if self._signing else self._queue
+        self._queue.clear()
+        if self._segments and self._segments.owes_header and not self._unsent:
+            self._unsent.append(b"")
+        while self._unsent and not self._backed_up and not transport.is_closing():
+            self._write(segments.take_bodies(self._unsent), delay_s)
 
     def make_control_link(self) -> None:
         """Gives the socket a control link's options, once the accepting side knows the link's use."""
@@ -183,12 +187,11 @@ class Connection(asyncio.BufferedProtocol):
         """Drops whatever is unsent, and tells the listener nothing more."""
         self._listener = None
         self._queue.clear()
+        self._unsent.clear()
         self._latest.clear()
-        self._cancel_timer()
-        if self._reader:
-            self._reader.stopped = True
-        if self._transport:
-            self._transport.abort()
+        if self._segments:
+            self._segments.unconfirmed.clear()
+        self._abort()
 
     def fail(self, reason: str, ending: Ending = Ending.UNKNOWN) -> None:
         """Closes, and tells the listener why."""
@@ -209,12 +212,18 @@ class Connection(asyncio.BufferedProtocol):
         if self._listener is None:
             self._transport.abort()
             return
-        self._transport.set_write_buffer_limits(WRITE_BYTES)
-        self._reader = frames.FrameReader(self._parse(self._transport))
+        self._transport.set_write_buffer_limits(BACKLOG_BYTES)
+        self._reader = Reader(self._parse(self._transport), note_filled=self._note_filled)
 
     def connection_lost(self, exc: Exception | None) -> None:
-        self._end(sockets.ending_of_error(exc.errno if isinstance(exc, OSError) else None))
-        self._reader = None  # It refers back to this object, and may hold a half-filled buffer.
+        if self._deserves_second_dial:
+            self._transport = None
+            self._cancel_timer()
+            self._second_dial = asyncio.create_task(self.open(self._address, self.names[0]))
+        else:
+            self._end(sockets.ending_of_error(exc.errno if isinstance(exc, OSError) else None))
+        # These refer back to this object, and may hold a half-filled buffer.
+        self._reader = self._checked_reader = self._segments = None
 
     def eof_received(self) -> None:
         self._end(sockets.ending_of_stream(self._socket))
@@ -236,10 +245,14 @@ class Connection(asyncio.BufferedProtocol):
 
     def _count(self, size_bytes: int) -> None:
         """Notes bytes that have come. Whoever reads the socket calls it: the event loop, or else a thread."""
-        self.heard = self.proven
+        self.heard = self.proven and not (self._segments and self._segments.is_hopeless)
         if not self.proven:
             self.greeted_at = perf_counter()
         self.traffic.bytes_in += size_bytes
+
+    def _note_filled(self, stretch: memoryview) -> None:
+        if checker := self._segments:
+            checker.note_filled(stretch)
 
     def _digest(self, size_bytes: int) -> None:
         """Parses what has come, and has a thread receive the rest if that is a large payload."""
@@ -247,23 +260,35 @@ class Connection(asyncio.BufferedProtocol):
         try:
             self._reader.filled(size_bytes)
         except ClusterError as error:
-            self.fail(str(error))
-        if self.fillers and not (self._held or self._is_closing()):
-            self._filling = self.fillers.fill(self._fd, self._reader.room(), self._count, self._filled)
-            if self._filling:
-                self._pause_or_resume()
+            self._give_up(str(error))
+        if self._segments:
+            self.damaged_frames = self._segments.damaged
+            if self._segments.owes_header:
+                self.drain()
+        if self.fillers and self._reader.is_in_payload and not (self._held or self._is_closing()):
+            self._fill_in_thread(self.fillers, self._reader)
 
-    def _filled(self, filled: Filled) -> None:
+    def _fill_in_thread(self, fillers: Fillers, reader: Reader) -> None:
+        def note_read(size_bytes: int) -> None:
+            self._count(size_bytes)
+            reader.advance(size_bytes)
+
+        done = partial(self._filled, self.traffic.bytes_in)
+        self._filling = fillers.fill(self._fd, reader.room(), note_read, done)
+        if self._filling:
+            self._pause_or_resume()
+
+    def _filled(self, before_bytes: int, error: OSError | None) -> None:
         """A thread has received more of a large payload, and gives the socket back."""
         self._filling = False
         if self._is_closing():
             return
-        if filled.error:
-            self._end(sockets.ending_of_error(filled.error.errno))
+        if error:
+            self._end(sockets.ending_of_error(error.errno))
             return
         self._pause_or_resume()
-        if filled.size_bytes:
-            self._digest(filled.size_bytes)
+        if self.traffic.bytes_in > before_bytes:
+            self._digest(0)
 
     def _pause_or_resume(self) -> None:
         if self._transport and not self._transport.is_closing():
@@ -293,15 +318,19 @@ class Connection(asyncio.BufferedProtocol):
         is_refused = not other and all([await sockets.answers_with_reset(each, port) for each in targets])
         self.fail(f"{address} cannot be reached: {cause}", Ending.REFUSED if is_refused else Ending.UNKNOWN)
 
-    def _parse(self, transport: asyncio.Transport) -> frames.Parser:
+    def _parse(self, transport: asyncio.Transport) -> Parser:
+        parser = frames.parse(self._deliver, self._allocate)
         if self.token is not None:
             sockets.tune(self._socket)
             self._await_handshake(round(HANDSHAKE_TIMEOUT_S / CHECK_S))
             names = self.names or [contact.join(*self._socket.getsockname()[:2])]
-            self._signing = yield from handshake.shake(
+            mark, self._signing = yield from handshake.shake(
                 self.token.encode(), transport.write, names, dialled=self._dialled
             )
             self._cancel_timer()
+            self._checked_reader = Reader(self._signing.check(parser) if self._signing else parser, 0)
+            self._segments = Segments(mark, self._checked_reader)
+            parser = self._segments.parse(self._unsent)
         if self._use is Use.CONTROL_LINK:
             sockets.make_control_link(self._socket)
         elif self._use is Use.SCHEDULER_LINK:
@@ -310,18 +339,7 @@ class Connection(asyncio.BufferedProtocol):
         self._start_writing()
         if self._listener:
             self._listener.opened()
-        parser = frames.parse(self._deliver, self._allocate, borrowing=self._borrowing)
-        yield from self._signing.check(parser) if self._signing else parser
-
-    def _borrowing(self, is_return: bool) -> None:
-        if is_return:
-            self._take_back()
-        else:
-            self._queue.append(frames.RETURN)
-            self.drain()
-
-    def _take_back(self) -> None:
-        raise ClusterError("the peer returned a payload that it had not borrowed")
+        yield from parser
 
     def _await_handshake(self, checks_left: int) -> None:
         if checks_left:
@@ -334,6 +352,19 @@ class Connection(asyncio.BufferedProtocol):
     def _start_writing(self) -> None:
         self.drain()
 
+    def _write(self, bodies: list[Payload], delay_s: float) -> None:
+        assert self._transport
+        parts: list[Payload] = []
+        for body in bodies:
+            if self._segments:
+                parts.append(self._segments.header_for(body) + segments.checksum(body))
+            parts.append(body)
+        self.traffic.bytes_out += (size_bytes := sum(map(len, parts)))
+        if size_bytes <= segments.COPIED_BYTES:
+            self._transport.write(b"".join(parts))
+        else:
+            self._transport.writelines(parts)
+
     def _deliver(self, message: Message, payload: Payload) -> None:
         self.traffic.messages_in += 1
         if self._listener:
@@ -341,9 +372,31 @@ class Connection(asyncio.BufferedProtocol):
 
     def _end(self, ending: Ending) -> None:
         if not self.proven:
-            self.fail(REJECTED)
+            self._give_up(REJECTED)
         else:
             self.fail("the connection closed" if ending is Ending.CLOSED else "the connection broke", ending)
+
+    @property
+    def _deserves_second_dial(self) -> bool:
+        """Whether to dial again after a failed handshake, which damage to its bytes may have caused.
+
+        The loss of a plain link may count against the peer. Those of other uses are dialled again anyway.
+        """
+        is_first_handshake = bool(self._address) and not (self.proven or self._second_dial)
+        return is_first_handshake and self._use is Use.PLAIN and self._listener is not None
+
+    def _give_up(self, reason: str) -> None:
+        if self._deserves_second_dial:
+            self._abort()
+        else:
+            self.fail(reason)
+
+    def _abort(self) -> None:
+        self._cancel_timer()
+        for reader in filter(None, (self._reader, self._checked_reader)):
+            reader.stopped = True
+        if self._transport:
+            self._transport.abort()
 
     def _queue_latest(self) -> None:
         latest, self._latest = self._latest, {}
@@ -361,69 +414,3 @@ class Connection(asyncio.BufferedProtocol):
 
     def _is_closing(self) -> bool:
         return not self._transport or self._transport.is_closing()
-
-
-class BulkConnection(Connection):
-    """Writes through the native sender, which needs no GIL. Any thread may call `send` and `drain`."""
-
-    def __init__(
-        self, listener: Listener, token: str, *, allocate: frames.Allocate = frames.allocate
-    ) -> None:
-        super().__init__(listener, token, dialled=True, allocate=allocate)
-        self._native = _sender.create()
-        self._frames: list[tuple[bytes, Payload, bool]] = []
-        self._borrowed: deque[tuple[Payload, pages.Pages]] = deque()
-        """The payloads whose pages the kernel may still read, oldest first."""
-
-    def send(self, message: Message, payload: Payload = b"", offset: int = frames.INLINE) -> None:
-        self.traffic.messages_out += 1
-        mapping = pages.behind(payload) if len(payload) >= pages.BORROW_BYTES else None
-        if mapping:
-            self._borrowed.append((payload, mapping))
-        head = frames.head(message, len(payload), frames.BORROWED if mapping else frames.INLINE)
-        self._frames.append((head, payload, mapping is not None))
-
-    def send_latest(self, message: Message) -> None:
-        self.send(message)
-
-    def drain(self, delay_s: float = 0.0) -> None:
-        """Has what was sent written after the delay, behind all that was drained before."""
-        self.traffic.bytes_out += _sender.push(self._native, self._frames, delay_s)
-
-    def close(self) -> None:
-        super().close()
-        for _, mapping in self._borrowed:
-            mapping.is_retired = True
-        self._borrowed.clear()
-        self._frames.clear()
-        _sender.close(self._native)
-
-    def _take_back(self) -> None:
-        if not self._borrowed:
-            super()._take_back()
-        self._borrowed.popleft()
-        _sender.release()
-
-    def _start_writing(self) -> None:
-        try:
-            asyncio.get_running_loop().add_reader(_sender.start(), _sender.release)
-            _sender.attach(self._native, self._fd)
-        except OSError as error:
-            raise ClusterError(f"this process cannot start sending: {error.strerror}") from None
-        self.drain()
-
-    def _end(self, ending: Ending) -> None:
-        """Ends the link, with the native sender's error if it has one.
-
-        The kernel reports an error only once, so the event loop may have seen just the end of the stream.
-        """
-        error = _sender.error(self._native)
-        is_first = error not in (0, errno.EPIPE)  # A send gets EPIPE after any earlier error.
-        super()._end(sockets.ending_of_error(error) if is_first else ending)
-
-
-def dial(listener: Listener, token: str, use: Use, allocate: frames.Allocate) -> Connection:
-    """The kind of connection that suits the use. It is not open yet."""
-    if use is Use.BULK:
-        return BulkConnection(listener, token, allocate=allocate)
-    return Connection(listener, token, dialled=True, use=use, allocate=allocate)

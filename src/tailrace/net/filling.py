@@ -7,7 +7,6 @@ import socket
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
-from typing import NamedTuple
 
 LEAST_BYTES = 2 << 20
 """Less than this is received sooner by the event loop itself."""
@@ -19,23 +18,22 @@ LONGEST_HOLD_S = 0.05
 """The longest that a thread keeps a socket, so that the loop can soon pause or close the link."""
 
 
-class Filled(NamedTuple):
-    size_bytes: int
-    error: OSError | None = None
-    """The kernel reports a socket's error only once, so the event loop will not see this one."""
-
-
 class Fillers:
     def __init__(self) -> None:
         self._threads = ThreadPoolExecutor(THREADS, "tailrace-intake")
         self._busy = 0
 
     def fill(
-        self, fd: int, buffer: memoryview, count: Callable[[int], None], done: Callable[[Filled], None]
+        self,
+        fd: int,
+        buffer: memoryview,
+        note_read: Callable[[int], None],
+        done: Callable[[OSError | None], None],
     ) -> bool:
         """Starts to fill the buffer, if it is large and a thread is free. It may stop short.
 
-        The thread calls `count` with the size of each read, so that rates can be measured meanwhile.
+        The thread calls `note_read` with the size of each read. `done` gets the socket's error, if there was
+        one. The kernel reports that only once, so the event loop will not see it.
         """
         if len(buffer) < LEAST_BYTES or self._busy == THREADS:
             return False
@@ -44,17 +42,17 @@ class Fillers:
         except OSError:
             return False
 
-        def finish(future: asyncio.Future[Filled]) -> None:
+        def finish(future: asyncio.Future[OSError | None]) -> None:
             self._busy -= 1
             done(future.result())
 
         self._busy += 1
         loop = asyncio.get_running_loop()
-        loop.run_in_executor(self._threads, _receive, own, buffer, count).add_done_callback(finish)
+        loop.run_in_executor(self._threads, _receive, own, buffer, note_read).add_done_callback(finish)
         return True
 
 
-def _receive(own: socket.socket, buffer: memoryview, count: Callable[[int], None]) -> Filled:
+def _receive(own: socket.socket, buffer: memoryview, note_read: Callable[[int], None]) -> OSError | None:
     filled, poll, deadline = 0, select.poll(), time.monotonic() + LONGEST_HOLD_S
     with own:
         poll.register(own, select.POLLIN)
@@ -68,11 +66,11 @@ def _receive(own: socket.socket, buffer: memoryview, count: Callable[[int], None
                 if not (size_bytes := own.recv_into(buffer[filled:])):
                     break
                 filled += size_bytes
-                count(size_bytes)
+                note_read(size_bytes)
         except BlockingIOError:
             pass
         except OSError as error:
-            return Filled(filled, error)
+            return error
         finally:
             own.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, 1)
-    return Filled(filled)
+    return None

@@ -14,7 +14,8 @@ from collections.abc import Callable, Generator, Sequence
 
 from tailrace import __version__
 from tailrace.errors import ClusterError
-from tailrace.net.signing import Signing
+from tailrace.net.stream.segments import MARK_BYTES
+from tailrace.net.stream.signing import Signing
 from tailrace.protocol.state_machine import SCHEDULER, Payload
 
 GREETING = struct.Struct("<8s24s16s")
@@ -25,11 +26,11 @@ OTHER_VERSION = "the peer runs Tailrace"
 
 def shake(
     token: bytes, write: Callable[[bytes], None], names: Sequence[str], *, dialled: bool
-) -> Generator[int, Payload, Signing | None]:
+) -> Generator[int, Payload, tuple[bytes, Signing | None]]:
     """Ends once the peer has proved the token, and raises ClusterError if it does not.
 
     A dialler gives one name, that of the peer. The other end gives all the names that it goes by.
-    Returns what signs the link's traffic, if that has to be signed.
+    Returns the mark of the link's segments, and what signs its traffic, if that has to be signed.
     """
     mine = GREETING.pack(MAGIC, __version__.encode(), secrets.token_bytes(16))
     write(mine)
@@ -51,9 +52,10 @@ def shake(
         raise ClusterError("the peer has another token, so it belongs to another cluster")
     if not dialled:
         write(_proof(token, own, meant))
+    mark = (mine if dialled else theirs)[-MARK_BYTES:]
     if meant != SCHEDULER:
-        return None
-    return Signing(_proof(token, b"sign" + own, meant), _proof(token, b"sign" + expected, meant))
+        return mark, None
+    return mark, Signing(_proof(token, b"sign" + own, meant), _proof(token, b"sign" + expected, meant))
 
 
 def _proof(token: bytes, greetings: bytes, name: str) -> bytes:

@@ -1,8 +1,10 @@
 /* A thread that writes queued buffers to sockets, and never takes the GIL.
  *
  * A solver may hold the GIL for a whole step, and a rank's pieces must go out meanwhile. One thread serves
- * all the queues of a process. It puts each buffer that it has written on a list, and signals an eventfd.
- * Python then calls `release`, because giving a buffer back needs the GIL.
+ * all the queues of a process. It puts each buffer that it has written on a list, because giving a buffer back
+ * needs the GIL. Python calls `release` when the peer confirms a piece, or when the thread signals an eventfd.
+ *
+ * The thread also computes the checksum of each segment's body, which stream/segments.py describes.
  *
  * A borrowed buffer's pages go to the socket by way of a pipe, uncopied. pages.py has the rule for those.
  *
@@ -13,6 +15,7 @@
  */
 #define Py_LIMITED_API 0x030B0000
 #include <Python.h>
+#include <endian.h>
 #include <errno.h>
 #include <fcntl.h>
 #include <poll.h>
@@ -40,8 +43,9 @@ typedef struct Item {
     Py_buffer view;
     Py_ssize_t written_bytes;
     int64_t due_ns; /* The earliest time at which it may be written. */
-    bool ends_push;
     bool borrowed;
+    bool lacks_checksum; /* It is to hold the checksum of the next item, which has yet to be computed. */
+    uint64_t checksum;
 } Item;
 
 typedef struct Queue {
@@ -60,7 +64,8 @@ typedef struct Queue {
 static pthread_mutex_t mutex = PTHREAD_MUTEX_INITIALIZER;
 static Queue *active;
 static Item *finished;
-static bool release_due; /* Python is woken once for each push, and not for each of its buffers. */
+static bool release_due; /* Python has asked for the buffers that the thread was writing at the time. */
+static uint64_t (*checksum_of)(const void *bytes, size_t size);
 static int alarm_fd = -1, nudge_fd = -1, finished_fd = -1;
 static int64_t alarm_ns = NEVER;
 static ino_t *owned; /* By descriptor: the inode of the socket that it was when it was last marked as ours. */
@@ -83,7 +88,6 @@ static void set_alarm(int64_t at_ns) {
 
 static void finish_first(Queue *queue) {
     Item *item = queue->first;
-    release_due |= item->ends_push;
     queue->first = item->next;
     item->next = finished;
     finished = item;
@@ -145,19 +149,28 @@ static ssize_t drain_pipe(Queue *queue, const Item *item) {
     return count;
 }
 
+static void fill_checksum(Item *item) {
+    item->checksum = htobe64(checksum_of(item->next->view.buf, item->next->view.len));
+    item->lacks_checksum = false;
+}
+
 /* Writes as much as the socket takes now. The mutex is let go of during the write. */
 static void write_some(Queue *queue) {
     struct iovec parts[BUFFERS_PER_WRITE];
+    Item *items[BUFFERS_PER_WRITE];
     struct msghdr message = {.msg_iov = parts};
     int64_t now = now_ns();
     Item *item = queue->first;
     Item *first = item;
     do {
+        items[message.msg_iovlen] = item;
         parts[message.msg_iovlen++] = unwritten(item);
         item = item->next;
     } while (item && item->due_ns <= now && !item->borrowed && message.msg_iovlen < BUFFERS_PER_WRITE);
     queue->writing = true;
     pthread_mutex_unlock(&mutex);
+    for (size_t i = 0; i < message.msg_iovlen; i++)
+        if (items[i]->lacks_checksum) fill_checksum(items[i]);
     /* Some containers forbid vmsplice. The bytes are then copied like any others. */
     ssize_t count = first->borrowed && fill_pipe(queue, first)
                         ? drain_pipe(queue, first)
@@ -166,12 +179,12 @@ static void write_some(Queue *queue) {
     pthread_mutex_lock(&mutex);
     queue->writing = false;
     if (error != EAGAIN && error != EINTR) queue->error = error;
-    while (count > 0) {
-        item = queue->first;
+    while (count >= 0 && (item = queue->first)) { /* An empty body is finished along with its checksum. */
         Py_ssize_t part = Py_MIN(count, item->view.len - item->written_bytes);
         count -= part;
         item->written_bytes += part;
-        if (item->written_bytes == item->view.len) finish_first(queue);
+        if (item->written_bytes < item->view.len) break;
+        finish_first(queue);
     }
 }
 
@@ -326,6 +339,7 @@ static void end(Queue *queue, bool abandoned) {
     pthread_mutex_lock(&mutex);
     queue->closed = true;
     queue->abandoned = abandoned;
+    release_due |= queue->writing;
     bool was_active = queue->active;
     tidy(queue);
     pthread_mutex_unlock(&mutex);
@@ -341,13 +355,22 @@ static void abandon(PyObject *capsule) {
     end(PyCapsule_GetPointer(capsule, CAPSULE_NAME), true);
 }
 
-static PyObject *start(PyObject *Py_UNUSED(module), PyObject *Py_UNUSED(nothing)) {
+static PyObject *start(PyObject *Py_UNUSED(module), PyObject *checksum_address) {
+    if (!checksum_of && !(checksum_of = PyLong_AsVoidPtr(checksum_address))) return NULL;
     if (finished_fd < 0 && (errno = start_thread())) return PyErr_SetFromErrno(PyExc_OSError);
     return PyLong_FromLong(finished_fd);
 }
 
-static PyObject *release(PyObject *Py_UNUSED(module), PyObject *Py_UNUSED(nothing)) {
-    eventfd_read(finished_fd, &(eventfd_t){0});
+static PyObject *release(PyObject *Py_UNUSED(module), PyObject *arguments) {
+    Queue *queue = NULL;
+    if (!PyArg_ParseTuple(arguments, "|O&", as_queue, &queue)) return NULL;
+    if (queue) {
+        pthread_mutex_lock(&mutex);
+        release_due |= queue->writing; /* The peer may confirm a piece before the write has returned. */
+        pthread_mutex_unlock(&mutex);
+    } else {
+        eventfd_read(finished_fd, &(eventfd_t){0});
+    }
     release_finished();
     Py_RETURN_NONE;
 }
@@ -393,34 +416,45 @@ static PyObject *forks(PyObject *Py_UNUSED(module), PyObject *Py_UNUSED(nothing)
     return PyLong_FromUnsignedLong(count);
 }
 
+enum { HEADER, CHECKSUM, BODY, PARTS };
+
+/* Makes the item for one part of a (header, body, is_borrowed). Returns NULL with a Python error set. */
+static Item *make_item(PyObject *segment, int part) {
+    Item *item = calloc(1, sizeof *item);
+    if (!item) return (Item *)PyErr_NoMemory();
+    if (part == CHECKSUM) {
+        item->view = (Py_buffer){.buf = &item->checksum, .len = sizeof item->checksum};
+        item->lacks_checksum = true;
+    } else if (PyObject_GetBuffer(PyTuple_GetItem(segment, part == BODY), &item->view, PyBUF_SIMPLE) < 0) {
+        free(item);
+        return NULL;
+    }
+    item->borrowed = part == BODY && PyTuple_GetItem(segment, 2) == Py_True;
+    return item;
+}
+
 static PyObject *push(PyObject *Py_UNUSED(module), PyObject *arguments) {
     Queue *queue;
-    PyObject *frames;
+    PyObject *segments;
     double delay_s;
-    if (!PyArg_ParseTuple(arguments, "O&O!d", as_queue, &queue, &PyList_Type, &frames, &delay_s)) return NULL;
+    if (!PyArg_ParseTuple(arguments, "O&O!d", as_queue, &queue, &PyList_Type, &segments, &delay_s)) return NULL;
     int64_t due_ns = now_ns() + (int64_t)(delay_s * NS_PER_S);
     Item *first = NULL, *last = NULL;
     Py_ssize_t size_bytes = 0;
-    for (Py_ssize_t i = 0; i < 2 * PyList_Size(frames); i++) { /* Each frame has a head and a payload. */
-        PyObject *frame = PyList_GetItem(frames, i / 2);
-        Item *item = calloc(1, sizeof *item);
-        if (!item || PyObject_GetBuffer(PyTuple_GetItem(frame, i % 2), &item->view, PyBUF_SIMPLE) < 0) {
+    for (Py_ssize_t i = 0; i < PARTS * PyList_Size(segments); i++) {
+        Item *item = make_item(PyList_GetItem(segments, i / PARTS), i % PARTS);
+        if (!item) {
             release_items(first);
-            if (!item) return PyErr_NoMemory();
-            free(item);
             return NULL;
         }
         item->due_ns = due_ns;
-        item->borrowed = i % 2 && PyTuple_GetItem(frame, 2) == Py_True;
         size_bytes += item->view.len;
-        if (item->view.len == 0) release_items(item);
-        else if (last) last = last->next = item;
+        if (last) last = last->next = item;
         else first = last = item;
     }
     bool is_due = false;
     pthread_mutex_lock(&mutex);
     if (first && !is_over(queue)) {
-        last->ends_push = !last->borrowed; /* Python releases a borrowed one when the peer returns it. */
         *(queue->first ? &queue->last->next : &queue->first) = first;
         queue->last = last;
         first = NULL;
@@ -428,9 +462,8 @@ static PyObject *push(PyObject *Py_UNUSED(module), PyObject *arguments) {
     }
     pthread_mutex_unlock(&mutex);
     if (is_due) nudge();
-    int status = PyList_SetSlice(frames, 0, PY_SSIZE_T_MAX, NULL);
     release_items(first);
-    return status < 0 ? NULL : PyLong_FromSsize_t(size_bytes);
+    return PyLong_FromSsize_t(size_bytes);
 }
 
 static PyObject *error(PyObject *Py_UNUSED(module), PyObject *capsule) {
@@ -450,15 +483,18 @@ static PyObject *close_queue(PyObject *Py_UNUSED(module), PyObject *capsule) {
 }
 
 static PyMethodDef methods[] = {
-    {"start", start, METH_NOARGS,
-     "Starts the thread if need be. Returns a descriptor that is readable when `release` has work."},
-    {"release", release, METH_NOARGS, "Lets go of the buffers that have been written or dropped."},
+    {"start", start, METH_O,
+     "start(checksum_address): starts the thread if need be. Returns a descriptor that is readable when `release` "
+     "has work."},
+    {"release", release, METH_VARARGS,
+     "release([queue]): lets go of the buffers that have been written or dropped. If the queue is being written, "
+     "the descriptor becomes readable afterwards."},
     {"create", create, METH_NOARGS, "A new queue, which has no socket yet."},
     {"attach", attach, METH_VARARGS, "attach(queue, fd): gives an open queue its socket, once."},
     {"own", own, METH_VARARGS, "own(fd): keeps a socket out of the children that are forked from now on."},
     {"forks", forks, METH_NOARGS, "How many times this process has forked."},
     {"push", push, METH_VARARGS,
-     "push(queue, frames, delay_s): empties a list of (head, payload, is_borrowed) into the queue, to be written "
+     "push(queue, segments, delay_s): adds a list of (header, body, is_borrowed) to the queue, to be written "
      "no sooner than the delay. Returns the number of bytes."},
     {"error", error, METH_O, "error(queue): the errno of the write that failed, or 0."},
     {"close", close_queue, METH_O, "close(queue): drops whatever is unwritten, without waiting."},

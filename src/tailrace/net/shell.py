@@ -10,7 +10,7 @@ from itertools import count
 from typing import Any, Generic, TypeVar
 
 from tailrace.errors import ClusterError
-from tailrace.net import connection, frames
+from tailrace.net import bulk, connection, frames
 from tailrace.net.connection import Connection
 from tailrace.net.contact import Contact
 from tailrace.net.locator import LONGEST_PAUSE_S, Locator
@@ -70,10 +70,17 @@ class Shell(Generic[M]):
         """A worker's latest link to the scheduler."""
         self._unanswered: dict[Link, bool] = {}
         """The links whose peers' machines are watched, each with its state at the last check."""
+        self._damaged_on_closed_links = 0
         self._accepted = count(1)
         self._tasks: set[asyncio.Task[None]] = set()
         self._flush_due = False
         self._timer: asyncio.TimerHandle | None = None
+
+    @property
+    def damaged_frames(self) -> int:
+        """How often bytes have been damaged on their way to or from this process."""
+        on_open_links = sum(made.damaged_frames for made in self.connections.values())
+        return self._damaged_on_closed_links + on_open_links
 
     def start(self) -> None:
         self._loop = asyncio.get_running_loop()
@@ -139,14 +146,14 @@ class Shell(Generic[M]):
         if link == self._scheduler_link and reason != self.trouble:
             self.trouble = reason
             self._log.info("waiting for the scheduler at %s: %s", self._scheduler, reason)
-        self.connections.pop(link, None)
+        self._close(link)
         with self._lock:
             self.machine.lose(link, ending)
         self.flush_soon()
 
     def dial(self, link: Link, address: str, use: Use) -> None:
         token = self._locator.known.token if self._locator.known else self.token
-        made = connection.dial(_Listener(self, link), token, use, partial(self.allocate, link))
+        made = bulk.dial(_Listener(self, link), token, use, partial(self.allocate, link))
         self.connections[link] = made
         if use is Use.SCHEDULER_LINK:
             self._watched_link = link
@@ -168,8 +175,7 @@ class Shell(Generic[M]):
         # Its scheduler may have been replaced while it was cut off, and still answer.
         if link == self._watched_link:
             self._locator.failed()
-        if link in self.connections:
-            self.connections.pop(link).close()
+        self._close(link)
 
     def spawn(self, work: Coroutine[Any, Any, None]) -> None:
         task = self._loop.create_task(work)
@@ -224,6 +230,11 @@ class Shell(Generic[M]):
 
     def schedule_tick(self) -> None:
         self._timer = self._loop.call_later(TICK_S, self._tick)
+
+    def _close(self, link: Link) -> None:
+        if closing := self.connections.pop(link, None):
+            self._damaged_on_closed_links += closing.damaged_frames
+            closing.close()
 
     def _fail(self, link: Link, reason: str) -> None:
         if link in self.connections:

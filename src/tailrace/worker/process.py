@@ -312,7 +312,8 @@ class _StoreShell(Shell[Store]):
         elif isinstance(message, WorkerStats):
             self._cpu_s.update((link, executor.cpu_s()) for link, executor in self._executors.items())
             cpu_s = time.process_time() + sum(self._cpu_s.values())
-            to.send(replace(message, memory_bytes=self._memory_bytes(), cpu_s=cpu_s))
+            stats = replace(message, memory_bytes=self._memory_bytes(), cpu_s=cpu_s)
+            to.send(replace(stats, damaged_frames=self.damaged_frames))
         else:
             to.send(message, payload)
         self._batches.end(to)

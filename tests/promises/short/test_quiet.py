@@ -1,6 +1,7 @@
 """Quiet: the scheduler's traffic per step does not grow with ranks or workers."""
 
 import tailrace
+from tailrace.net.stream.segments import OVERHEAD_BYTES
 from tests.checker.judge import judge_loads
 from tests.promises.traffic import CALM, load_with
 
@@ -15,4 +16,4 @@ def test_a_client_that_asks_again_is_not_sent_the_placement_again():
     with tailrace.LocalCluster(workers=3) as cluster, tailrace.Client(cluster.address) as client:
         before = client.scheduler_statistics()
         assert not any(client.jobs() for _ in range(200))
-        assert client.scheduler_statistics().bytes_out - before.bytes_out < 200 * 100
+        assert client.scheduler_statistics().bytes_out - before.bytes_out < 200 * (100 + OVERHEAD_BYTES)

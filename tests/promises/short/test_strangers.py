@@ -29,7 +29,7 @@ class Touch:
 
 
 class Member(Connection):
-    """Proves the token as any process does. `_transport` is the only way to then send a malformed frame."""
+    """Proves the token as any process does. `_queue` is the only way to then send a malformed frame."""
 
     def __init__(self, token: str) -> None:
         super().__init__(self, token, dialled=True)
@@ -52,7 +52,8 @@ async def send_as_member(address: str, token: str, data: bytes) -> None:
         while not member.proven:
             await asyncio.sleep(0.01)
         assert not member.dropped.is_set()
-        member._transport.write(data)
+        member._queue.append(data)
+        member.drain()
         await member.dropped.wait()
 
 

@@ -647,7 +647,7 @@ def test_a_handshake_that_is_given_up_between_two_puts_is_no_sign_of_a_silent_ho
     async def hang_up():
         shell = RankShell(driven.rank, "tcp://127.0.0.1:1", threading.RLock())
         shell.flush_soon = lambda: None
-        shell.connections[link] = Mock(proven=False, greeted_at=-inf)
+        shell.connections[link] = Mock(proven=False, greeted_at=-inf, damaged_frames=0)
         if spans_a_step:
             shell.finish_failover(0)
         shell.lost(link, REJECTED, Ending.UNKNOWN)

@@ -66,7 +66,8 @@ async def heard_through_a_relay(payload, change):
         dialler.drain()
         dialler._transport.write_eof()
         to_scheduler.write(change(await from_dialler.read()))
-        to_scheduler.close()
+        to_scheduler.write_eof()
+        await from_scheduler.read()
         to_dialler.close()
 
     async with (

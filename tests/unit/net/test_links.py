@@ -18,10 +18,12 @@ import pytest
 
 import tailrace
 from tailrace.errors import ClusterError
-from tailrace.net import connection, contact, frames, handshake, loops, sockets
+from tailrace.net import bulk, connection, contact, frames, handshake, loops, sockets
 from tailrace.net.calls import Caller
 from tailrace.net.locator import Locator
 from tailrace.net.shell import Shell
+from tailrace.net.stream.parsing import Reader
+from tailrace.net.stream.segments import OVERHEAD_BYTES, Segments, checksum
 from tailrace.net.system import pages
 from tailrace.net.system.pool import Pool
 from tailrace.protocol.state_machine import SCHEDULER, Ending, Use
@@ -46,7 +48,7 @@ class Link:
 
     def __init__(self, use, *, token="token", listening=True):
         self.events = queue.Queue()
-        self.connection = connection.dial(self, "token", use, frames.allocate)
+        self.connection = bulk.dial(self, "token", use, frames.allocate)
         with socket.socket() as server:
             server.bind(("127.0.0.1", 0))
             if listening:
@@ -57,12 +59,25 @@ class Link:
             self.peer = server.accept()[0]
         self.peer.setsockopt(socket.SOL_SOCKET, socket.SO_RCVTIMEO, struct.pack("ll", WAIT_S, 0))
         shake = handshake.shake(token.encode(), self.peer.sendall, [address], dialled=False)
-        with suppress(StopIteration, ClusterError):
+        with pytest.raises(StopIteration if token == "token" else ClusterError) as end:
             need = next(shake)
             while True:
                 need = shake.send(self.peer.recv(need, socket.MSG_WAITALL))
         if token == "token":
             assert self.next() == "opened"
+            self.heard = []
+            """The frames that the peer has read."""
+            checked = Reader(frames.parse(lambda *frame: self.heard.append(frame)))
+            self.segments = Segments(end.value.value[0], checked)
+            self.reader = Reader(self.segments.parse([]), note_filled=self.segments.note_filled)
+
+    def answer(self, body):
+        """Sends a segment from the peer, which confirms all that it has read."""
+        self.peer.sendall(self.segments.header_for(body) + checksum(body) + body)
+
+    def read_until(self, message):
+        while message not in [heard for heard, _ in self.heard]:
+            self.reader.filled(self.peer.recv_into(self.reader.room()))
 
     def next(self):
         return self.events.get(timeout=WAIT_S)
@@ -96,7 +111,7 @@ def test_a_closed_port_is_a_refusal(use):
     assert Link(use, listening=False).next() is Ending.REFUSED
 
 
-@every_use
+@pytest.mark.parametrize("use", [Use.CONTROL_LINK, Use.SCHEDULER_LINK, Use.BULK])
 def test_a_failed_handshake_proves_nothing(use):
     link = Link(use, token="another")
     link.peer.close()
@@ -129,7 +144,7 @@ def test_a_local_timeout_behind_unread_bytes_proves_nothing():
     own = link.connection._socket.dup()
     own.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, 200)
     on_loop(link.connection.hold, True)
-    link.peer.sendall(frames.head(Beat(), 0))
+    link.answer(frames.head(Beat(), 0))
     with own, suppress(BlockingIOError):
         while own.send(bytes(1 << 20), socket.MSG_DONTWAIT):
             pass
@@ -214,7 +229,7 @@ def test_a_control_link_is_dialled_again_if_the_process_forked_while_it_was_conn
     link = Link(Use.PLAIN, listening=False)
     assert link.next() is Ending.REFUSED
     with socket.create_server(("127.0.0.1", 0)) as server:
-        control_link = connection.dial(link, "token", Use.CONTROL_LINK, frames.allocate)
+        control_link = bulk.dial(link, "token", Use.CONTROL_LINK, frames.allocate)
         loops.call(control_link.open(contact.join(*server.getsockname())))
         assert link.next() is Ending.UNKNOWN
 
@@ -222,23 +237,23 @@ def test_a_control_link_is_dialled_again_if_the_process_forked_while_it_was_conn
 @pytest.mark.parametrize("encoded", [b"\xc1", b"\x92\xa4Wait\xa2\xff\xfe", b"\x91" * 5000])
 def test_an_undecodable_message_closes_only_its_link(encoded):
     link = Link(Use.PLAIN)
-    link.peer.sendall(frames.PREFIX.pack(len(encoded), 0, frames.INLINE) + encoded)
+    link.answer(frames.PREFIX.pack(len(encoded), 0, frames.INLINE) + encoded)
     assert link.next() is Ending.UNKNOWN
 
 
 def test_bulk_goes_out_after_its_delay_while_another_thread_holds_the_gil():
     link = Link(Use.BULK)
     payload = np.random.default_rng(0).integers(0, 256, BIG_BYTES, np.uint8)
-    expected = frames.head(Beat(), BIG_BYTES) + payload.tobytes()
-    room = ctypes.create_string_buffer(len(expected))
+    room = ctypes.create_string_buffer(len(frames.head(Beat(), BIG_BYTES)) + BIG_BYTES + 2 * OVERHEAD_BYTES)
     began = time.monotonic()
     link.connection.send(Beat(), payload.data)
     link.connection.drain(0.3)
     receive = ctypes.PyDLL(None).recv  # A function that is called through PyDLL keeps the GIL.
     assert receive(link.peer.fileno(), room, ctypes.c_size_t(len(room)), socket.MSG_WAITALL) == len(room)
     assert time.monotonic() - began >= 0.3
-    assert room.raw == expected
-    link.peer.sendall(frames.head(Beat(), 0))
+    link.reader.feed(room.raw)
+    assert [(message, bytes(load)) for message, load in link.heard] == [(Beat(), payload.tobytes())]
+    link.answer(frames.head(Beat(), 0))
     assert link.next() == Beat()
 
 
@@ -260,11 +275,8 @@ def test_only_the_latest_message_of_a_kind_waits_for_a_paused_peer():
     for number in range(100):
         on_loop(link.connection.send_latest, Wait(str(number)))
         on_loop(link.connection.drain)
-    got = []
-    reader = frames.FrameReader(frames.parse(lambda message, _: got.append(message)))
-    while Wait("99") not in got:
-        reader.filled(link.peer.recv_into(reader.room()))
-    assert got == [Beat(), Wait("99")]
+    link.read_until(Wait("99"))
+    assert [message for message, _ in link.heard] == [Beat(), Wait("99")]
 
 
 def test_a_stalled_file_system_delays_no_dial_and_gets_one_read(tmp_path, monkeypatch):
@@ -339,18 +351,22 @@ def borrowed_piece(pool, link):
     piece = pool.take(pool.size_bytes)
     piece[:] = content = np.random.default_rng(len(pool)).bytes(len(piece))
     link.send(piece)
-    return frames.head(Beat(), len(piece), frames.BORROWED) + content
+    return content
 
 
 def test_borrowed_pages_are_used_again_only_once_the_peer_has_returned_them():
     link, pool = Link(Use.BULK), Pool(BIG_BYTES, pages.allocate)
     expected = borrowed_piece(pool, link)
-    assert link.peer.recv(len(expected), socket.MSG_WAITALL) == expected
-    link.peer.sendall(frames.head(Beat(), 0))
+    size_bytes = len(frames.head(Beat(), BIG_BYTES)) + BIG_BYTES + 2 * OVERHEAD_BYTES
+    sent = link.peer.recv(size_bytes, socket.MSG_WAITALL)
+    assert sent.endswith(expected)
+    link.answer(frames.head(Beat(), 0))
     assert link.next() == Beat() and not pool.idle
-    link.peer.sendall(frames.RETURN)
+    link.reader.feed(sent)
+    link.answer(b"")
     eventually(lambda: pool.idle)
-    link.peer.sendall(frames.RETURN)
+    link.segments._received += 1
+    link.answer(b"")
     assert link.next() is Ending.UNKNOWN
 
 
@@ -361,4 +377,5 @@ def test_a_paused_peer_reads_no_later_step_from_the_pages_that_it_borrowed():
     on_loop(link.connection.close)
     eventually(lambda: len(pool) == 0)
     pool.take(BIG_BYTES)[:] = bytes(BIG_BYTES)
-    assert link.peer.recv(30_000, socket.MSG_WAITALL) == expected[:30_000]
+    start = len(frames.head(Beat(), BIG_BYTES)) + 2 * OVERHEAD_BYTES
+    assert link.peer.recv(30_000, socket.MSG_WAITALL)[start:] == expected[: 30_000 - start]

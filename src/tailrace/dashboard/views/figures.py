@@ -74,6 +74,7 @@ def tables(status: Status) -> dict[str, list[Row]]:
                 Figure("memory_limit_bytes", "limit", "The memory limit.", worker.memory_limit_bytes),
                 Figure("received_bytes_total", "received", "Pieces received.", worker.received_bytes),
                 Figure("cpu_seconds_total", "CPU", "Used by the store and executors.", worker.cpu_s),
+                Figure("damaged_frames_total", "damaged", "Damaged on its links.", worker.damaged_frames),
             ],
         )
         for worker in status.workers

@@ -20,6 +20,8 @@ class WorkerStatus(Struct, frozen=True):
     """The bytes of pieces that the worker has received since it started."""
     cpu_s: float = 0.0
     """The CPU time of the store and its executors since the worker started."""
+    damaged_frames: int = 0
+    """How often bytes were damaged on their way to or from the worker, and so were sent again."""
 
 
 class AnalysisStatus(Struct, frozen=True):

@@ -105,6 +105,7 @@ class WorkerStats(Message):
     """The latest step of this run that is known to be a checkpoint."""
     ending_run: str = ""
     """Its run, once one of its own ranks has left that."""
+    damaged_frames: int = 0
 
 
 AboutReading: TypeAlias = Poll | Records | Upload | Uploaded | Take | Slice | Probe | WorkerStats

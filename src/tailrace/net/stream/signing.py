@@ -9,7 +9,7 @@ from collections.abc import Iterator, Sequence
 from itertools import count
 
 from tailrace.errors import ClusterError
-from tailrace.net.frames import READ_BYTES, FrameReader, Parser
+from tailrace.net.stream.parsing import READ_BYTES, Parser, Reader
 from tailrace.protocol.state_machine import Payload
 
 RECORD = struct.Struct("<H32s")
@@ -31,17 +31,13 @@ class Signing:
 
     def check(self, parser: Parser) -> Parser:
         """Gives the parser each of the peer's records, once its signature has been checked."""
-        reader = FrameReader(parser)
+        reader = Reader(parser, 0)
         for number in count():
             size_bytes, given = RECORD.unpack((yield RECORD.size))
             record = (yield size_bytes) if size_bytes <= READ_BYTES else b""
             if not hmac.compare_digest(given, _signature(self._their_key, number, record)):
                 raise ClusterError("somebody has changed the traffic on its way")
-            while record:
-                room = reader.room()
-                taken = min(len(room), len(record))
-                room[:taken], record = record[:taken], record[taken:]
-                reader.filled(taken)
+            reader.feed(record)
 
 
 def _signature(key: bytes, number: int, record: Payload) -> bytes:
