@@ -7,6 +7,7 @@ from typing import Any
 import numpy as np
 
 from tailrace.executor.kernels import elementwise
+from tailrace.executor.kernels.groups import ByLabel
 from tailrace.executor.kernels.reducers import Fold
 from tailrace.executor.program import CALL
 from tailrace.graph.ir.expressions import Edges, Expression, Region, cells
@@ -81,3 +82,33 @@ class Histogram(Derived):
             for cell in product(*map(cells, self._grid))
         ]
         return graph.add(CALL, (add,), graph.narrow(add, partials, nbytes), nbytes)
+
+
+class Grouped(Derived):
+    """Each cell is reduced by its labels where it lies, and the partial results are merged.
+
+    If only the workers know the number of groups, the result is one object of unknown shape.
+    """
+
+    in_whole_cells = True
+
+    def __init__(self, values: Expression, labels: Expression, reducer: ByLabel) -> None:
+        super().__init__([values, labels])
+        self._reducer, self._leading = reducer, len(values.shape) - len(labels.shape)
+        self.opaque = reducer.groups is None
+        self.edges = () if reducer.groups is None else (*values.edges[: self._leading], (0, reducer.groups))
+        self.dtype = np.dtype(object) if self.opaque else reducer.dtype
+
+    def build(self, graph: Graph, region: Region, lag: int) -> Task:
+        (values, labels), reducer, nbytes = self.arguments, self._reducer, self.nbytes(region)
+        kept = tuple(map(range, values.shape[: self._leading])) if self.opaque else region[:-1]
+        partials = [
+            graph.add(
+                CALL,
+                (reducer.start,),
+                [gather(graph, values, (*kept, *cell), lag), gather(graph, labels, cell, lag)],
+                nbytes,
+            )
+            for cell in product(*map(cells, values.edges[self._leading :]))
+        ]
+        return graph.add(CALL, (reducer.merge,), graph.narrow(reducer.merge, partials, nbytes or 0), nbytes)

@@ -1,0 +1,44 @@
+"""Reduces the elements of a chunk that have the same label."""
+
+from dataclasses import dataclass
+from math import prod
+from typing import Any
+
+import numpy as np
+
+from tailrace.executor.kernels.reducers import Array
+
+MOST_GROUPS = 1 << 22
+"""Each chunk's partial result has an entry for every group."""
+
+
+@dataclass(frozen=True)
+class ByLabel:
+    """`ufunc` is `np.add`, `np.maximum` or `np.minimum`. Without `groups`, the largest label decides."""
+
+    ufunc: np.ufunc
+    dtype: np.dtype[Any]
+    groups: int | None
+
+    def start(self, values: Array, labels: Array) -> Array:
+        """The labels lie along the last axes of the values, which become one axis of groups."""
+        highest = int(labels.max())
+        if highest >= (most := self.groups or MOST_GROUPS):
+            raise ValueError(f"groupby met the label {highest}, and takes only those below {most}")
+        leading = values.shape[: values.ndim - labels.ndim]
+        # Negative labels all go to one more entry, which is cheaper than leaving their elements out.
+        places = np.maximum(labels.astype(np.intp, copy=False), -1).ravel()
+        totals = self._empty((prod(leading), (self.groups or max(0, highest + 1)) + 1))
+        for row, line in zip(totals, values.reshape(len(totals), -1), strict=True):
+            self.ufunc.at(row, places, line.astype(self.dtype, copy=False))
+        return totals[:, :-1].reshape(*leading, totals.shape[1] - 1)
+
+    def merge(self, *partials: Array) -> Array:
+        totals = self._empty(max(partial.shape for partial in partials))
+        for partial in partials:
+            known = totals[..., : partial.shape[-1]]
+            self.ufunc(known, partial, out=known)
+        return totals
+
+    def _empty(self, shape: tuple[int, ...]) -> Array:
+        return np.full(shape, {"maximum": -np.inf, "minimum": np.inf}.get(self.ufunc.__name__, 0), self.dtype)
