@@ -22,7 +22,7 @@ class Invariants:
         """By rank: the steps that it had pending, or had voted for, when it left a run."""
         self.awake = defaultdict(set)
         """By pipeline: the steps that were decided while it was not suspended."""
-        self._schedule = None
+        self._schedule = self._audited = None
         self._in_run = {}
         self._is_memory_least, self._workers_at_offer = is_memory_least, {}
         self._cluster, self._simulation, self._storm = cluster, simulation, storm
@@ -186,6 +186,11 @@ class Invariants:
         if not scheduler.epochs:  # It is still learning from the workers.
             return
         self._note_decisions(run_state)
+        ledger = scheduler.registry.admission.ledger
+        if self._audited != (audited := (run_state, scheduler.placement.version, {*ledger.waiting})):
+            self._audited = audited
+            for violation in ledger.violations(run_state):
+                self._require(False, "bounded", None, violation)
         for pipeline, cursor in run_state.cursors.items():
             before = self._watermarks.get((scheduler, pipeline), 0)
             self._require(

@@ -15,7 +15,7 @@ from dataclasses import dataclass, field
 from tailrace.bridge.receipt import PutStatus, Receipt
 from tailrace.protocol.control.run_state import Schedule
 from tailrace.protocol.state_machine import Message, Payload
-from tailrace.protocol.wire.messages import BackUp, Copy, Key, Kind, Lack, Replicate
+from tailrace.protocol.wire.messages import Copy, Key, Kind, Lack, Replicate
 
 HANDOVER_BYTES = 32 << 20
 """A rank that leaves hands over no further step while this much is on its way."""
@@ -38,10 +38,6 @@ class OutboxEntry:
     sent: bool = False
     replicating: bool = False
     """The primary has been asked to pass it on to the standby."""
-    backing_up: bool = False
-    """The primary has been told that the step is about to be left pending."""
-    is_backed_up: bool = False
-    """The primary has answered that. The standby may give its backup up again, so the step is not safe."""
     is_wanted: bool = False
     """The primary has asked for these static arrays, whose payload must first be cut again."""
 
@@ -90,22 +86,6 @@ class Outbox:
 
     def pending(self) -> list[int]:
         return [step for step, entry in self.entries.items() if entry.is_pending]
-
-    def is_stranded(self, schedule: Schedule) -> bool:
-        """Whether the pending steps wait only for a suspended pipeline, or for room to be replicated."""
-        held = {step: self.entries[step] for step in self.held()}
-        return (
-            bool(held)
-            and all(step in schedule.stalled for step in self.pending())
-            and all(
-                step in schedule.unreplicated and entry.sent and not entry.unconfirmed
-                for step, entry in held.items()
-            )
-        )
-
-    @property
-    def is_backed_up(self) -> bool:
-        return all(self.entries[step].is_backed_up for step in self.held())
 
     def undelivered(self) -> list[int]:
         parked = [step for step, entry in self.parked.items() if entry.is_pending]
@@ -187,7 +167,7 @@ class Outbox:
         Call it in a new epoch, and on a new bulk link.
         """
         for entry in self.entries.values():
-            entry.replicating = entry.backing_up = False
+            entry.replicating = False
         return [key for entry in self.entries.values() if entry.sent for key in entry.copies or ()]
 
     def confirm(self, keys: list[Key]) -> None:
@@ -207,29 +187,16 @@ class Outbox:
                 entry.replicating = True
                 self._ship(Replicate(list(entry.copies)), b"")
 
-    def hand_over(self, schedule: Schedule) -> None:
+    def hand_over(self) -> None:
         """Has the workers take over the steps of a rank that is leaving.
 
         The newest go first, since most of the older ones will have expired by then, and need no second copy.
         """
         moving_bytes = 0
         for step, entry in sorted(self.entries.items(), reverse=True):
-            may_go = entry.sent and entry.admitted and step not in schedule.unreplicated
-            if entry.is_empty or (may_go and moving_bytes < HANDOVER_BYTES):
+            if entry.is_empty or (entry.sent and entry.admitted and moving_bytes < HANDOVER_BYTES):
                 self.replicate([step])
                 moving_bytes += entry.size_bytes
-
-    def back_up(self) -> None:
-        """Asks for backups of the stranded steps. The rank keeps them meanwhile, in case its primary dies."""
-        entries = [self.entries[step] for step in self.held()]
-        if not all(entry.backing_up for entry in entries):
-            self._ship(BackUp([key for entry in entries for key in entry.copies or ()]), b"")
-            for entry in entries:
-                entry.backing_up = True
-
-    def backed_up(self, keys: list[Key]) -> None:
-        for entry in filter(None, map(self._holding, keys)):
-            entry.is_backed_up = True
 
     def replicated(self, keys: list[Key]) -> None:
         for key in keys:

@@ -328,8 +328,6 @@ class Rank(Machine):
                 self.outbox.supply(message.keys)
             case m.Replicated() if links.is_primary(link):
                 self.outbox.replicated(message.keys)
-            case m.BackedUp() if links.is_primary(link):
-                self.outbox.backed_up(message.keys)
             case m.Route(epoch, None, replaced) if epoch >= links.epoch:
                 self._start_over(replaced)
             case m.Route(epoch, list(holders)):

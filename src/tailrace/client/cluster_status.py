@@ -129,8 +129,6 @@ def degradation_of(placement: Placement, run_state: RunState) -> str:
         return f"both copies of some data lie on one machine, because the other machines' workers {reason}"
     if placement.fed() and not run_state.is_covered:
         return "cover for a lost worker is gone: the jobs would not fit in the memory of one worker fewer"
-    if any(cursor.single for cursor in run_state.cursors.values()):
-        return "some steps that their ranks left pending have one copy, since there is no room for a second"
     return ""
 
 

@@ -49,8 +49,6 @@ class Running:
     """The tick at which newcomers get work. Workers come in groups, and one epoch serves them all."""
     stalled: set[Link] = field(default_factory=set)
     """The leaving workers whose handover has stalled. They may go once all copies are in their places."""
-    drained: set[str] = field(default_factory=set)
-    """The ids of the benched workers that have handed over all that they held."""
     rank_died_at: float = inf
     """When the workers first reported `RankSummary.died`."""
 
@@ -225,8 +223,6 @@ class Scheduler(Machine):
                 self._handle_unfit(worker, pipeline, error)
             case m.Drained() as drained, _:
                 self.absences.drained(name)
-                if isinstance(self.phase, Running) and drained.epoch == self._epoch:
-                    self.phase.drained.add(name)
                 self.send(worker.link, drained)
             case m.Stalled(self._epoch), Running() as running:
                 running.stalled.add(worker.link)
@@ -373,6 +369,7 @@ class Scheduler(Machine):
         moving = self._balance.wants_move
         planned = (
             moving
+            or self.registry.may_separate_copies()
             or (phase.regroup_at is not None and self.ticks >= phase.regroup_at)
             or self.membership.would_change(self.placement, self.ticks, bool(self.absences.absent))
             or self.membership.blocklist.has_detour_ended(self.ticks)
@@ -412,7 +409,6 @@ class Scheduler(Machine):
         admission.review_doubt(
             self.placement,
             self.absences.absent,
-            phase.drained,
             has_rank_died=phase.rank_died_at < self.led_at,
         )
         registry.end_jobs()
@@ -425,7 +421,7 @@ class Scheduler(Machine):
                 self.seal()
                 return
             self._amend(phase.broadcast)
-        registry.follow_results(self.placement)
+        registry.follow_memory(self.placement)
         if admission.progress and (run_state := admission.publish(now)):
             self._run_state = run_state
             self.send(phase.root, run_state)

@@ -266,7 +266,7 @@ class Store(Machine):
             placement = Placement(epoch=placement.epoch, revision=placement.revision)
         watermarks, timestamps = self._results.watermarks(), self._held_timestamps()
         names, delivered = list(self._documents), self._ranks.delivered_steps()
-        copied, closed = self._ranks.replicated_steps(m.Kind.PIECE), self._control_links.closed_ranks()
+        closed = self._control_links.closed_ranks()
         return m.Report(
             seal.epoch,
             placement,
@@ -276,7 +276,6 @@ class Store(Machine):
             suspects,
             timestamps,
             delivered,
-            copied,
             closed,
             in_touch,
             self._reconnection.is_cut_off,

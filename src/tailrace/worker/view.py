@@ -129,37 +129,11 @@ class View:
         """Whether the item may be sent to another worker yet.
 
         A job's static piece or program must wait until all workers know the job, or the receiver would drop
-        it as obsolete. A piece of this run must wait until the scheduler has found room for a second copy.
+        it as obsolete.
         """
-        if key.kind is Kind.PIECE and key.step >= 0:
-            return self.is_draining(key) or key.step not in self.run_state.schedule.unreplicated
         if key.kind is Kind.PROGRAM:
             return self._revisions.get(key.pipeline, 0) <= self.run_state.revision
         return key.step >= 0 or self._static_revisions.get(key.step, 0) <= self.run_state.revision
-
-    def is_backed_up(self, key: Key) -> bool:
-        """Whether it is a tile of a run that is over, and the scheduler has room for it on the standby."""
-        if key.kind is not Kind.PIECE or not (self.run_state.has_backups or self.is_draining(key)):
-            return False
-        cursors = filter(None, map(self.run_state.cursors.get, key.readers))
-        return any(key.step in cursor.leased and key.step not in cursor.single for cursor in cursors)
-
-    def is_single(self, key: Key) -> bool:
-        """Whether it is a tile of an earlier run's step, and the scheduler has room for only one copy."""
-        return (
-            key.kind is Kind.PIECE and key.step >= 0 and self.is_draining(key) and not self.is_backed_up(key)
-        )
-
-    def was_left_pending(self, pipeline: Pipeline) -> bool:
-        """Whether its ranks may have closed with steps that only one worker had."""
-        cursor, schedule = self.run_state.cursors.get(pipeline.id), self.run_state.schedule
-        if cursor is None or cursor.suspended:
-            return cursor is not None
-        if pipeline.draining:
-            job = next(job for job in self.placement.jobs if any(n.id == pipeline.id for n in job.pipelines))
-            return not (job.aborted or set(cursor.leased).isdisjoint(pipeline.draining.backlog.single))
-        has_closed = self.run_state.has_backups and not schedule.aborted
-        return has_closed and not set(cursor.leased).isdisjoint(schedule.unreplicated)
 
     def lacks_verdict(self, key: Key) -> bool:
         """Whether a rank has sent the item for a step that is not known to be admitted."""

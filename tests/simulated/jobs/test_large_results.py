@@ -5,6 +5,7 @@ import numpy as np
 import pytest
 
 from tailrace.protocol.control import memory
+from tailrace.scheduler.placement.demand import RESERVED_STEPS
 from tailrace.worker.results import store
 from tests.simulated import users
 from tests.simulated.jobs.test_jobs import STUCK_S, statuses, used
@@ -55,18 +56,18 @@ def test_a_backlog_leaves_room_for_a_latest_result_and_the_next(story, loses_sch
 
 
 def test_a_backlog_leaves_room_for_the_latest_result_of_the_job_that_stopped_last(story):
-    submit_pictures(story, 15)
+    submit_pictures(story, 25)
     story.cancel(PICTURES)
     story.world.run(1)
-    assert 40 - 2 * 15 < backlog(story) <= 40 - 15
+    assert 10 < backlog(story) <= 40 - 25
 
 
 def test_the_room_comes_back_once_the_results_are_gone(story):
-    submit_pictures(story, 15)
+    submit_pictures(story, 25)
     story.submit(300, "total")
     story.cancel(PICTURES), story.cancel(300)
     story.world.run(1)
-    assert backlog(story) > 40 - 15
+    assert backlog(story) > 40 - 25
 
 
 @pytest.mark.parametrize("story", [4 * STEP_BYTES // SIZE + 100], indirect=True)
@@ -109,4 +110,5 @@ def test_the_backlog_of_a_lower_priority_leaves_room_for_results_too(story):
     story.world.pipeline_task_s[400] = 1
     story.submit(400, "total", priority=-1)
     story.world.run(10)
-    assert 8 < len(story.cursors[400].leased) <= 40 - 2 * 10
+    floating = 40 - 2 * 10 - 2 * RESERVED_STEPS
+    assert len(story.cursors[400].leased) == pytest.approx(RESERVED_STEPS + floating / 2, abs=1)

@@ -80,8 +80,8 @@ def test_it_gets_every_step_if_it_is_ready_by_the_first_put(monkeypatch, late_s,
         assert [(got.step, got.status) for got in results] == [(step, "ok") for step in range(STEPS)]
 
 
-def test_it_gets_the_first_step_on_workers_with_room_for_one(monkeypatch):
-    with data_room(1.5 * 8 * LENGTH):
+def test_it_gets_the_first_step_on_the_least_memory(monkeypatch):
+    with data_room(3.5 * 8 * LENGTH):
         late = Late(monkeypatch, 64)
         late.world.run(0.5)
         late.compile()

@@ -30,12 +30,11 @@ def test_a_job_has_room_beside_one_that_hung_while_it_was_alone(priority):
     assert used(new)
 
 
-@pytest.mark.parametrize("size_bytes", [350, 1000])
-def test_the_others_have_room_however_many_analyses_hang(size_bytes):
-    with data_room(size_bytes):
+def test_the_others_have_room_however_many_analyses_hang():
+    with data_room(1000):
         story = Story()
         story.submit(200, "total"), story.submit(300, "total")
-        for pipeline in (200, 300)[: 1 + (size_bytes > 500)]:
+        for pipeline in (200, 300):
             story.world.hung.add(pipeline)
             story.world.run(STUCK_S + 15)
             assert story.cursors[pipeline].suspended

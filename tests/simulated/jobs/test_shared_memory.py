@@ -51,7 +51,8 @@ def test_a_lower_job_is_refused_if_its_lag_would_take_the_higher_ones_credits():
     assert [got.reason for got in story.results if got.status != "ok"] == []
 
 
-def test_a_higher_job_gets_its_steps_beside_the_lag_of_an_earlier_one():
+def test_a_higher_job_gets_its_steps_beside_the_lag_of_an_earlier_one(monkeypatch):
+    monkeypatch.setattr(memory, "DATA_SHARE", 1500 / MACHINE_BYTES)  # They reserve 15 steps of 96 bytes.
     story = Story(analysis="long lag")
     higher = story.submit(200, "total", priority=1)
     story.world.run(20)

@@ -2,9 +2,10 @@
 
 import pytest
 
-from tailrace.scheduler.placement import memory_plan
+from tailrace.scheduler.jobs import registry
 from tests.simulated import users
 from tests.simulated.jobs.test_jobs import statuses
+from tests.simulated.jobs.test_memory import refusal_of
 from tests.simulated.jobs.test_neighbours import data_room
 from tests.simulated.story import SIZE, Story
 
@@ -12,11 +13,11 @@ STEP_BYTES = 32_000
 
 
 @pytest.fixture
-def story(monkeypatch):
-    """A job of priority 0 has just hung, and its steps fill the workers."""
-    monkeypatch.setattr(memory_plan, "LIGHT_STATE_BYTES", 1000)
-    with users.rows_by_rank(STEP_BYTES // SIZE // 8), users.in_floats(), data_room(2.5 * STEP_BYTES):
-        story = Story(buffer_bytes=STEP_BYTES)
+def story(monkeypatch, room_steps):
+    """A job of priority 0 has just hung, and has borrowed most of the memory that floats."""
+    monkeypatch.setattr(registry, "LIGHT_STATE_BYTES", 1000)
+    with users.rows_by_rank(STEP_BYTES // SIZE // 8), users.in_floats(), data_room(room_steps * STEP_BYTES):
+        story = Story(buffer_bytes=3 * STEP_BYTES)
         story.world.hung.add(100)
         story.world.run(2)
         yield story
@@ -32,21 +33,21 @@ def submit_with_mesh(story, needs, priority):
     return story.cluster.read(300, ("peak",))[0]
 
 
-@pytest.mark.parametrize("needs", ["summaries", "elements"])
+@pytest.mark.parametrize(("needs", "room_steps"), [("summaries", 4.5), ("elements", 4.5)])
 @pytest.mark.parametrize("priority", [1, 2])
 def test_its_wait_costs_an_alert_no_step(story, priority, needs):
     alert = story.submit(200, "peak", priority=1)
     newcomer = submit_with_mesh(story, needs, priority)
     story.world.run(10)
-    assert (statuses(alert), statuses(newcomer)) == ({"ok"}, {"skipped"})
+    assert (statuses(alert), statuses(newcomer)) == ({"ok"}, set())
     story.world.hung.clear()
     assert story.world.run(5, lambda: "ok" in statuses(newcomer))
     assert statuses(alert) == {"ok"}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 2041")
+@pytest.mark.parametrize("room_steps", [9.5])
 def test_an_equal_job_that_has_no_room_for_its_steps_costs_an_alert_none(story):
     alert = story.submit(200, "peak", priority=1)
-    story.submit(300, "total", priority=1)
+    assert refusal_of(story, 300, "total", priority=1).endswith("Cancel '100'.")
     story.world.run(10)
     assert statuses(alert) == {"ok"}

@@ -7,7 +7,7 @@ from tests.checker.judge import USED, judge
 from tests.checker.records import Record
 from tests.simulated import users
 from tests.simulated.invariants import Invariants
-from tests.simulated.jobs.test_memory import PIECE_BYTES, STEP_BYTES
+from tests.simulated.jobs.test_memory import JOB, PIECE_BYTES, step_bytes
 from tests.simulated.jobs.test_neighbours import data_room
 from tests.simulated.story import SIZE, Story
 
@@ -103,15 +103,13 @@ def test_a_time_window_below_summaries_still_fills_beside_a_slow_analysis():
 
 
 @pytest.mark.parametrize("hangs", [False, True])
-@pytest.mark.parametrize(("analysis", "room_steps"), [("total", 9), ("recent", 41)])
-def test_summaries_and_a_lower_priority_take_nothing_from_each_other_in_little_memory(
-    analysis, room_steps, hangs
-):
-    with users.rows_by_rank(PIECE_BYTES // 8), data_room(room_steps * STEP_BYTES):
+@pytest.mark.parametrize(("analysis", "lag"), [("total", 0), ("recent", 7)])
+def test_summaries_and_a_lower_priority_take_nothing_from_each_other_in_little_memory(analysis, lag, hangs):
+    with users.rows_by_rank(PIECE_BYTES // 8), data_room((JOB + lag + 0.25) * step_bytes(5)):
         story = Story(5, "peak", period_s=PERIOD_S, buffer_bytes=4 * PIECE_BYTES + 100)
         invariants = Invariants(story.cluster, story.simulation, storm=False)
         bulk = story.submit(200, analysis, priority=-1).reading
-        assert story.scheduler.registry.admission.budget.credits == 4
+        assert story.scheduler.registry.admission.budget.credits == JOB
         story.world.run(30 * PERIOD_S)
         assert [got.status for got in bulk.results[-15:]] == ["ok"] * 15
         if hangs:

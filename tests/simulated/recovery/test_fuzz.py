@@ -18,7 +18,7 @@ from tests.simulated import users
 from tests.simulated.story import SIZE, Story
 
 FROM_RANKS = (m.Attach, m.Detach, m.Complaint, m.RankStatus, m.Have, m.Lack, m.Replicate, m.Beat)
-FROM_RANKS += (m.BackUp, *typing.get_args(m.AnyCopy))
+FROM_RANKS += typing.get_args(m.AnyCopy)
 FROM_ANALYSTS = (m.Poll, m.Upload, m.Probe)
 TO_SCHEDULERS = (m.Join, m.Describe, m.Count, m.Fetch, m.Submit, m.Cancel, m.Steer, m.GiveUp)
 NUMBERS = [0, 0, 1, 1, 2, 3, 4, 7, 100, 101, 200, -1, -2, -100, 2**31, 2**60, 2**63 - 1, -(2**63)]

@@ -6,7 +6,8 @@ import pytest
 from msgspec.structs import replace
 
 from tailrace.protocol.wire.messages import Kind
-from tailrace.scheduler.placement import assignment, memory_plan
+from tailrace.scheduler.flow.books import Books
+from tailrace.scheduler.placement import assignment
 from tailrace.worker.state_machine import Store
 from tailrace.worker.storage.replicas import Replicas
 from tests.simulated import maintenance
@@ -90,9 +91,6 @@ def test_a_planted_bug_is_caught(bug):
 
 
 def test_a_plan_that_promises_too_much_memory_is_caught():
-    def overrated(*arguments, steps_in=memory_plan._Loads.steps_in):
-        return 4 * steps_in(*arguments)
-
-    with mock.patch.object(memory_plan._Loads, "steps_in", overrated):
+    with mock.patch.object(Books, "_is_ample", lambda books: True):
         found = (each.what for seed in maintenance.SEEDS[38:78] for each in maintenance.run(seed))
         assert any("bytes of pieces" in what for what in found)

@@ -1,6 +1,7 @@
 """Credit windows, offers, verdicts and leases: progress reports in and run states out."""
 
 from itertools import pairwise
+from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
@@ -17,8 +18,15 @@ from tests.unit.machines import PUTTING, RUN, altered, job
 
 
 def budget(jobs, *, slots=4, room=64):
-    """Every pipeline reads the whole step."""
-    return Budget(room, slots, ahead=2, room=float(room), costs={each.id: 1.0 for each in jobs})
+    return Budget(credits=room, slots=slots, ahead=2)
+
+
+AMPLE = SimpleNamespace(holders=dict.fromkeys(range(10)), crowded_out=set(), lend=lambda *_: True)
+
+
+@pytest.fixture(autouse=True)
+def ample_memory(monkeypatch):
+    monkeypatch.setattr("tailrace.scheduler.flow.ledger.Ledger.books", lambda *_: AMPLE)
 
 
 def credit(jobs, backlogs, *, suspended=(), most_steps=8, **limits):
@@ -29,7 +37,9 @@ def credit(jobs, backlogs, *, suspended=(), most_steps=8, **limits):
         )
         for pipeline, count in backlogs.items()
     }
-    return Credit(RunState(Schedule(reached=100), cursors=cursors), jobs, budget(jobs, **limits), most_steps)
+    return Credit(
+        RunState(Schedule(reached=100), cursors=cursors), jobs, budget(jobs, **limits), most_steps, AMPLE
+    )
 
 
 def grants(window, count):
@@ -39,19 +49,6 @@ def grants(window, count):
 def test_the_top_levels_window_is_the_ranks_buffers_less_the_lags_that_they_keep():
     assert grants(credit([job(1)], {1: 1}), 4) == [[1], [1], [1], []]
     assert grants(credit([job(1, depth=1)], {1: 1}), 4) == [[1], [1], [], []]
-
-
-@pytest.mark.parametrize(("depth", "pipelines"), [(0, [1]), (1, [1]), (5, [])])
-def test_a_suspended_pipeline_is_charged_for_its_lag_while_an_equal_uses_the_room_for_lags(depth, pipelines):
-    jobs = [job(1, depth=depth), job(2, depth=5)]
-    cursors = {1: Cursor(0, Watermark(100)), 2: Cursor(0, Watermark(50), list(range(45, 51)), suspended=True)}
-    window = Credit(RunState(Schedule(reached=100), cursors=cursors), jobs, budget(jobs, room=6), 8)
-    assert window.grant(100, 100).pipelines == pipelines
-
-
-def test_memory_limits_a_window_too():
-    granted = grants(credit([job(1)], {1: 0}, slots=8, room=3), 8)
-    assert 1 <= granted.count([1]) <= 3
 
 
 def test_pipelines_of_one_priority_share_a_refusal_that_names_the_one_behind():
@@ -68,7 +65,7 @@ def test_a_refusal_names_a_rank_that_has_yet_to_put_the_oldest_step():
 
 
 def test_a_rank_that_is_only_just_behind_the_fastest_is_not_blamed():
-    assert credit([job(1)], {1: 1}, room=1).grant(100, 99).withheld[1].cause is Cause.SLOW_ANALYSIS
+    assert credit([job(1)], {1: 1}, slots=1).grant(100, 99).withheld[1].cause is Cause.SLOW_ANALYSIS
 
 
 @pytest.mark.parametrize(("backlogs", "pipelines"), [({1: 0, 2: 8, 3: 0}, [1]), ({1: 4, 2: 0, 3: 0}, [])])
@@ -77,25 +74,9 @@ def test_a_step_goes_down_the_levels_as_far_as_the_first_that_is_full(backlogs, 
     assert (grant.pipelines, grant.withheld.keys()) == (pipelines, {1, 2, 3} - set(pipelines))
 
 
-def test_a_lower_level_leaves_the_higher_one_the_memory_for_its_offers_and_its_current_step():
-    window = credit([job(1, 1), job(2)], {1: 0, 2: 3}, room=8)
-    assert grants(window, 3) == [[1], [1], [1]]
-
-
 def test_a_suspended_pipeline_gets_no_step_and_fills_no_window():
     grant = credit([job(1), job(2)], {1: 0, 2: 4}, suspended=[2]).grant(100, 100)
     assert (grant.pipelines, grant.withheld) == ([1], {2: SUSPENDED})
-
-
-@pytest.mark.parametrize("summarised", [{1}, {1, 2}])
-@pytest.mark.parametrize(("lowest_holder", "pipelines"), [(-1, [1]), (0, []), (1, [])])
-def test_a_job_that_awaits_its_static_arrays_skips_alone_only_for_a_lower_one(
-    summarised, lowest_holder, pipelines
-):
-    jobs, cursors = [job(1), job(2)], dict.fromkeys((1, 2), Cursor(0, Watermark(100)))
-    limits = Budget(summarised=frozenset(summarised), static_bytes={2: 1e9})
-    window = Credit(RunState(Schedule(reached=100), cursors=cursors), jobs, limits, 8)
-    assert window.grant(100, 100, lowest_holder=lowest_holder).pipelines == pipelines
 
 
 def test_the_last_credit_is_kept_for_a_pipeline_that_asks_for_fewer_steps():
@@ -337,7 +318,7 @@ def test_a_window_gets_unbroken_stretches_beside_a_slow_analysis(slowdown):
 @pytest.mark.parametrize(("put_a_second", "commits_a_second"), [(100, 40), (500, 40), (4000, 40), (500, 250)])
 def test_a_flood_takes_few_run_states_and_never_leaves_the_workers_idle(put_a_second, commits_a_second):
     jobs, admission, state = [job(1)], Admission(RunState()), ProgressReport(1, ranks=PUTTING)
-    roomy = Budget(64, 32, ahead=32, room=64.0, costs={1: 1.0})
+    roomy = Budget(slots=32, ahead=32)
     admission.install(Placement(1, run=RUN.id, jobs=jobs, revision=1), roomy)
     sent, committed, sent_at, offered_at = admission.run_state, 0, [], {}
     for millisecond in range(2000):
@@ -378,7 +359,7 @@ def test_a_stuck_pipeline_with_a_long_time_window_is_suspended_before_its_backlo
     driven = Driven(job(1, priority=1), job(2, stretch=16_384))
     driven.admission.amend(
         Placement(1, run=RUN.id, jobs=[job(1, priority=1), job(2, stretch=16_384)], revision=1),
-        Budget(slots=64, ahead=2, room=1e6, costs={1: 1.0, 2: 1.0}),
+        Budget(slots=64, ahead=2),
     )
     driven.hear(stuck=frozenset([2]))
     driven.step(2 * MAX_CREDITS, committing=[1])
@@ -418,11 +399,3 @@ def test_the_list_of_reasons_is_bounded_and_still_covers_every_skipped_step():
     for step in range(20):
         skips = leases.with_skip(skips, Skip(step, step + 1, f"reason {step // 2}"), most=3)
     assert skips == [Skip(0, 16, "reason 7"), Skip(16, 18, "reason 8"), Skip(18, 20, "reason 9")]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 2124")
-def test_a_lower_job_whose_steps_take_no_room_is_not_counted_as_holding_any():
-    driven = Driven(job(1, priority=1), job(2))
-    driven.step(2)
-    driven.admission.budget.costs[2] = 0.0
-    assert driven.admission._lowest_holder() == 1

@@ -13,8 +13,8 @@ from tailrace.protocol.control.jobs import COORDINATOR, AnalysisSpec, Program, R
 from tailrace.protocol.control.placement import Member, Placement
 from tailrace.protocol.control.run_state import RunState
 from tailrace.protocol.wire.documents import Run
-from tailrace.scheduler.placement import assignment, memory_plan
-from tailrace.scheduler.placement.demand import Claim, Demand
+from tailrace.scheduler.placement import assignment, memory_plan, weights
+from tailrace.scheduler.placement.demand import RESERVED_STEPS, Claim, Demand
 
 MB = 1_000_000
 RANKS = 24
@@ -45,6 +45,10 @@ def placed(analyses=None, limits=(1000 * MB,) * 4, buffer_bytes=None, machines=N
         Member(str(n), "", machines[n] if machines else "", 0, limit) for n, limit in enumerate(limits)
     ]
     return assignment.arrange(Placement(), members, demand, {}), demand
+
+
+def steps_at_once(placement, demand):
+    return memory_plan.Reservations(placement, demand).at_once
 
 
 def plan(*arguments, **options):
@@ -112,7 +116,7 @@ def test_a_job_whose_results_fit_on_only_one_worker_is_refused_or_keeps_second_c
 
 
 def test_no_more_steps_are_under_way_than_their_declared_results_have_room_for():
-    (at_once,) = memory_plan.steps_at_once(*placed([reading(result_bytes=10 * MB)])).values()
+    (at_once,) = steps_at_once(*placed([reading(result_bytes=10 * MB)])).values()
     assert 1 < at_once <= memory.divide(1000 * MB).task_bytes / (3 * 10 * MB)
 
 
@@ -126,7 +130,7 @@ def test_a_small_worker_does_not_stop_a_job_with_a_large_static_array():
 def test_a_recipe_has_room_for_a_restored_state_beside_the_whole_of_its_next():
     def room(**changes):
         state = {"state_bytes": dict.fromkeys(range(RANKS), 5 * MB), "snapshots": 1}
-        return plan([reading(**state, **changes)]).room
+        return plan([reading(**state, **changes)]).reservations.reserved.max()
 
     assert room(renewed_bytes=dict.fromkeys(range(RANKS), 1)) == room(
         renewed_bytes=dict.fromkeys(range(RANKS), MB)
@@ -138,7 +142,7 @@ def test_a_small_worker_takes_what_it_can_hold_and_no_second_copies(limit, ranks
     placement, demand = placed(limits=[limit, *[2000 * MB] * 3])
     assert placement.primaries.count(0) in ranks
     assert 0 not in placement.standbys
-    assert memory_plan.plan(placement, demand).credits >= memory_plan.AMPLE_CREDITS
+    assert memory_plan.plan(placement, demand).credits >= weights.AMPLE_CREDITS
 
 
 def test_a_worker_with_ample_memory_gets_an_equal_share_beside_larger_ones():
@@ -152,31 +156,31 @@ def test_workers_whose_memory_differs_a_little_all_hold_second_copies():
 
 
 @pytest.mark.parametrize("machines", ["aabb", "aaab", "aab", "ab", "aaabc"])
-@pytest.mark.parametrize("less", [540 * MB, 400 * MB, 250 * MB])
+@pytest.mark.parametrize("less", [540 * MB, 400 * MB, 290 * MB])
 def test_second_copies_lie_on_another_machine_though_it_has_less_memory(machines, less):
     limits = [600 * MB if machine == "a" else less for machine in machines]
     placement, _ = placed(limits=limits, machines=machines)
     assert all(machines[worker] != machines[other] for worker, other in enumerate(placement.standbys))
 
 
-def test_they_stay_there_though_an_earlier_runs_steps_then_leave_no_room_for_a_step():
-    limits = [600 * MB, 600 * MB, 400 * MB]
-    placement, demand = placed(limits=limits, machines="aab")
-    crowded = demand.with_reserved(demand.reserved, {RANKS: RANKS * 10 * MB})
-    placement = assignment.arrange(placement, placement.members, crowded, {})
-    assert (placement.standbys[:2], memory_plan.plan(placement, crowded).fits) == ([2, 2], False)
+def test_they_stay_there_though_a_backlog_then_leaves_no_room_for_a_step():
+    placement, demand = placed(limits=[600 * MB, 600 * MB, 400 * MB], machines="aab")
+    backlog = [np.full(RANKS, 10 * MB)]
+    assert assignment.arrange_for_backlog(placement, placement.members, demand, {}, backlog).standbys[:2] == [
+        2,
+        2,
+    ]
 
 
-@pytest.mark.xfail(strict=True, reason="bug 1109")
 def test_a_lone_worker_on_a_second_machine_leaves_a_long_lag_its_room():
     lagging = [reading(16 * MB // RANKS, depth=13)]
     before, after = (plan(lagging, [400 * MB] * len(each), machines=each) for each in ("aaaa", "aaaab"))
-    assert after.room >= before.room
+    assert after.credits >= before.credits >= RESERVED_STEPS
 
 
 def test_a_machine_without_room_for_the_captures_does_not_stop_the_job():
     placement, demand = placed(limits=[6000 * MB, 6000 * MB, 400 * MB], machines="aab")
-    capturing = demand.with_reserved(np.full(RANKS, 10 * MB))
+    capturing = demand.keeping([(0, np.full(RANKS, 10 * MB))])
     placement = assignment.arrange(placement, placement.members, capturing, {})
     assert (placement.standbys[:2], memory_plan.plan(placement, capturing).shortfall) == ([1, 0], "")
 
@@ -187,35 +191,26 @@ def test_a_machine_without_room_for_a_single_step_does_not_stop_the_job():
     assert degradation_of(placement, RunState()).endswith("have too little memory")
 
 
-@pytest.mark.parametrize(("limit", "credits"), [(3200 * MB, 2), (4300 * MB, 3), (6300 * MB, 4)])
-def test_haldens_main_job_is_charged_one_copy_of_each_step_that_the_ranks_keep(limit, credits):
-    reads = {rank: [Read("x", ((rank, rank + 1, 1), (0, 48 * MB, 1)))] for rank in range(4096)}
-    run = Run("run", rows(4096, 48 * MB), [""] * 4096, [None] * 4096, 0.2)
-    demand = Demand(run, [Claim(0, 0, reading(reads=reads, depth=1))])
-    members = [Member(str(number), "", "", 0, limit) for number in range(256)]
-    found = memory_plan.plan(assignment.arrange(Placement(), members, demand, {}), demand)
-    assert (found.credits, found.shortfall, found.is_lean) == (credits, "", True)
-
-
 @pytest.mark.parametrize("workers", [2, 3, 4, 7])
 @pytest.mark.parametrize("changes", [{}, {"depth": 3}, {"state_bytes": dict.fromkeys(range(RANKS), 5 * MB)}])
 def test_a_job_that_only_just_fits_goes_on_without_cover_after_a_loss(workers, changes):
     analyses = [reading(10 * MB, **changes)]
-    limits = range(110 * MB, 3000 * MB, MB)
+    limits = range(110 * MB, 4000 * MB, MB)
     least = limits[bisect_left(limits, True, key=lambda n: not plan(analyses, [n] * workers).shortfall)]
     before, after = plan(analyses, [least] * workers), plan(analyses, [least] * (workers - 1))
-    assert (before.is_covered, after.credits >= 1) == (True, True)
-    assert after.is_covered == (workers == 2)
+    assert (before.is_covered, after.fits) == (True, True)
+    assert after.is_covered == (workers <= 3)  # Each of the last two workers holds everything.
 
 
-def test_lagged_steps_are_reserved_once_for_analyses_of_the_same_steps():
-    assert plan([reading(depth=3), reading(depth=5)]).credits == plan().credits - 5
+def test_a_job_reserves_what_its_other_analyses_need_beside_the_largest_if_that_hangs():
+    reservations = plan([reading(depth=3), reading(depth=5), reading(depth=1)]).reservations
+    assert (reservations.reserved == ((3 + 5) + (2 + 3)) * reservations.price([0])).all()
 
 
 def test_a_lag_of_a_few_elements_is_charged_for_those_alone():
     found = plan([reading(), reading(8, depth=512)])
     assert (found.credits, found.shortfall) == (plan().credits, "")
-    assert found.cost([1]) < 1e-5
+    assert found.reservations.price([1]).max() <= 8 * RANKS
 
 
 def test_carried_state_is_reserved_before_steps():
@@ -230,7 +225,7 @@ def test_offers_leave_a_rank_buffers_for_the_steps_in_flight():
 @pytest.mark.parametrize(
     ("options", "words"),
     [
-        ({"analyses": [reading(100 * MB)]}, "would need a memory limit of 1,229.9 MB and has 1,000.0 MB"),
+        ({"analyses": [reading(100 * MB)]}, "would need a memory limit of 6,854.9 MB and has 1,000.0 MB"),
         ({"analyses": [reading(scratch_bytes={COORDINATOR: 300 * MB})]}, "executors would need 306.3 MB"),
         ({"analyses": [reading()] * 100}, "100 executors would need"),
         ({"analyses": [reading(40, depth=2000)]}, "lags by 2000 steps"),
@@ -269,30 +264,30 @@ def test_the_plan_counts_a_copy_that_is_sent_because_sharing_would_make_many_box
 
 def test_only_as_many_steps_run_at_once_as_their_values_have_room_for():
     gathering = reading(scratch_bytes={COORDINATOR: 20 * MB})
-    assert memory_plan.steps_at_once(*placed()) == {0: memory_plan.MAX_CREDITS}
-    assert [memory_plan.steps_at_once(*placed([gathering] * count))[0] for count in (1, 2, 20)] == [4, 2, 1]
+    assert steps_at_once(*placed()) == {0: memory_plan.MAX_CREDITS}
+    assert [steps_at_once(*placed([gathering] * count))[0] for count in (1, 2, 20)] == [4, 2, 1]
 
 
 def test_a_large_state_runs_one_step_at_a_time_and_is_reserved_twice():
     limits = [1000 * MB] * 7
     small, large = (reading(state_bytes=dict.fromkeys(range(RANKS), size)) for size in (100, 25 * MB))
-    assert [memory_plan.steps_at_once(*placed([each], limits))[0] for each in (small, large)] == [64, 1]
+    assert [steps_at_once(*placed([each], limits))[0] for each in (small, large)] == [64, 1]
     # After a loss a worker has 4 partitions and may have a fifth, and as many second copies.
     room_bytes = backlog_bytes(1000 * MB) - 2 * 10 * 25 * MB
     assert plan([large], limits).credits == room_bytes // (10 * 2 * MB)
 
 
 @pytest.mark.parametrize("limit", range(2000 * MB, 5000 * MB, 500 * MB))
-def test_a_backlog_takes_none_of_the_executors_share_beyond_four_steps(limit):
+def test_a_backlog_takes_none_of_the_executors_share_beyond_its_reservation(limit):
     found = plan([reading(20 * MB)], [limit] * 4)
-    assert (found.credits, found.is_lean) == (max(4, backlog_bytes(limit) // (18 * 20 * MB)), False)
+    assert found.credits == max(RESERVED_STEPS, backlog_bytes(limit) // (18 * 20 * MB))
 
 
 @pytest.mark.parametrize("workers", [2, 4])
 @pytest.mark.parametrize("depth", [0, 1, 2, 30])
-def test_the_limit_that_a_refusal_names_has_room_for_a_hang_as_well(workers, depth):
+def test_the_limit_that_a_refusal_names_is_the_least_that_will_do(workers, depth):
     analyses = [reading(10 * MB, depth=depth)] * 2
     words = plan(analyses, [150 * MB] * workers).shortfall
     limit = int((float(words.split()[8].replace(",", "")) + 1) * MB)
-    assert "in case one analysis hangs" in words
+    assert plan(analyses, [limit - 2 * MB] * workers).shortfall
     assert not plan(analyses, [limit] * workers).shortfall

@@ -75,13 +75,11 @@ def test_it_takes_the_spare_if_the_rank_offers_none_and_makes_no_second_copy(sto
 
 def test_a_draining_jobs_piece_is_not_taken_for_the_next_runs_step_of_that_number(store):
     (job,) = store.placement.jobs
-    pipeline = replace(job.pipelines[0], phase=Draining(1, 0, 0), fences=[(1, 0), (2, 0)])
+    pipeline = replace(job.pipelines[0], phase=Draining(1, 0), fences=[(1, 0), (2, 0)])
     store.hear(SCHEDULER, m.Fetched("next"), payload=documents.pack(replace(RUN, id="next")))
     store.install(
         replace(store.placement, epoch=2, run="next", jobs=[replace(job, pipelines=[pipeline])]),
-        RunState(
-            Schedule(offers=[0], unreplicated=[0]), cursors={1: Cursor(0, Watermark(), [0], is_draining=True)}
-        ),
+        RunState(Schedule(offers=[0]), cursors={1: Cursor(0, Watermark(), [0], is_draining=True)}),
     )
     assert store.machine.view.may_share(PIECE)
     store.hear("b", m.Have([PIECE]))

@@ -16,7 +16,6 @@ from tailrace.bridge.run.links import Links
 from tailrace.protocol.control.progress_report import NO_REVISION
 from tailrace.protocol.control.run_state import Schedule
 from tailrace.protocol.state_machine import Link, Machine, Payload
-from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire import messages as m
 from tailrace.protocol.wire.documents import MOST_STEPS
 
@@ -117,7 +116,7 @@ class RunSession:
         leaving = solver.phase is not m.RankPhase.PUTTING or bool(self.schedule.aborted)
         if self._add_static():  # No step may be accepted without them.
             outbox.accept_replicated()
-        if leaving and not self.sent_end_marker and self._may_leave:
+        if leaving and not self.sent_end_marker and not outbox.pending():
             self._send_end_marker(solver)
         if self.links.primary is None:
             return
@@ -142,9 +141,7 @@ class RunSession:
         if leaving:
             # No commit will come for a suspended analysis' steps.
             if not solver.awaits_commit or not set(outbox.pending()).isdisjoint(self.schedule.stalled):
-                outbox.hand_over(self.schedule)
-            if outbox.is_stranded(self.schedule):
-                outbox.back_up()
+                outbox.hand_over()
         else:
             self._make_room(outbox.held(), self._free_steps() - len(unvoted := self._unvoted(solver)))
             needed = sum(
@@ -173,29 +170,18 @@ class RunSession:
         for copy in self._end_marker():
             self.links.tell_holders(copy)
 
-    @property
-    def _may_leave(self) -> bool:
-        """A suspended analysis must not delay `close`, so steps that cannot be replicated stay pending.
-
-        The rank waits only for their backups, which a halted cluster cannot make.
-        """
-        outbox, is_halted = self._outbox, self.links.halted_ticks >= TIMEOUTS.end_marker
-        if not outbox.pending():
-            return True
-        return outbox.is_stranded(self.schedule) and (outbox.is_backed_up or is_halted)
-
     def _end_marker(self) -> list[m.Copy]:
         """The end marker, until two workers are known to hold it."""
         entries = self._outbox.entries.values() if self.sent_end_marker else ()
         return [copy for entry in entries for copy, _ in (entry.copies or {}).values()]
 
     def _may_hand_over(self, step: int) -> bool:
-        """Whether a pipeline leases the step for too long for the rank to keep it, and the workers have room.
+        """Whether a pipeline leases the step for too long for the rank to keep it.
 
         It is false for a step that the schedule does not yet list as leased.
         """
         schedule = self.schedule
-        return step in schedule.leased and step not in schedule.kept and step not in schedule.unreplicated
+        return step in schedule.leased and step not in schedule.kept
 
     def _make_room(self, held: list[int], spare: int) -> None:
         """Has the workers replicate some steps with long leases, to free their buffers.

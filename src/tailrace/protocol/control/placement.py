@@ -1,7 +1,7 @@
 """Who does what during one epoch. Every worker holds a copy, so the scheduler can get it back."""
 
 from collections.abc import Iterable, Sequence, Set
-from typing import Literal, NamedTuple
+from typing import Literal, NamedTuple, TypeAlias
 
 from msgspec import Struct
 from msgspec.structs import replace
@@ -113,24 +113,26 @@ class Live(Struct, frozen=True, tag=True, array_like=True):
     """The phase of a pipeline that gets the steps of the present run."""
 
 
-class Backlog(NamedTuple):
-    """What a pipeline holds once its ranks have left."""
+Pieces: TypeAlias = tuple[tuple[int, int], ...]
+"""The sizes of one step's pieces in the order of the ranks, each with how many ranks in a row have it."""
 
-    pieces: tuple[tuple[int, int], ...] = ((0, 1),)
-    """The sizes of one step's pieces in the order of the ranks, each with how many ranks in a row have it."""
-    steps: int = 0
+
+class Backlog(NamedTuple):
+    """The sizes of what a pipeline holds once its ranks have left."""
+
+    pieces: Pieces = ((0, 1),)
+    job_pieces: Pieces = ((0, 1),)
+    run_pieces: Pieces = ((0, 1),)
+    """A step takes no more than these if other pipelines of its job hold it too, or of its run."""
     state_bytes: int = 0
     """The size of one copy of its states and static arrays."""
-    single: tuple[int, ...] = ()
-    """The steps for which the plan has room for one copy only."""
-    optional: tuple[int, ...] = ()
-    """The lagged steps that have two copies, although only those single steps need them.
 
-    Their second copies save nothing by themselves, so they count as backups.
-    """
 
-    def without_optional(self) -> "Backlog":
-        return self._replace(single=(*self.optional, *self.single), optional=())
+class Reserved(NamedTuple):
+    """One copy of what a job has reserved on all workers together. A recipe keeps it until its next job."""
+
+    step_bytes: int = 0
+    state_bytes: int = 0
 
 
 class Draining(Struct, frozen=True, tag=True, array_like=True):
@@ -139,8 +141,6 @@ class Draining(Struct, frozen=True, tag=True, array_like=True):
     end: int
     unknown_before: int
     """As in the run's last schedule."""
-    size_bytes: int
-    """The size of one copy of the steps and the state that the pipeline holds."""
     timestamps: list[Timestamp] = []
     backlog: Backlog = Backlog()
 
@@ -229,7 +229,7 @@ class JobEntry(Struct, frozen=True):
     """Whether it is over, and a recorder has written all of its results and captures."""
     due_from: int | None = None
     """For a recipe that came before its run's first put: that step. Those that it misses are `skipped`."""
-
+    reserved: Reserved = Reserved()
     has_outline: bool = False
     """Whether its document is large, and so is kept only until the job is over. See `documents.outline`."""
 

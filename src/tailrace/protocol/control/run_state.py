@@ -58,8 +58,6 @@ class Cursor(Struct, frozen=True, array_like=True):
     """Its steps are those of an earlier run."""
     since: int = 0
     """The first step that it can be given, where that is later than `first`."""
-    single: list[int] = []
-    """Once its ranks are leaving: the leased steps that the workers have no room to hold twice for now."""
     is_held_up: bool = False
     """Its next result waits until a recorder has written earlier ones. Only a commit or a hang ends that."""
 
@@ -89,8 +87,6 @@ class Schedule(Message):
     """Those of them that only suspended pipelines have yet to commit."""
     kept: list[int] = []
     """The leased steps that will soon expire. A rank keeps their second copy, to save the traffic."""
-    unreplicated: list[int] = []
-    """The offered and leased steps whose second copy must stay on the ranks, for want of workers' memory."""
     aborted: str = ""
     """Why the run was aborted, or why its end is unconfirmed. See `endings`."""
     unknown_before: int = 0
@@ -188,15 +184,6 @@ class RunState(Message):
     """The running jobs would still fit in the workers' memory after the loss of one more worker."""
     steered_at: dict[str, int] = {}
     """By steering name: the step of the latest value that an analysis has given it."""
-    misses_workers: bool = False
-    """Some former worker is silent and not known to be dead, or is benched and has yet to hand over."""
-    strands_steps: bool = False
-    """Ranks have begun to leave while a pipeline was suspended, so some steps may stay pending."""
-
-    @property
-    def has_backups(self) -> bool:
-        """Whether this run's tiles get backups, as far as the cursors say that there is room."""
-        return self.vacated or self.strands_steps
 
     @property
     def has_ended(self) -> bool:

@@ -4,7 +4,6 @@ A step is offered to the pipelines that have a credit for it, and admitted once 
 """
 
 from collections.abc import Collection, Iterable, Sequence, Set
-from math import inf
 
 from msgspec.structs import replace
 
@@ -17,9 +16,9 @@ from tailrace.protocol.control.steering import Numbers
 from tailrace.protocol.wire.documents import LEAST_SLOTS
 from tailrace.scheduler.flow import doubt, leases, recalls, steering
 from tailrace.scheduler.flow.credit import Cause, Credit, Grant, Refusal
+from tailrace.scheduler.flow.ledger import Ledger
 from tailrace.scheduler.flow.rate import Pace
 from tailrace.scheduler.placement.memory_plan import MAX_CREDITS, Budget
-from tailrace.scheduler.placement.stranded import SpareRoom
 
 MAX_LISTED = 512
 MAX_REASONS, MAX_PIPELINE_REASONS = 64, 4
@@ -81,15 +80,7 @@ class Admission:
         """The running jobs that receive this run's steps."""
         self._late: dict[int, int] = {}
         """Each pipeline that waits for its state from the run before, and the one that is to make it."""
-        self._budgets: dict[int, Budget] = {}
-        """By leased step: the budget under which ranks cut it into tiles, where that is an earlier one."""
-        self.budget = self._planned = Budget()
-        """The budget in force.
-
-        It is the planned one, unless that has no room for a step beside a hung pipeline.
-        """
-        self.spare_room: SpareRoom | None = None
-        """That of the present placement and jobs, if there is a run."""
+        self.budget, self.ledger = Budget(), Ledger()
         self._pace = Pace()
         self._refusal: Refusal | None = None
         self._refused_before = 0
@@ -130,15 +121,6 @@ class Admission:
         self._inherited_offers = set(self.run_state.schedule.offers)
         self._delivered_offers = self._inherited_offers & delivered
 
-    def inherit_copies(self, copied: Set[int]) -> None:
-        """Allows the second copies that the earlier scheduler had allowed, as the workers' pieces show.
-
-        Some rank may have had such a step accepted, so the other ranks must be able to hand it over too.
-        """
-        schedule = self.run_state.schedule
-        unreplicated = [step for step in schedule.unreplicated if step not in copied]
-        self._run_state = replace(self.run_state, schedule=replace(schedule, unreplicated=unreplicated))
-
     @property
     def serial(self) -> int:
         return self._sent.schedule.serial
@@ -172,23 +154,16 @@ class Admission:
 
     def amend(self, placement: Placement, budget: Budget) -> None:
         """Adopts a placement's jobs and budget, without changing the epoch."""
-        cut = [step for step in self.run_state.schedule.leased if step < self.run_state.schedule.reached]
-        self._budgets = {step: self._budgets.get(step, self.budget) for step in cut if self._running}
-        self._jobs, self._running, self._planned = placement.jobs, placement.fed(), budget
+        self._jobs, self._running, self.budget = placement.jobs, placement.fed(), budget
         self._late = _late_pipelines(self._jobs)
         self._run_state = leases.end_cancelled(self.run_state, self._jobs)
         if (run_state := self._with_recalls(self.run_state)) is not self.run_state:
             run_state = recalls.note_withdrawals(run_state, self.run_state.schedule, None)
             self._run_state = leases.summarise(run_state, self._running, budget, heard=0)
-        self._use(budget)
+        self._run_state = replace(self.run_state, is_covered=budget.is_covered)
 
     def _with_recalls(self, run_state: RunState) -> RunState:
         return recalls.recall(run_state, self._running, self._inherited_offers)
-
-    def _use(self, budget: Budget) -> None:
-        self.budget = budget
-        if budget.is_covered != self.run_state.is_covered:
-            self._run_state = replace(self.run_state, is_covered=budget.is_covered)
 
     def install(self, placement: Placement, budget: Budget) -> RunState:
         """Starts a new epoch, and returns its first run state."""
@@ -206,7 +181,6 @@ class Admission:
             rerouted=FOREVER,
             is_in_doubt=doubt.begins(before, placement),
         )
-        self._fit_stranded_copies()
         self._sent, self.progress, self.needs_new_epoch = self.run_state, None, False
         return self.run_state
 
@@ -214,26 +188,7 @@ class Admission:
         """Returns the first step from which the steps already offered or admitted fit in the new budget."""
         schedule, room = self.run_state.schedule, min(budget.slots, budget.credits)
         future = sorted(step for step in (*schedule.offers, *schedule.admitted) if step >= schedule.reached)
-        if not set(future).issubset(schedule.unreplicated):  # Nothing holds back their second copies.
-            room = min(room, int(budget.room / (1 + budget.copy_cost)))
         return future[-room - 1] + 1 if len(future) > room else schedule.reached
-
-    def has_room_for_statics(self, job: int, budget: Budget) -> bool:
-        """Whether a new job's static arrays fit in its budget, beside the steps that were promised before."""
-        earlier = {step: self._budgets.get(step, self.budget) for step in self.run_state.schedule.leased}
-        in_use = Credit(self.run_state, self._running, budget, MAX_CREDITS, earlier).in_use
-        return budget.has_room_for_statics(job, in_use)
-
-    def blocking(self, job: JobEntry, budget: Budget) -> list[JobEntry]:
-        """The jobs whose hung pipelines would leave no room for a step, with this new job and its budget."""
-        stuck = self.hung
-        hung = [each for each in self._running if any(n.id in stuck for n in each.pipelines)]
-        if not hung:
-            return []
-        running, budget = [*self._running, job], budget.without_cover or budget
-        run_state = leases.suspend(self.run_state, stuck, running, budget)
-        earlier = {step: self._budgets.get(step, self.budget) for step in run_state.schedule.leased}
-        return [] if Credit(run_state, running, budget, MAX_CREDITS, earlier).catch_up() else hung
 
     def absorb(self, progress: ProgressReport, now: float) -> None:
         """Applies a progress report: admits the offers that all ranks voted for, and moves the leases on."""
@@ -289,8 +244,9 @@ class Admission:
         self._pace.voted(admitted=len(won), late=bool(late) and self.progress is not None)
         self.progress = progress
         self._run_state = steering.take_settings(self.run_state, progress)
+        funded = [job for job in self._jobs if job.id not in self.ledger.waiting]
         run_state = leases.start_jobs(
-            leases.renew(self.run_state, self._jobs, progress, won), self._jobs, progress
+            leases.renew(self.run_state, self._jobs, progress, won), funded, progress
         )
         run_state = recalls.note_withdrawals(
             self._with_recalls(run_state), old, progress.votes.last_withdrawal
@@ -303,11 +259,9 @@ class Admission:
         if ranks_given_up != self.run_state.ranks_given_up:
             self._run_state = replace(self.run_state, ranks_given_up=ranks_given_up)
 
-    def review_doubt(
-        self, placement: Placement, absent: Sequence[Member], drained: Set[str], *, has_rank_died: bool
-    ) -> None:
+    def review_doubt(self, placement: Placement, absent: Sequence[Member], *, has_rank_died: bool) -> None:
         self._run_state = doubt.review(
-            self.run_state, self.progress, placement, absent, drained, has_rank_died=has_rank_died
+            self.run_state, self.progress, placement, absent, has_rank_died=has_rank_died
         )
 
     def declare_complete(self) -> None:
@@ -348,7 +302,6 @@ class Admission:
         is_flooded = self._is_flooded and not is_pressing
         if is_flooded and now - self._sent_at < FLOODED_BATCH_S:
             return None
-        self._admit_copies()  # They free the ranks' buffers for the offers.
         self._admit_statics()
         if is_flooded and self._offers_can_wait(now):
             self._refused_before = max(self._refused_before, self.run_state.schedule.reached + 1)
@@ -357,7 +310,6 @@ class Admission:
         else:
             self._offer(now)
             self._offered, self._offered_at = self.run_state, now
-        self._fit_stranded_copies()
         self._note_preparing(now)
         if not self.has_news:
             return None
@@ -417,7 +369,10 @@ class Admission:
         ahead = min(self.budget.ahead, max(MIN_AHEAD, int(rate * AHEAD_S)))
         if room_left := self._with_recipes:
             ahead = min(
-                ahead, 1 if room_left.is_tight and self._is_preparing(now) else max(2, room_left.ahead)
+                ahead,
+                1
+                if min(room_left.slots, room_left.credits) < LEAST_SLOTS and self._is_preparing(now)
+                else max(2, room_left.ahead),
             )
         # An unbroken row of offers is simply extended. Only a new row has to lead the ranks.
         unbroken = schedule.reached in listed and schedule.reached + 1 in listed
@@ -430,9 +385,8 @@ class Admission:
         if any(each.id not in self._late for job in running for each in job.pipelines):
             self._suspend([pipeline for pipeline, awaited in self._late.items() if awaited in self._late])
         most_steps = ahead + max(MIN_BACKLOG, int(rate * BACKLOG_S))
-        credit = Credit(self.run_state, running, self.budget, most_steps, self._budgets)
+        credit = Credit(self.run_state, running, self.budget, most_steps, self.ledger.books(self.run_state))
         late_before = progress.low - max(1, int(rate * COMMITTING_S))
-        lowest_holder = self._lowest_holder()
         for step in candidates:
             taken_slots = credit.taken_slots(progress, late_before)
             # Ranks that have yet to report the latest step may have freed a slot since their last report.
@@ -440,65 +394,20 @@ class Admission:
             if room <= 0 or (may_wait and taken_slots >= self.budget.slots >= LEAST_SLOTS):
                 break
             slowest_rank = progress.low if progress.present else None
-            grant = credit.grant(step, slowest_rank, taken_slots=taken_slots, lowest_holder=lowest_holder)
+            grant = credit.grant(step, slowest_rank, taken_slots=taken_slots)
             if grant.is_offered and step in schedule.recalled:
                 self.needs_new_epoch = True
                 break
             room -= self._record(step, grant)
-        if not self.hung:
-            self._use(self._planned)
-        elif credit.is_top_starved():  # Their steps were admitted when there was more room, as before a loss.
-            self._use(self._planned.without_cover or self._planned)
         if in_the_way := self._in_the_way(credit.full):
             self._suspend(in_the_way)
             self._refused_before = min(self._refused_before, schedule.reached)  # The cause may be gone.
 
-    def _lowest_holder(self) -> float:
-        """The lowest priority that holds steps, of this run or an earlier one. A halted one is below all."""
-        cursors, halted = self.run_state.cursors, self.hung | self.held_up
-        holders = (
-            -inf if pipeline.id in halted else job.priority
-            for job in self._jobs
-            for pipeline in job.pipelines
-            if pipeline.id in cursors and cursors[pipeline.id].leased
-        )
-        return min(holders, default=inf)
-
-    def _admit_copies(self) -> None:
-        """Lets the workers make the second copies that they have room for, while some rank is left."""
-        schedule, progress = self.run_state.schedule, self.progress
-        if not schedule.unreplicated or progress is None or self.run_state.vacated:
-            return
-        is_ending = bool(schedule.aborted) or progress.ranks.left or not progress.ranks.putting
-        if is_ending:  # Closing ranks do not wait for the steps of a suspended pipeline.
-            self._suspend(self.hung)
-            if self.run_state.schedule.stalled:
-                self._run_state = replace(self.run_state, strands_steps=True)
-        credit = Credit(self.run_state, self._running, self.budget, MAX_CREDITS, self._budgets)
-        schedule = replace(self.run_state.schedule, unreplicated=credit.admit_copies(is_ending=is_ending))
-        self._run_state = replace(self.run_state, schedule=schedule)
-
     def _admit_statics(self) -> None:
-        """Lets the ranks send the static arrays that there is room for. Until then their jobs get no step."""
-        run_state, budget, before = self.run_state, self.budget, self.run_state.schedule.statics_due
-        jobs = [job for job in self._running if job.id in budget.static_bytes]
-        if any(job.static_step not in before for job in jobs):
-            in_use = Credit(run_state, self._running, budget, MAX_CREDITS, self._budgets).in_use
-            jobs = [n for n in jobs if n.static_step in before or budget.has_room_for_statics(n.id, in_use)]
-        if (due := [job.static_step for job in jobs]) != before:
-            self._run_state = replace(run_state, schedule=replace(run_state.schedule, statics_due=due))
-
-    def _fit_stranded_copies(self) -> None:
-        """Says which steps that their ranks have left behind have no room for a second copy."""
-        run_state, budget, cursors = self.run_state, self.budget, self.run_state.cursors
-        if not (self.spare_room and (run_state.has_backups or any(n.is_draining for n in cursors.values()))):
-            return
-        in_use = Credit(run_state, self._running, budget, MAX_CREDITS, self._budgets).in_use
-        # More than two full windows are rarely in use, however much room there is.
-        steps = max(in_use, min(budget.room, 2 * MAX_CREDITS))
-        single = self.spare_room.single_steps(run_state, steps, budget.copy_cost)
-        cursors = {n: replace(cursor, single=single.get(n, [])) for n, cursor in cursors.items()}
-        self._run_state = replace(run_state, cursors=cursors)
+        """Lets the ranks send the static arrays of the jobs that have their reservations."""
+        static = self.budget.reservations.demand.static if self.budget.reservations else {}
+        due = [-job for job, sizes in static.items() if sizes.any() and job not in self.ledger.waiting]
+        self._run_state = replace(self.run_state, schedule=replace(self.run_state.schedule, statics_due=due))
 
     def _is_preparing(self, now: float) -> bool:
         is_early = self._first_offer_at is not None and now - self._first_offer_at < PREPARING_S
@@ -529,8 +438,6 @@ class Admission:
             if pipeline not in grant.pipelines or own[0] >= min(schedule.reached, schedule.decided)
         }
         schedule = replace(schedule, offers=sorted([*schedule.offers, step]))
-        if self.budget.is_lean:
-            schedule = replace(schedule, unreplicated=[*schedule.unreplicated, step])
         if left_out := sorted([*grant.withheld, *leases.ended_before(run_state, self._jobs, step)]):
             schedule = replace(schedule, withheld=schedule.withheld | {step: left_out})
         cursors, latest = dict(run_state.cursors), run_state.latest_skip

@@ -1,6 +1,6 @@
 """Whether the workers that serve may be the ones that are cut off. See `RunState.is_in_doubt`."""
 
-from collections.abc import Sequence, Set
+from collections.abc import Sequence
 
 from msgspec.structs import replace
 
@@ -20,7 +20,6 @@ def review(
     progress: ProgressReport | None,
     placement: Placement,
     absent: Sequence[Member],
-    drained: Set[str],
     *,
     has_rank_died: bool,
 ) -> RunState:
@@ -28,7 +27,6 @@ def review(
 
     A successor goes on only if every rank has stayed with it, so one rank is enough to rule that out.
     A rank can stay first and die later, so `has_rank_died` means that it died before any successor began.
-    It also notes whether any worker is absent, or is benched and not among those that have `drained`.
     """
     has_ranks = has_rank_died
     if progress:
@@ -37,8 +35,7 @@ def review(
         has_ranks |= progress.ranks.came or (is_given_up if progress.ranks.gone else progress.present)
     if run_state.is_in_doubt and (has_ranks or not _misses_a_machine(placement, absent)):
         run_state = replace(run_state, is_in_doubt=False)
-    misses_workers = bool(absent) or any(worker.id not in drained for worker in placement.benched)
-    return replace(run_state, misses_workers=misses_workers)
+    return run_state
 
 
 def _misses_a_machine(placement: Placement, absent: Sequence[Member]) -> bool:

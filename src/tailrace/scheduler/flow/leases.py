@@ -134,7 +134,6 @@ def summarise(run_state: RunState, running: Sequence[JobEntry], budget: Budget, 
         leased=sorted(leased),
         uncommitted=sorted(uncommitted),
         stalled=sorted(uncommitted - in_progress),
-        unreplicated=[step for step in schedule.unreplicated if step in leased or step in schedule.offers],
         kept=_kept(run_state, running, budget),
         guarded_slots=_guarded_slots(run_state, running, budget),
     )

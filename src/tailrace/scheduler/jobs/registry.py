@@ -1,6 +1,6 @@
 """The run and its jobs: taking jobs on, ending them, and the placement that they call for."""
 
-from collections.abc import Callable, Iterable, Mapping, Sequence, Set
+from collections.abc import Iterable, Mapping, Sequence, Set
 from typing import Literal, NamedTuple
 
 import numpy as np
@@ -15,6 +15,7 @@ from tailrace.protocol.control.placement import (
     Member,
     Pipeline,
     Placement,
+    Reserved,
     Watermark,
 )
 from tailrace.protocol.control.run_state import RunState, Schedule
@@ -28,12 +29,12 @@ from tailrace.scheduler.jobs import drain, resumption, validation
 from tailrace.scheduler.jobs.table import NAME_TAKEN, NUMBER_TAKEN, JobTable
 from tailrace.scheduler.placement import assignment, memory_plan, quotas
 from tailrace.scheduler.placement.demand import Bytes, Claim, Demand, reading_all
-from tailrace.scheduler.placement.stranded import SpareRoom
 
 RETAINED_JOBS = 32
 RETAINED_PROGRAM_BYTES = 128 << 10
 """A job that is over keeps programs of up to this size, which saves sending a second document."""
 RETAINED_FENCES = 16
+LIGHT_STATE_BYTES = 1 << 20
 WORTHWHILE_BYTES = 4 << 20
 WORTHWHILE_SHARE = 0.2
 """A new job moves ranks only if that takes both this many bytes and this share off the busiest worker.
@@ -53,8 +54,7 @@ class _Plan(NamedTuple):
     """By pipeline: the room for its captures."""
     emptied: list[JobEntry]
     """Jobs that are over, as they will be once their captures have made way."""
-    budget: memory_plan.Budget
-    is_light: bool
+    reserved: Reserved
 
 
 class JobRegistry:
@@ -69,6 +69,8 @@ class JobRegistry:
         self._latest_demand: Demand | None = None
         self._presumed: tuple[tuple[int, int], memory_plan.Budget] | None = None
         """The latest `budget_with_recipes`, with the epoch and the revision that it is for."""
+        self._safer: memory_plan.Reservations | None = None
+        """Those of a placement that keeps the copies further apart than the present one, if there is one."""
         self._quotas = quotas.Quotas()
         self._result_bytes: Mapping[int, int] = {}
         """The workers' latest `PipelineSummary.result_bytes`."""
@@ -114,6 +116,8 @@ class JobRegistry:
             job.id: documents.unpack(self.documents[job.document], JobSpec) for job in placement.fed()
         }
         self.admission = Admission(run_state)
+        if self.run:  # The next placement has to know what the ledger holds.
+            self._budget_for(placement)
 
     def may_make_way(self) -> bool:
         """Whether another run may take this one's place. That waits for no analysis' tasks."""
@@ -131,11 +135,14 @@ class JobRegistry:
                     job, "cancelled", [run_state.cursors[pipeline.id].watermark for pipeline in job.pipelines]
                 )
             else:
-                draining, its_cursors = drain.start_draining(job, run_state, self._demand())
+                draining, its_cursors = drain.start_draining(
+                    job, run_state, self._demand(), self.admission.ledger
+                )
                 self.table.put(draining)
                 cursors |= its_cursors
         self._specs = {}
         self.run, self.admission = run, Admission(RunState(Schedule(reached=run.first_step), cursors=cursors))
+        self.admission.ledger.inherit(job for job in self.unfinished() if job.state == "running")
         self.documents[run.id] = documents.pack(run)
 
     def submit(self, request: Submit, packed: Payload, placement: Placement, campaign: int = 0) -> str:
@@ -145,9 +152,6 @@ class JobRegistry:
         if isinstance(plan := self._plan(request, spec, placement, campaign), str):
             return plan
         job = self._entry(request, spec, plan, placement.epoch, campaign)
-        if not (job.is_peek or plan.is_light) and (hung := self.admission.blocking(job, plan.budget)):
-            names = ", ".join(repr(each.name) for each in hung)
-            return f"the steps that a hung analysis holds would leave no room for another. Cancel {names}."
         self._apply(job, spec, plan)
         self.documents[job.document] = packed
         if job.has_outline:
@@ -174,45 +178,76 @@ class JobRegistry:
         """Finds room and a first step for a job, or returns why there is none. It changes no job."""
         assert self.run
         claims = [
-            Claim(pipeline, request.priority, each, request.job)
+            Claim(pipeline, request.priority, each, request.job, spec.name)
             for pipeline, each in enumerate(spec.analyses, request.job)
         ]
         rooms, plan, emptied = self._make_room(claims, placement)
-        is_light = memory_plan.is_light(request.job, self._demand(claims), plan)
-
-        def plan_from(priority: int) -> memory_plan.Budget:
-            return self._plan_from(priority, claims, placement, emptied)
-
-        # A recipe that has had a job was admitted then, so it too goes on after the loss of a worker.
-        if plan.shortfall and not (plan.fits and self.has_predecessor(request.job, campaign)):
-            # Lower priorities make do with what is left, as long as what they hold for good leaves it a step.
-            gets_steps = (is_light and plan.fits_ranks) or (plan.fits and plan.is_covered)
-            has_lower = any(job.priority < request.priority for job in self._own())
-            if not (gets_steps and has_lower) or plan_from(request.priority).shortfall:
-                return self._with_others(plan.shortfall, request.priority)
-        if not is_light and (refusal := self._why_unfair(request.priority, plan, plan_from)):
+        demand = self._demand(claims)
+        is_light = _is_light(request.job, demand)
+        if plan.shortfall and not (plan.runs and self._may_overdraw(claims, placement, campaign)):
+            return self._with_others(plan.shortfall, request.priority, spec.name)
+        if not is_light and (refusal := self._why_unfair(request.priority, plan)):
             return refusal
         reached = self.admission.run_state.schedule.reached
-        first = reached if is_light else self._first_step(claims, plan, placement)
-        if statics_wait := not self.admission.has_room_for_statics(request.job, plan):
-            first = self.admission.run_state.schedule.after_promised  # A promised step would call for them.
+        first = reached if is_light else self._first_step(claims, plan)
+        has_backlog = any(cursor.leased for cursor in self.admission.run_state.cursors.values())
+        if may_wait := has_backlog and not is_light and plan.credits < memory_plan.MAX_CREDITS:
+            first = self.admission.run_state.schedule.after_promised  # No room was lent for those steps.
         past = [each.name for each in spec.analyses if not each.steps.between(first)]
         if past and not campaign:
             return f"it could start at step {first}, which is past all the steps that {past[0]!r} asks for."
-        since = first if first > reached or statics_wait else 0
+        since = first if first > reached or may_wait else 0
         # A recipe that came before the run's first put has a result for each step, if only `skipped`.
         if campaign and not (since and self.table.campaigns[campaign].joined == self.run.id):
             first = self.run.first_step
-        return _Plan(first, since, rooms, emptied, plan, is_light)
+        return _Plan(first, since, rooms, emptied, _reserved_by(claims, demand))
 
-    def _first_step(self, claims: Sequence[Claim], plan: memory_plan.Budget, placement: Placement) -> int:
+    def _may_overdraw(self, claims: Sequence[Claim], placement: Placement, campaign: int) -> bool:
+        """Whether a job is taken on although the reservations would then not fit after a loss.
+
+        A recipe keeps its reservation whatever has been lost since, and an alert needs none to speak of.
+        A replacement needs room beside the job that it replaces only for a moment.
+        """
+        assert self.run
+        job, demand = claims[0].job, self._demand(claims)
+        if self.has_predecessor(job, campaign):
+            return True
+        if not self.admission.budget.is_covered:
+            return _is_light(job, demand)
+        if not self.running(claims[0].job_name):
+            return False
+        lasting = [
+            claim for claim in demand.claims if claim.job == job or claim.job_name != claims[0].job_name
+        ]
+        alone = Demand(self.run, lasting, demand).keeping(demand.kept_by_jobs, demand.kept_by_recipes)
+        return not memory_plan.plan(
+            assignment.arrange(placement, placement.members, alone, self._barred), alone
+        ).shortfall
+
+    def blocked_jobs(self) -> list[tuple[JobEntry, str]]:
+        """The jobs that wait for memory which will not come free, each with the words to refuse it in."""
+        admission, blocked = self.admission, []
+        for job_id in sorted(admission.ledger.waiting & self._specs.keys()):
+            if (names := admission.ledger.blockers(job_id, admission.run_state, admission.hung)) is not None:
+                listed = ", ".join(map(repr, names))
+                reason = f"a hung analysis holds the memory that it would reserve. Cancel {listed}."
+                blocked.append((self.jobs[job_id], reason if names else admission.budget.shortfall))
+        return blocked
+
+    def may_yet_be_blocked(self, job: JobEntry) -> bool:
+        """Whether the job waits for memory while other analyses are at work, and so may turn out to hang."""
+        run_state = self.admission.run_state
+        return job.id in self.admission.ledger.waiting and any(
+            cursor.is_draining or step < run_state.schedule.reached
+            for cursor in run_state.cursors.values()
+            for step in cursor.uncommitted()
+        )
+
+    def _first_step(self, claims: Sequence[Claim], plan: memory_plan.Budget) -> int:
         """The step from which new pipelines fit into the steps that have been promised already."""
-        schedule, plans = self.admission.run_state.schedule, [plan]
-        if drain.held_bytes(self.unfinished()):
-            plans.append(memory_plan.plan(placement, self._demand(claims)))
-        firsts = [self.admission.first_step_within(each) for each in plans]
+        schedule, firsts = self.admission.run_state.schedule, [self.admission.first_step_within(plan)]
         progress = self.admission.progress
-        on_ranks = {*schedule.kept, *schedule.unreplicated, *(progress.in_slots if progress else ())}
+        on_ranks = {*schedule.kept, *(progress.in_slots if progress else ())}
         is_lower = any(self.jobs[job_id].priority > claims[0].priority for job_id in self._specs)
         slotless = {*schedule.withheld, *self._promised_without_elements(plan)}
         if is_lower and len(on_ranks | slotless) > plan.slots:
@@ -257,6 +292,7 @@ class JobRegistry:
             request.priority,
             order=spec.order,
             campaign=campaign,
+            reserved=plan.reserved,
             has_outline=sum(map(documents.inline_bytes, spec.analyses)) > RETAINED_PROGRAM_BYTES,
         )
 
@@ -318,8 +354,6 @@ class JobRegistry:
 
     def needs_new_epoch(self, placement: Placement) -> bool:
         """Whether a change of the jobs makes it worth moving ranks or copies, which an amendment cannot."""
-        if self._can_separate_copies(placement):
-            return True
         new = [self.jobs[job_id] for job_id in self._specs.keys() - {job.id for job in placement.jobs}]
         if not new or (self.admission.run_state.cursors and all(job.is_peek for job in new)):
             return False
@@ -332,16 +366,15 @@ class JobRegistry:
         most, least = (np.bincount(each.primaries, demand.piece).max() for each in (placement, better))
         return bool(most - least >= max(WORTHWHILE_BYTES, WORTHWHILE_SHARE * most))
 
-    def _can_separate_copies(self, placement: Placement) -> bool:
-        """Whether second copies that share a machine with the first would now fit on another."""
+    def may_separate_copies(self) -> bool:
+        """Whether second copies that share a worker or a machine with the first would now fit on another."""
+        if self._safer is None:
+            return False
         # Such jobs still hold steps or states, which no plan counts.
         is_ending = any(
             job.state == "cancelling" or (job.is_over and job.holds_states) for job in self.jobs.values()
         )
-        if is_ending or not (self.run and assignment.keeps_copies_together(placement)):
-            return False
-        better, budget = self.preview(placement)
-        return budget.fits and not assignment.keeps_copies_together(better)
+        return not is_ending and self._safer.hold(self.admission.ledger.backlog(self.admission.run_state))
 
     def preview(self, placement: Placement) -> tuple[Placement, memory_plan.Budget]:
         """Where a new epoch with the same workers would put the ranks, and the room that would leave."""
@@ -353,7 +386,7 @@ class JobRegistry:
         assert self.run
         version = (placement.epoch, self.table.revision)
         if self._presumed is None or self._presumed[0] != version:
-            demand = self._with_waiting_states(self._demand([Claim(0, PEEK_PRIORITY, reading_all(self.run))]))
+            demand = self._demand([Claim(0, PEEK_PRIORITY, reading_all(self.run))])
             arranged = assignment.arrange(placement, placement.members, demand, self._barred)
             self._presumed = version, memory_plan.plan(arranged, demand)
         return self._presumed[1]
@@ -365,8 +398,9 @@ class JobRegistry:
             self.admission.amend(placement, self._budget_for(placement))
         return placement
 
-    def follow_results(self, placement: Placement) -> None:
-        """Plans again if the workers have found that the results take more memory, or less."""
+    def follow_memory(self, placement: Placement) -> None:
+        """Hands on the memory that has come free, and plans again if the results take more of it, or less."""
+        self.admission.ledger.settle(self.admission.run_state, self.admission.hung)
         progress = self.admission.progress
         if progress and progress.pipelines.result_bytes != self._result_bytes:
             self._result_bytes = progress.pipelines.result_bytes
@@ -412,9 +446,29 @@ class JobRegistry:
         )
 
     def _budget_for(self, placement: Placement) -> memory_plan.Budget:
-        """Plans for the placement that comes into force, and tells admission of the room that is left."""
-        self.admission.spare_room = SpareRoom(placement, demand := self._demand())
-        return memory_plan.plan_beside_results(placement, demand, self._result_bytes)
+        """Plans for the placement that comes into force, and enters that in the ledger."""
+        demand, self._safer = self._demand().with_results(self._result_bytes), None
+        budget = memory_plan.plan(placement, demand)
+        assert budget.reservations
+        if len(placement.members) > 1 and assignment.exposure(placement):
+            better = assignment.arrange(placement, placement.members, demand, self._barred)
+            safer = memory_plan.plan(better, demand)
+            if safer.fits and assignment.exposure(better) < assignment.exposure(placement):
+                # Only a backlog can keep the copies from moving there, so nothing is lent until they have.
+                self._safer, budget.reservations.lendable = safer.reservations, budget.reservations.nothing
+        newcomers = {
+            job.id
+            for job in placement.fed()
+            if not (
+                self.has_started(job)
+                or self.has_predecessor(job.id, job.campaign)
+                or _is_light(job.id, demand)
+            )
+        }
+        self.admission.ledger.adopt(
+            budget.reservations, placement.running(), newcomers, self.admission.run_state
+        )
+        return budget
 
     def set_errors(self, errors: Mapping[int, str]) -> None:
         """By pipeline: why its steps are to fail."""
@@ -422,38 +476,11 @@ class JobRegistry:
             self.table.put_pipelines(job.id, [replace(n, error=errors.get(n.id, "")) for n in job.pipelines])
 
     def _arrange(self, before: Placement, members: Sequence[Member]) -> Placement:
-        """Spreads the ranks and the standbys, with room also for the states that wait for a recipe's job."""
+        """Spreads the ranks and the standbys, with room for the steps that are held."""
         if self.run is None:
             return assignment.arrange(before, members, None, self._barred)
-        demand = self._with_waiting_states(self._demand())
-        return assignment.arrange_for_backlog(before, members, demand, self._barred, self._backlog(demand))
-
-    def _with_waiting_states(self, demand: Demand) -> Demand:
-        reserved = demand.reserved + self._waiting_state_bytes() / demand.run.size
-        return demand.with_reserved(reserved, demand.draining_bytes, demand.backlogs)
-
-    def _backlog(self, demand: Demand) -> Bytes:
-        """By rank: one copy of the uncommitted steps. What earlier runs have left is spread evenly."""
-        run_state = self.admission.run_state
-        steps = {n: len(run_state.cursors[n].uncommitted()) for n in demand.pinned.keys() & run_state.cursors}
-        pinned = sum((count * demand.pinned[n] for n, count in steps.items()), np.zeros(demand.run.size))
-        own: Bytes = np.minimum(pinned, len(run_state.schedule.uncommitted) * demand.whole)
-        return own + sum(demand.draining_bytes.values()) / demand.run.size
-
-    def _waiting_state_bytes(self) -> int:
-        """One copy of the states of the recipes without a job in this run. Such a job counts its own."""
-        with_job = {self.jobs[job_id].campaign for job_id in self._specs}
-        waiting = (each for each in self.table.campaigns.values() if each.id not in with_job)
-        held = {each.id: each for campaign in waiting for each in campaign.history.snapshots if each.held}
-        specs = {
-            job_id: documents.unpack(self.documents[self.jobs[job_id].outline], JobSpec)
-            for job_id in {each.job for each in held.values()} & self.jobs.keys()
-        }
-        return sum(
-            sum(specs[each.job].analyses[each.pipeline - each.job].state_bytes.values())
-            for each in held.values()
-            if each.job in specs
-        )
+        backlog = self.admission.ledger.backlog(self.admission.run_state)
+        return assignment.arrange_for_backlog(before, members, self._demand(), self._barred, backlog)
 
     def _own(self) -> list[JobEntry]:
         """The unfinished jobs of the present run."""
@@ -492,7 +519,7 @@ class JobRegistry:
             for pipeline in pipelines
             if pipeline.lender in coordinators
         }
-        at_once = memory_plan.steps_at_once(placement, self._demand()) if self._specs else {}
+        at_once = memory_plan.Reservations(placement, self._demand()).at_once if self._specs else {}
         at_once |= {n.id: min(n.room.at_once, at_once.get(n.id, 1)) for n in pipelines if n.room}
         for job in list(self.jobs.values()):
             placed = [
@@ -515,7 +542,7 @@ class JobRegistry:
     ) -> tuple[dict[int, Room], memory_plan.Budget, list[JobEntry]]:
         """The new pipelines' room for captures, the budget, and the jobs whose captures have to go.
 
-        What draining jobs hold is left out. It may cost a new job its first steps, but not the whole run.
+        What draining jobs hold is left out. The new job waits for that, as for any other loan.
         """
         assert self.run
         run, demand, is_peek = self.run, self._demand(claims), claims[0].priority == PEEK_PRIORITY
@@ -524,10 +551,10 @@ class JobRegistry:
             placement = assignment.arrange(placement, placement.members, demand, self._barred)
 
         def grant(jobs: Iterable[JobEntry]) -> tuple[dict[int, Room], memory_plan.Budget]:
-            reserved = self._quotas.reserved(run, jobs, self.documents)
+            beside = self._demand(claims, jobs)
 
             def plan_with(more: Bytes) -> memory_plan.Budget:
-                return memory_plan.plan(placement, demand.with_reserved(reserved + more))
+                return memory_plan.plan(placement, beside.keeping([(claims[0].job, more)]))
 
             return quotas.grant(claims, run, plan_with)
 
@@ -535,64 +562,83 @@ class JobRegistry:
         unrecorded = self.table.unrecorded_jobs()
         dispensable = [job for job in self.jobs.values() if job.id not in unrecorded]
         for job in [] if is_peek else quotas.emptied(dispensable):
-            if quotas.is_cramped(granted[1], ideal=grant(self.unfinished())[1]):
+            if granted[1].shortfall and not grant(self.unfinished())[1].shortfall:
                 emptied[job.id] = job
                 granted = grant({**self.jobs, **emptied}.values())
         return *granted, list(emptied.values())
 
-    def _plan_from(
-        self, priority: int, claims: Sequence[Claim], placement: Placement, emptied: Sequence[JobEntry]
-    ) -> memory_plan.Budget:
-        """The budget that the running and the new pipelines would have without those below this priority."""
-        assert self.run
-        demand, jobs = self._demand(claims), {**self.jobs} | {job.id: job for job in emptied}
-        holding = (job for job in jobs.values() if job.is_over or job.priority >= priority)
-        higher = Demand(self.run, [claim for claim in demand.claims if claim.priority >= priority], demand)
-        higher = higher.with_reserved(self._quotas.reserved(self.run, holding, self.documents))
-        return memory_plan.plan(
-            assignment.arrange(placement, placement.members, higher, self._barred), higher
-        )
-
-    def _why_unfair(
-        self, priority: int, plan: memory_plan.Budget, plan_from: Callable[[int], memory_plan.Budget]
-    ) -> str:
-        """Why a new job of this priority would leave one of a higher priority too little room."""
-        if min(plan.slots, plan.credits) >= documents.LEAST_SLOTS:
-            return ""
-        levels = {self.jobs[job_id].priority for job_id in self._specs}
-        for level in sorted(each for each in levels if each > priority):
-            if refusal := memory_plan.why_too_tight(plan, plan_from(level)):
-                return refusal + self._or_cancel(level)
+    def _why_unfair(self, priority: int, plan: memory_plan.Budget) -> str:
+        """Why a new job of this priority would leave one of a higher priority too few of the ranks' slots."""
+        for job in sorted(self._own(), key=lambda job: job.priority):
+            takes_slots = any(pipeline.id not in plan.summarised for pipeline in job.pipelines)
+            loses_slots = job.priority in plan.own_slots and plan.slots < documents.LEAST_SLOTS
+            if job.priority > priority and takes_slots and loses_slots:
+                return (
+                    f"a rank's buffer_bytes would hold only {plan.slots} of the {documents.LEAST_SLOTS} "
+                    "steps that keep a job of a higher priority from skipping. Raise that, or read less."
+                ) + _or_cancel(other for other in self._own() if other.priority < job.priority)
         return ""
 
-    def _with_others(self, shortfall: str, priority: int) -> str:
-        """Adds to a shortfall what the running jobs have to do with it."""
-        if not self._specs:
+    def _with_others(self, shortfall: str, priority: int, name: str) -> str:
+        """Adds to a shortfall which jobs to cancel: those below this priority, or else any that hold room."""
+        others = [job for job in (*self._own(), *self._idle_recipes()) if job.name != name]
+        if not others:
             return shortfall
-        is_lower = any(job.priority > priority for job in self._own())
+        holding = [job for job in others if any(job.reserved)] or others
+        lower = [job for job in holding if job.priority < priority]
+        is_lower = any(job.priority > priority for job in others)
         among = "which include a job of a higher priority, " if is_lower else ""
-        return f"together with the running jobs, {among}{shortfall}{self._or_cancel(priority)}"
+        return f"together with the running jobs, {among}{shortfall}{_or_cancel(lower or holding)}"
 
-    def _or_cancel(self, priority: int) -> str:
-        """Names the running jobs below this priority, as a further way out of a refusal."""
-        lower = ", ".join(repr(job.name) for job in self._own() if job.priority < priority)
-        return f" Or cancel {lower}." if lower else ""
+    def _idle_recipes(self) -> list[JobEntry]:
+        """The latest job of each active recipe that has none running. It may be a replaced recipe's."""
+        running = {self.jobs[job_id].name for job_id in self._specs}
+        by_age = sorted(self.jobs.values(), key=lambda job: job.revision)
+        latest = {job.name: job for job in by_age if job.campaign and job.name not in running}
+        return [job for name, job in latest.items() if self.table.active_campaign(name)]
 
-    def _demand(self, more: Sequence[Claim] = ()) -> Demand:
-        """Returns the memory demand of the running pipelines and of `more`.
+    def _demand(self, more: Sequence[Claim] = (), jobs: Iterable[JobEntry] | None = None) -> Demand:
+        """Returns the memory demand of the running pipelines and of `more`, beside the captures of `jobs`.
 
         It is cached, because adding it up for thousands of ranks would delay a failover.
         """
         assert self.run
         claims = [
-            Claim(pipeline.id, self.jobs[job_id].priority, analysis, job_id)
+            Claim(pipeline.id, self.jobs[job_id].priority, analysis, job_id, spec.name)
             for job_id, spec in self._specs.items()
             for pipeline, analysis in zip(self.jobs[job_id].pipelines, spec.analyses, strict=True)
         ]
         claims, latest = [*claims, *more], self._latest_demand
         if latest is None or latest.run is not self.run or not latest.is_of(claims):
             latest = self._latest_demand = Demand(self.run, claims, latest)
-        captures = self._quotas.reserved(self.run, self.jobs.values(), self.documents)
-        jobs = self.unfinished()
-        backlogs = [each.draining.backlog for job in jobs for each in job.pipelines if each.draining]
-        return latest.with_reserved(captures, drain.held_bytes(jobs), backlogs)
+        by_jobs = self._quotas.reserved(
+            self.run, self.jobs.values() if jobs is None else jobs, self.documents
+        )
+        by_recipes = {}
+        for job in self._idle_recipes():
+            if all(claim.job_name != job.name for claim in more):
+                ranks = job.pipelines[0].ranks or self.run.size
+                by_recipes[job.name] = np.full(ranks, job.reserved.step_bytes / ranks)
+                by_jobs.append((job.id, np.full(ranks, job.reserved.state_bytes / ranks)))
+        return latest.keeping(by_jobs, by_recipes)
+
+
+def _reserved_by(claims: Sequence[Claim], demand: Demand) -> Reserved:
+    """Each analysis has its present state, the next one, and those that it retains for later runs."""
+    states = sum((2 + claim.spec.snapshots) * sum(claim.spec.state_bytes.values()) for claim in claims)
+    static_bytes = demand.static[claims[0].job].sum()
+    return Reserved(int(demand.size_of(demand.needs(claims)).sum()), int(states + static_bytes))
+
+
+def _is_light(job: int, demand: Demand) -> bool:
+    """Whether the job needs no room to speak of. An alert is sent only summaries."""
+    claims = demand.by_job()[job]
+    state_bytes = demand.static[job].sum() + sum(sum(claim.spec.state_bytes.values()) for claim in claims)
+    holds_data = any(claim.spec.shards or claim.pipeline not in demand.summarised for claim in claims)
+    return bool(state_bytes <= LIGHT_STATE_BYTES) and not holds_data
+
+
+def _or_cancel(jobs: Iterable[JobEntry]) -> str:
+    """Names these jobs, the largest first, as a further way out of a refusal."""
+    names = dict.fromkeys(repr(job.name) for job in sorted(jobs, key=lambda job: -sum(job.reserved)))
+    return f" Or cancel {', '.join(names)}." if names else ""

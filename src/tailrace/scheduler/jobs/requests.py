@@ -68,6 +68,9 @@ class RequestHandler:
     def serve(self, placement: Placement) -> None:
         """Acts on each open request, and answers those that have taken effect."""
         self._peeks.sweep()
+        for blocked, reason in self._registry.blocked_jobs():
+            if self.is_pending(blocked.id):
+                self.refuse(blocked, reason)
         for link, (request, packed) in list(self._requests.items()):
             answer: m.Answer | Pinned | None
             match request:
@@ -100,7 +103,7 @@ class RequestHandler:
         if (job := registry.jobs.get(request.job)) is None:
             refusal = registry.submit(request, packed, placement)
             return m.Answer(refusal) if refusal else None
-        if (progress := self._progress_since(job)) is None:
+        if (progress := self._progress_since(job)) is None or registry.may_yet_be_blocked(job):
             return None
         ids = {pipeline.id for pipeline in job.pipelines}
         if job.state != "running" or ids <= progress.pipelines.watermarks.keys():

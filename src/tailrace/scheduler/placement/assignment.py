@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from tailrace.protocol.control.placement import Member, Placement
 from tailrace.scheduler.placement import memory_plan
 from tailrace.scheduler.placement.demand import Bytes, Demand
+from tailrace.scheduler.placement.weights import STANDBY_WEIGHT, memory_weights
 
 MACHINE_SHARE = 0.8
 LEAST_SHARE = 0.5
@@ -57,29 +58,44 @@ def arrange(
     """Spreads the ranks and the standbys. `barred` has the workers that each machine's ranks must avoid.
 
     Second copies go to another machine even if its workers have less memory, and so limit the backlog. They
-    share a machine with the first copies only if the jobs and the captures would not fit on the other. The
-    steps of an earlier run keep the copies from moving there, but do not drive them away again.
+    share a machine with the first copies only if the jobs' reservations would not fit on the other.
     """
-    weights = memory_plan.memory_weights(members, demand) if demand else [1.0] * len(members)
+    weights = memory_weights(members, demand) if demand else [1.0] * len(members)
     return _arrange_by(weights, before, members, demand, barred)
 
 
 def arrange_for_backlog(
-    before: Placement, members: Sequence[Member], demand: Demand, barred: Mapping[str, Set[int]], held: Bytes
+    before: Placement,
+    members: Sequence[Member],
+    demand: Demand,
+    barred: Mapping[str, Set[int]],
+    backlog: Sequence[Bytes],
 ) -> Placement:
-    """Like `arrange`, but gives less to the workers that have no room for their share of the backlog.
+    """Like `arrange`, but gives no worker more of the backlog than it has room for, if that can be avoided.
 
-    `held` is that backlog by rank. It was let in by other workers, which may have had more memory. No second
-    copy is given up for this, or moved to its first copy's machine.
+    The backlog was let in by other workers, which may have had more memory. If a smaller share for the new
+    ones does not help, they get nothing for now. No second copy is given up for this, or moved to its first
+    copy's machine.
     """
-    usual, loaded = arrange(before, members, demand, barred), demand.with_reserved(demand.reserved + held)
-    if not held.any() or memory_plan.holds_earlier_steps(usual, loaded):
+
+    def has_room(placement: Placement) -> bool:
+        return memory_plan.Reservations(placement, demand).hold(backlog)
+
+    usual = arrange(before, members, demand, barred)
+    if not any(sizes.any() for sizes in backlog) or has_room(usual):
         return usual
-    relieved = _arrange_by(memory_plan.memory_weights(members, loaded), before, members, demand, barred)
-    is_as_safe = keeps_copies_together(relieved) <= keeps_copies_together(usual) and all(
-        worker != standby for worker, standby in enumerate(relieved.standbys)
-    )
-    return relieved if is_as_safe and memory_plan.holds_earlier_steps(relieved, loaded) else usual
+    loaded = demand.keeping([(0, sizes) for sizes in backlog])
+    relieved = _arrange_by(memory_weights(members, loaded), before, members, demand, barred)
+    if exposure(relieved) <= exposure(usual) and has_room(relieved):
+        return relieved
+    old_weights = dict(zip(new_places(before, members), before.weights, strict=True))
+    if None in old_weights:  # A worker has gone, so its copies have to move.
+        return usual
+    old_standbys = {before.members[standby].id for standby in before.standbys}
+    able = {worker for worker, member in enumerate(members) if member.id in old_standbys}
+    weights = [old_weights.get(worker, 0.0) for worker in range(len(members))]
+    unchanged = _spread(before, members, demand, barred, weights, able)
+    return unchanged if has_room(unchanged) else usual
 
 
 def _arrange_by(
@@ -91,7 +107,7 @@ def _arrange_by(
 ) -> Placement:
     roomiest = sorted(range(len(members)), key=lambda worker: -weights[worker])
     able = {w for w in roomiest if weights[w] >= 1} | {
-        w for w in roomiest[:2] if weights[w] >= memory_plan.STANDBY_WEIGHT
+        w for w in roomiest[:2] if weights[w] >= STANDBY_WEIGHT
     }
     elsewhere = _on_a_second_machine(members, able) or _beside_the_largest(members, able)
     apart = _spread(before, members, demand, barred, weights, able | elsewhere)
@@ -99,10 +115,20 @@ def _arrange_by(
         return apart
     moved = new_places(before, members)
     are_there = any(moved[standby] in elsewhere for standby in before.standbys)
-    if memory_plan.plan(apart, demand.with_reserved(demand.reserved) if are_there else demand).fits:
+    budget = memory_plan.plan(apart, demand)
+    if budget.fits:
         return apart
     together = _spread(before, members, demand, barred, weights, able - elsewhere)
-    return together if memory_plan.plan(together, demand).fits else apart
+    other = memory_plan.plan(together, demand)
+    if budget.runs:  # After a loss, the copies stay apart as long as the jobs can run at all.
+        return together if other.fits and not (are_there and None in moved) else apart
+    return together if other.runs else apart
+
+
+def exposure(placement: Placement) -> int:
+    """2 if the loss of one worker may take all copies of something, 1 if that of one machine may, else 0."""
+    is_own_standby = any(worker == standby for worker, standby in enumerate(placement.standbys))
+    return 2 if is_own_standby else int(keeps_copies_together(placement))
 
 
 def keeps_copies_together(placement: Placement) -> bool:

@@ -1,6 +1,6 @@
 """What the running pipelines ask of memory, by rank. It does not depend on the placement."""
 
-from collections.abc import Hashable, Mapping, Sequence
+from collections.abc import Collection, Hashable, Mapping, Sequence
 from copy import copy
 from itertools import pairwise
 from typing import NamedTuple, Self, TypeAlias
@@ -12,11 +12,16 @@ from numpy.typing import NDArray
 from tailrace.protocol.arrays import boxes
 from tailrace.protocol.arrays.boxes import Box
 from tailrace.protocol.control.jobs import COORDINATOR, AnalysisSpec, Program, Read, Steps
-from tailrace.protocol.control.placement import Backlog
+from tailrace.protocol.control.placement import PEEK_PRIORITY
 from tailrace.protocol.wire import documents, pushdown, tiles
 from tailrace.protocol.wire.documents import Run
 
 Bytes: TypeAlias = NDArray[np.float64]
+
+RESERVED_STEPS = 3
+"""A job reserves room for two offers and the step in work."""
+STEPS_BESIDE_A_HANG = 2
+"""While one analysis hangs, the others of its job can receive one step as they work on another."""
 
 
 class Claim(NamedTuple):
@@ -24,23 +29,30 @@ class Claim(NamedTuple):
     priority: int
     spec: AnalysisSpec
     job: int = 0
+    job_name: str = ""
+
+
+class Need(NamedTuple):
+    """Room for this many steps of these pipelines, which share the elements that they have in common."""
+
+    steps: int
+    pipelines: list[int]
 
 
 class Demand:
     def __init__(self, run: Run, claims: Sequence[Claim], earlier: "Demand | None" = None) -> None:
         """An `earlier` demand in the same run saves working out again which ranks are alike."""
         self.run, self.claims = run, claims
-        self.reserved: Bytes = np.zeros(run.size)
-        """By rank: the room that is set aside for captures."""
-        self.draining_bytes: Mapping[int, int] = {}
-        """What the jobs of earlier runs still hold, by the number of ranks that it came from."""
-        self.backlogs: Sequence[Backlog] = ()
-        """The same by pipeline and rank."""
+        self.pipelines = frozenset(claim.pipeline for claim in claims)
+        self.kept_by_jobs: Sequence[tuple[int, Bytes]] = ()
+        """Room for captures and for states between runs, each with its job's id. It is by rank of any run."""
+        self.kept_by_recipes: Mapping[str, Bytes] = {}
+        """By name: the room for steps that a recipe keeps while it has no job, by rank of its last run."""
         self.result_bytes: Mapping[int, int] = {}
         """By pipeline, even a stopped one: what the workers have found that its results take."""
         known = earlier._kinds if earlier and earlier.run is run else {}
         self._kinds: dict[int, list[int]] = {
-            id(spec): known.get(id(spec)) or _kinds_of_rank(spec, run) for _, _, spec, _ in claims
+            id(spec): known.get(id(spec)) or _kinds_of_rank(spec, run) for _, _, spec, *_ in claims
         }
         # Most ranks are like many others, so sizes are worked out for one rank of each kind.
         kinds = np.array([[0] * run.size, *self._kinds.values()])
@@ -65,25 +77,24 @@ class Demand:
 
         self.static = {job: static_sizes(job) for job in {claim.job for claim in claims}}
         """By job: its own copy of the static arrays that it reads, which it keeps until it is over."""
-        changing = [(pipeline, priority, part(spec, static=False)) for pipeline, priority, spec, _ in claims]
+        changing = [(claim.pipeline, claim.priority, part(claim.spec, static=False)) for claim in claims]
         sent = pushdown.planned(changing, run.layouts, samples)
         self._read = {claim.pipeline: sizes([spec]) for claim, spec in zip(claims, sent, strict=True)}
         self.passed: Bytes = sizes([claim.spec for claim in claims], as_read=True)
         """What each rank's `put` reads, which may be far more than it sends."""
         self.piece: Bytes = sizes(sent)
         """What each rank sends on a step that all pipelines ask for, with each element counted once."""
-        self.whole: Bytes = self.piece.copy()
-        """By rank, `piece` plus the separate copies that some pipelines get."""
-        self.pinned: dict[int, Bytes] = {}
-        """By pipeline: the tiles of a step that stay alive while that pipeline alone leases it."""
-        largest = np.max([np.zeros(run.size), *self._read.values()], axis=0)
-        for pipeline, priority, spec, _ in claims:
-            own = self._read[pipeline]
-            apart = own <= tiles.own_copy_share(spec.depth) * largest
-            self.pinned[pipeline] = np.where(apart, own, self.piece_from(priority))
-            self.whole += np.where(apart, own, 0)
+        self.summarised = frozenset(pipeline for pipeline, read in self._read.items() if not read.any())
+        """The pipelines that ranks send no elements for."""
         efforts = [_effort(run, claims, sent, rank) for rank in samples]
-        self.whole = np.maximum(self.whole, np.array([each.size_bytes for each in efforts])[kind_of.ravel()])
+        self._kind_of, self._no_tile = kind_of.ravel(), np.zeros(len(samples))
+        self._tiles = {
+            readers: np.array([effort.tile_bytes.get(readers, 0) for effort in efforts])
+            for readers in {readers for effort in efforts for readers in effort.tile_bytes}
+        }
+        """By its readers: the size of a tile on each kind of rank."""
+        self.whole = self.pinned_by(self.pipelines)
+        """By rank, `piece` plus the separate copies that some pipelines get."""
         self.most_parts = max(each.parts for each in efforts)
         """The most boxes that one rank cuts out of its blocks."""
         self.most_listed = max(each.listed for each in efforts)
@@ -94,14 +105,11 @@ class Demand:
         higher = (self._read[claim.pipeline] for claim in self.claims if claim.priority >= priority)
         return np.minimum(self.piece, sum(higher))
 
-    def with_reserved(
-        self,
-        reserved: Bytes,
-        draining_bytes: Mapping[int, int] | None = None,
-        backlogs: Sequence[Backlog] = (),
-    ) -> Self:
+    def keeping(self, by_jobs: Sequence[tuple[int, Bytes]], by_recipes: Mapping[str, Bytes] = {}) -> Self:
+        """The same, with more in `kept_by_jobs` and `kept_by_recipes`."""
         other = copy(self)
-        other.reserved, other.draining_bytes, other.backlogs = reserved, draining_bytes or {}, backlogs
+        other.kept_by_jobs = [*self.kept_by_jobs, *by_jobs]
+        other.kept_by_recipes = {**self.kept_by_recipes, **by_recipes}
         return other
 
     def with_results(self, result_bytes: Mapping[int, int]) -> Self:
@@ -109,18 +117,8 @@ class Demand:
         other.result_bytes = result_bytes
         return other
 
-    def without_optional_copies(self) -> Self:
-        """The same, once the jobs of earlier runs have given up the second copies that they can spare."""
-        draining_bytes = dict(self.draining_bytes)
-        for backlog in (each for each in self.backlogs if each.optional):
-            step_bytes = sum(size_bytes * ranks for size_bytes, ranks in backlog.pieces)
-            ranks = sum(ranks for _, ranks in backlog.pieces)
-            draining_bytes[ranks] -= len(backlog.optional) * step_bytes // 2  # It counts half of each copy.
-        backlogs = [backlog.without_optional() for backlog in self.backlogs]
-        return self.with_reserved(self.reserved, draining_bytes, backlogs)
-
     def is_of(self, claims: Sequence[Claim]) -> bool:
-        return [(n, p, id(s)) for n, p, s, _ in claims] == [(n, p, id(s)) for n, p, s, _ in self.claims]
+        return [(n, p, id(s)) for n, p, s, *_ in claims] == [(n, p, id(s)) for n, p, s, *_ in self.claims]
 
     def by_rank(self, by_partition: Mapping[int, int]) -> Bytes:
         """Turns sizes by partition into an array by rank, leaving out the coordinator's."""
@@ -130,31 +128,72 @@ class Demand:
                 sizes[partition] = size_bytes
         return sizes
 
-    def lagged(self) -> Bytes:
-        """The earlier steps that lags keep, and the reserved room.
-
-        Pipelines with the same priority and steps share their earlier steps.
-        """
-        groups: dict[tuple[int, Steps], list[Claim]] = {}
+    def by_job(self) -> dict[int, list[Claim]]:
+        jobs: dict[int, list[Claim]] = {}
         for claim in self.claims:
-            groups.setdefault((claim.priority, claim.spec.steps), []).append(claim)
-        total = np.zeros(self.run.size)
-        for group in groups.values():
-            depths = sorted({0, *(claim.spec.depth for claim in group)})
-            for shallower, depth in pairwise(depths):
-                total += (depth - shallower) * self.pinned_by([c for c in group if c.spec.depth >= depth])
-        return total + self.reserved
+            jobs.setdefault(claim.job, []).append(claim)
+        return jobs
 
-    def top(self) -> list[Claim]:
-        """The claims of the highest priority at which ranks send more than summaries."""
-        highest = max(
-            (claim.priority for claim in self.claims if self._read[claim.pipeline].any()), default=0
-        )
-        return [claim for claim in self.claims if claim.priority == highest]
-
-    def pinned_by(self, claims: Sequence[Claim]) -> Bytes:
+    def pinned_by(self, pipelines: Collection[int]) -> Bytes:
         """The tiles of a step that stay alive while only these pipelines lease it."""
-        return np.minimum(self.whole, sum(self.pinned[claim.pipeline] for claim in claims))
+        holders = set(pipelines)
+        pinned = (sizes for readers, sizes in self._tiles.items() if not holders.isdisjoint(readers))
+        return sum(pinned, self._no_tile)[self._kind_of]
+
+    def size_of(self, needs: Sequence[Need]) -> Bytes:
+        return sum((need.steps * self.pinned_by(need.pipelines) for need in needs), np.zeros(self.run.size))
+
+    def needs(self, claims: Sequence[Claim]) -> list[Need]:
+        """The steps that one job reserves room for.
+
+        Its analyses share their steps and lags only while they keep together. One that hangs stays at older
+        steps, so what it had in common with the others is then needed twice. Whichever of them hangs, that
+        is no more than all but the largest need.
+        """
+        window = window_of(claims)
+        by_step = sorted(window.pipelines, key=lambda pipeline: self.pinned_by([pipeline]).sum())
+        needs = [window, Need(min(window.steps, STEPS_BESIDE_A_HANG), by_step[:-1]), *lags_of(claims)]
+        for group in _lagging_together(claims):
+            needs += lags_of(sorted(group, key=lambda claim: self.size_of(lags_of([claim])).sum())[:-1])
+        return needs
+
+    def earlier_bytes(self) -> Bytes:
+        """The earlier steps that lags keep, and the room that is kept. Another run's is spread evenly."""
+        kept, ranks = (
+            [*(sizes for _, sizes in self.kept_by_jobs), *self.kept_by_recipes.values()],
+            self.run.size,
+        )
+        spread = (sizes if len(sizes) == ranks else np.full(ranks, sizes.sum() / ranks) for sizes in kept)
+        return sum(spread, self.size_of(lags_of(self.claims)))
+
+
+def window_of(claims: Sequence[Claim]) -> Need:
+    """The steps that analyses have on offer or in work while they keep up. A peek needs only one."""
+    asked = (1 if claim.priority == PEEK_PRIORITY else len(claim.spec.steps.between(0)) for claim in claims)
+    return Need(min(RESERVED_STEPS, sum(asked)), [claim.pipeline for claim in claims])
+
+
+def lags_of(claims: Sequence[Claim]) -> list[Need]:
+    """The earlier steps that analyses keep for their lags."""
+    return [
+        Need(depth - shallower, [claim.pipeline for claim in group if claim.spec.depth >= depth])
+        for group in _lagging_together(claims)
+        for shallower, depth in pairwise(sorted({0, *(claim.spec.depth for claim in group)}))
+    ]
+
+
+def _lagging_together(claims: Sequence[Claim]) -> list[list[Claim]]:
+    """Analyses with the same priority and the same steps lag to the same steps."""
+    groups: dict[tuple[int, Steps], list[Claim]] = {}
+    for claim in claims:
+        if claim.spec.depth:
+            groups.setdefault((claim.priority, claim.spec.steps), []).append(claim)
+    return list(groups.values())
+
+
+def document_bytes(spec: AnalysisSpec) -> int:
+    """Every worker has the analysis' part of its job's document, both packed and opened."""
+    return 2 * round(documents.inline_bytes(spec), -6)
 
 
 def reading_all(run: Run) -> AnalysisSpec:
@@ -170,7 +209,8 @@ def reading_all(run: Run) -> AnalysisSpec:
 class _Effort(NamedTuple):
     """What one rank does on a step that all pipelines ask for."""
 
-    size_bytes: int
+    tile_bytes: dict[tuple[int, ...], int]
+    """By its readers: the size of each tile, without its summaries."""
     parts: int
     listed: int
 
@@ -182,7 +222,12 @@ def _effort(run: Run, claims: Sequence[Claim], sent: Sequence[AnalysisSpec], ran
         for claim, spec in zip(claims, sent, strict=True)
         if (reads := spec.reads.get(rank))
     ]
-    reads = [read for tile in tiles.divide(terms, run.layouts) for read in tile.reads]
+    divided = tiles.divide(terms, run.layouts)
+    tile_bytes = {
+        tile.readers: tiles.read_bytes([read for read in tile.reads if not read.summary], run.layouts)
+        for tile in divided
+    }
+    reads = [read for tile in divided for read in tile.reads]
     elements = [read for read in reads if not read.summary]
     static = {r for claim in claims for r in claim.spec.reads.get(rank, ()) if run.layouts[r.array].static}
     parts = 0
@@ -190,7 +235,7 @@ def _effort(run: Run, claims: Sequence[Claim], sent: Sequence[AnalysisSpec], ran
         held = run.layouts[read.array].boxes_of(rank)
         parts += len(boxes.within(held, read.box)) if len(held) > 1 else 1
     listed = sum(boxes.size(read.box) for read in elements if read.lists)
-    return _Effort(tiles.read_bytes(elements, run.layouts), parts, listed)
+    return _Effort(tile_bytes, parts, listed)
 
 
 def _kinds_of_rank(spec: AnalysisSpec, run: Run) -> list[int]:

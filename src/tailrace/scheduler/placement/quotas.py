@@ -23,7 +23,9 @@ from tailrace.protocol.state_machine import Payload
 from tailrace.protocol.wire import documents
 from tailrace.protocol.wire.documents import Run
 from tailrace.scheduler.placement.demand import Bytes, Claim
-from tailrace.scheduler.placement.memory_plan import AMPLE_CREDITS, Budget
+from tailrace.scheduler.placement.loads import AFTER_LOSS
+from tailrace.scheduler.placement.memory_plan import Budget
+from tailrace.scheduler.placement.weights import AMPLE_CREDITS
 
 SPARED_SHARE = 1 / 3
 """The largest fraction of the workers' free memory that a job gets for captures beyond its first."""
@@ -32,8 +34,6 @@ RUN_AHEAD_BYTES = 8 << 20
 SMALL_BYTES = 32 << 20
 SMALL_SHARDS = 4096
 """Captures count as small while an analysis' together take no more than this, in no more shards."""
-NEEDED_CREDITS = 3
-"""With room for fewer steps than this, a job skips although the workers keep up."""
 
 
 class Quotas:
@@ -41,9 +41,11 @@ class Quotas:
         self._shards: dict[int, tuple[str, ShardPlan | None]] = {}
         """By pipeline, its job's document name and what it captures. Documents are slow to open."""
 
-    def reserved(self, run: Run, jobs: Iterable[JobEntry], packed: Mapping[str, Payload]) -> Bytes:
-        """By rank: the room of the running jobs' quotas, and of what the other jobs have captured."""
-        known, total = self._shards, np.zeros(run.size)
+    def reserved(
+        self, run: Run, jobs: Iterable[JobEntry], packed: Mapping[str, Payload]
+    ) -> list[tuple[int, Bytes]]:
+        """The running jobs' quotas, and what the other jobs have captured: job ids, and bytes by rank."""
+        known, kept = self._shards, []
         for forgotten in [pipeline for pipeline, (document, _) in known.items() if document not in packed]:
             del known[forgotten]
         for job in jobs:
@@ -53,16 +55,16 @@ class Quotas:
             for pipeline in job.pipelines:
                 if pipeline.room and (shards := known[pipeline.id][1]):
                     steps = _captured_steps(pipeline) if job.is_over else _most_steps(shards, pipeline.room)
-                    total += steps * _by_rank(shards, pipeline.room, run)
-        return total
+                    kept.append((job.id, steps * _by_rank(shards, pipeline.room, run)))
+        return kept
 
 
 def grant(
     claims: Sequence[Claim], run: Run, plan_with: Callable[[Bytes], Budget]
 ) -> tuple[dict[int, Room], Budget]:
     """The room of each new pipeline that captures, and the budget that is left beside more bytes by rank."""
-    wanted = {pipeline: spec.shards for pipeline, _, spec, _ in claims if spec.shards}
-    limits = {pipeline: _most_captures(spec) for pipeline, _, spec, _ in claims if spec.shards}
+    wanted = {pipeline: spec.shards for pipeline, _, spec, *_ in claims if spec.shards}
+    limits = {pipeline: _most_captures(spec) for pipeline, _, spec, *_ in claims if spec.shards}
 
     def attempt(captures: int) -> tuple[dict[int, Room], Budget]:
         rooms = {n: _room(shards, min(captures, limits[n]), run) for n, shards in wanted.items()}
@@ -74,17 +76,19 @@ def grant(
     most = 1 if claims[0].priority == PEEK_PRIORITY or least.shortfall else max(limits.values(), default=1)
     while captures <= most:
         rooms, plan = attempt(captures)
-        if plan.shortfall or plan.is_lean != least.is_lean:
+        if plan.shortfall or plan.credits < min(least.credits, AMPLE_CREDITS):
             break
-        if plan.room < (1 - SPARED_SHARE) * least.room or plan.credits < min(least.credits, AMPLE_CREDITS):
+        if _floating_bytes(plan) < (1 - SPARED_SHARE) * _floating_bytes(least):
             break
         granted, captures = (rooms, plan), 2 * captures
     return granted
 
 
-def is_cramped(plan: Budget, ideal: Budget) -> bool:
-    """Whether the captures of jobs that are over should give way. `ideal` is the budget without them."""
-    return not ideal.shortfall and (bool(plan.shortfall) or plan.credits < min(ideal.credits, NEEDED_CREDITS))
+def _floating_bytes(budget: Budget) -> int:
+    """What the tightest worker has left to lend."""
+    reservations = budget.reservations
+    assert reservations
+    return int((reservations.lendable - reservations.reserved)[AFTER_LOSS, reservations.loads.working].min())
 
 
 def emptied(jobs: Iterable[JobEntry]) -> Iterator[JobEntry]:

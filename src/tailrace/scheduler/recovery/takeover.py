@@ -156,7 +156,6 @@ class Takeover:
         elif self.inherited and placement.run:  # Even if the root is here, an earlier root may not be.
             theirs = [report for report in reports.values() if report.placement.run == placement.run]
             admission.inherit_offers({step for report in theirs for step in report.delivered})
-            admission.inherit_copies({step for report in theirs for step in report.copied})
         self.inherited, self._checked = False, {}
 
     def _is_last_seen_in_doubt(self, placement: Placement) -> bool:

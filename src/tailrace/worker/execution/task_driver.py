@@ -236,8 +236,6 @@ class TaskDriver:
 
     def report_losses(self) -> None:
         """Ends each step for which an input will never come."""
-        if self._view.run_state.misses_workers and self._view.was_left_pending(self._pipeline):
-            return  # A worker that is out of reach may have the only copy.
         run_state, pieces = self._run_state, cache(partial(self._replicas.pieces_coming, self._pipeline.id))
         why_missing = cache(partial(self._why_missing, pieces))
         for step in self._windows:

@@ -43,8 +43,6 @@ class RankSession:
     This is known even after a new epoch or the rank's death.
     """
     to_replicate: set[m.Key] = field(default_factory=set)
-    to_back_up: list[m.Key] = field(default_factory=list)
-    """The copies that the rank is about to leave pending."""
     received: list[m.Key] = field(default_factory=list)
     """The copies that are yet to be confirmed. Their `Got` goes with the next message, to save a wake-up."""
 
@@ -125,7 +123,7 @@ def count_votes(
             yes, no, low = yes & status.yes, no | status.no, min(low, status.low)
             since, in_slots = max(since, status.since), in_slots | status.in_slots
             putting = putting or status.phase is m.RankPhase.PUTTING
-            left = left or status.phase is m.RankPhase.OVERDUE or bool(session.to_back_up)
+            left = left or status.phase is m.RankPhase.OVERDUE
         else:
             yes, low, putting = frozenset(), 0, True
     missing = {rank: session for rank, session in sessions.items() if session.end_marker is None}

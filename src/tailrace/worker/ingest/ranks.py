@@ -70,10 +70,7 @@ class Ranks:
 
     def delivered_steps(self) -> frozenset[int]:
         """The steps of this run of which the worker holds a replicated copy. Only admitted ones have one."""
-        return self.replicated_steps(m.Kind.PIECE, m.Kind.TIMESTAMP, m.Kind.EMPTY)
-
-    def replicated_steps(self, *kinds: m.Kind) -> frozenset[int]:
-        """The steps of this run of which the worker holds a replicated copy of one of these kinds."""
+        kinds = (m.Kind.PIECE, m.Kind.TIMESTAMP, m.Kind.EMPTY)
         return frozenset(
             key.step
             for key, item in self._replicas.items.items()
@@ -138,9 +135,6 @@ class Ranks:
                 self._replicas.ask_elsewhere(link, message.keys)
             case m.Replicate():
                 session.to_replicate.update(key for key in message.keys if _may_send(attach.rank, key))
-                self._replicate(session)
-            case m.BackUp():
-                session.to_back_up = [key for key in message.keys if _may_send(attach.rank, key)]
                 self._replicate(session)
 
     def closed(self, link: Link, ending: Ending) -> None:
@@ -353,17 +347,6 @@ class Ranks:
             if done and session.link is not None:
                 session.to_replicate.difference_update(done)
                 self._tell(session, m.Replicated(done))
-        if session.to_back_up and self._view.run_state.has_backups:
-            self._confirm_backups(session)
-
-    def _confirm_backups(self, session: RankSession) -> None:
-        """Lets a rank go once the steps that it leaves pending are as safe as the workers' memory allows."""
-        needed = [key for key in session.to_back_up if not self._view.is_obsolete(key)]
-        for key in needed:
-            self._replicas.share(key)  # A timestamp needs no room.
-        if session.link is not None and all(map(self._replicas.has_all_copies, needed)):
-            self._tell(session, m.BackedUp(session.to_back_up))
-            session.to_back_up = []
 
 
 def _is_well_formed(rank: int, copy: m.Copy) -> bool:

@@ -5,8 +5,7 @@ holders (`Have`); a holder asks one source for what it lacks (`Want`), and confi
 A worker that is no longer a holder keeps its copy until both holders have confirmed.
 
 A tile whose second copy is still its rank's belongs on the primary alone. When that rank moves, the old
-primary offers the tile to the new one as a spare, in case the rank can no longer send it. Once the
-rank is leaving, the standby keeps a backup of the tile for as long as the scheduler has room for that.
+primary offers the tile to the new one as a spare, in case the rank can no longer send it.
 """
 
 from collections import Counter
@@ -32,8 +31,6 @@ class Item:
     waiting: set[int] = field(default_factory=set)
     """The holders that have yet to confirm it in this epoch."""
     blobs: Blobs = field(default_factory=dict)
-    is_backed_up: bool = False
-    """Whether this worker has last treated it as belonging on the standby too, though it is not shared."""
 
     @property
     def parts(self) -> list[Payload]:
@@ -105,13 +102,6 @@ class Replicas:
         item = self.get(key)
         return item is not None and item.shared and not item.waiting
 
-    def has_all_copies(self, key: Key) -> bool:
-        """Whether it is here, and on the standby too if the run state has room for that."""
-        item = self.get(key)
-        if item is None or item.waiting:
-            return False
-        return item.shared or item.is_backed_up == self._view.is_backed_up(key)
-
     def goes_ahead_of(self, key: Key, payload: Payload) -> bool:
         """Whether a fresh item is sure to reach the standby before a later one with this payload does.
 
@@ -146,22 +136,9 @@ class Replicas:
 
         A rank gets the first chance, because it may have moved to get away from its old primary's full link.
         """
-        self._follow_backups()
         for key, expected in self._expected.items():
             if not expected.is_asked and self._machine.ticks - expected.offered_at >= TIMEOUTS.uneasy:
                 self._ask(key)
-
-    def _follow_backups(self) -> None:
-        """Makes the backups that the run state has room for, and gives up those that it has not."""
-        view = self._view
-        if view.is_sealed or not (view.run_state.has_backups or len(view.fed) < len(view.analyses)):
-            return
-        idle = [item for item in self.items.values() if not item.waiting]
-        for item in idle:
-            if item.shared and view.is_single(item.copy.key):
-                item.shared, item.is_backed_up = False, True
-        unshared = (item for item in idle if not item.shared)
-        self._announce([item for item in unshared if item.is_backed_up != view.is_backed_up(item.copy.key)])
 
     def announce_more(self) -> None:
         """Announces more of the older results to their holders.
@@ -182,8 +159,7 @@ class Replicas:
         """
         key, expected = copy.key, self._stop_expecting(copy.key)
         if key not in self._table(key) and not self._view.is_obsolete(key):
-            is_backup = key.kind is Kind.PIECE and self._is_standby_of(key)
-            self._table(key)[key] = Item(copy, payload, False, blobs=blobs or {}, is_backed_up=is_backup)
+            self._table(key)[key] = Item(copy, payload, False, blobs=blobs or {})
             self._added(self._table(key)[key])
         if fresh:
             self.share(key, fresh=True)
@@ -230,8 +206,7 @@ class Replicas:
                 continue
             expected = self._expected.setdefault(key, _Expected(self._machine.ticks))
             expected.shared = expected.shared or shared
-            # A rank sends nothing to its standby, so a backup need not give it the first chance.
-            if expected.is_asked or (offer.is_spare and not self._is_standby_of(key)):
+            if expected.is_asked or offer.is_spare:
                 expected.sources.append(link)
             else:
                 expected.sources.insert(0, link)
@@ -283,7 +258,6 @@ class Replicas:
         """Drops what the latest run state has made obsolete."""
         for key in self._view.obsolete([*self.items, *self._expected]):
             self.drop(key)
-        self._follow_backups()
 
     def drop(self, key: Key) -> None:
         self._table(key).pop(key, None)
@@ -300,12 +274,9 @@ class Replicas:
             self._machine.send(link, Got([key]))
         return expected
 
-    def _is_standby_of(self, key: Key) -> bool:
-        return self._view.me in self._view.holders(key)[1:]
-
     def _keepers(self, item: Item) -> list[int]:
         """The workers on which the item belongs."""
-        return self._view.holders(item.copy.key)[: 2 if item.shared or item.is_backed_up else 1]
+        return self._view.holders(item.copy.key)[: 2 if item.shared else 1]
 
     def _link_for(self, item: Item, worker: int) -> Link:
         if isinstance(item.copy, TileCopy) and not item.copy.is_summary:
@@ -320,7 +291,6 @@ class Replicas:
         keys: dict[tuple[Link, bool], list[Key]] = {}
         for item in items:
             key = item.copy.key
-            item.is_backed_up = self._view.is_backed_up(key)
             item.waiting = set(self._keepers(item)) - {self._view.me}
             for worker in sorted(item.waiting):
                 self._moving.add(key)

@@ -46,8 +46,6 @@ class Report(Message):
     """The timestamps that it holds, for jobs that drain beside the next run."""
     delivered: frozenset[int] = frozenset()
     """The steps of which it holds a replicated copy. A worker that is then benched can say so only here."""
-    copied: frozenset[int] = frozenset()
-    """Those of them with a replicated piece, which shows that a scheduler allowed their second copies."""
     closed: frozenset[int] = frozenset()
     """The ranks whose machines have closed their control links to it."""
     in_touch: list[str] = []

@@ -126,28 +126,6 @@ class Replicated(Message):
     keys: list[Key]
 
 
-class BackUp(Message):
-    """The rank is about to leave these pending. It waits only for the backups that there is room for."""
-
-    keys: list[Key]
-
-
-class BackedUp(Message):
-    """Each of these is on two workers for now, or the scheduler has found no room for that."""
-
-    keys: list[Key]
-
-
 AboutRanks: TypeAlias = (
-    Attach
-    | Detach
-    | Ping
-    | Route
-    | Assignment
-    | Complaint
-    | RankStatus
-    | Replicate
-    | Replicated
-    | BackUp
-    | BackedUp
+    Attach | Detach | Ping | Route | Assignment | Complaint | RankStatus | Replicate | Replicated
 )

@@ -1,0 +1,166 @@
+"""The ledger of the workers' memory during one run.
+
+A job's reservation (`placement/memory_plan.py`) is never lent. The rest floats, and is lent step by step
+(`books.py`). A new job whose reservation is still out on loan waits until that is paid back, and nothing more
+of it is lent meanwhile. What pipelines hold is read from the run state, so a successor has the same books.
+"""
+
+from collections.abc import Collection, Iterable, Iterator, Sequence, Set
+from dataclasses import replace
+from itertools import groupby
+
+import numpy as np
+
+from tailrace.protocol.control.jobs import FOREVER
+from tailrace.protocol.control.placement import JobEntry, Pieces
+from tailrace.protocol.control.run_state import RunState
+from tailrace.scheduler.flow.books import STATES, Books, Holder, beyond, by_rank
+from tailrace.scheduler.placement.demand import Bytes, Demand, window_of
+from tailrace.scheduler.placement.memory_plan import Reservations
+
+
+class Ledger:
+    def __init__(self) -> None:
+        self.waiting: set[int] = set()
+        """The jobs whose reservations are not free yet. They get no step, and no static array."""
+        self._plan: Reservations | None = None
+        self._jobs: dict[int, JobEntry] = {}
+        self._cut_for: dict[int, Demand] = {}
+        """By step: the demand for which ranks cut it into tiles, where that is an earlier one."""
+        self._has_balanced = False
+        self._halted_with: dict[int, Holder] = {}
+        """These two are what `violations` remembers of its last call."""
+
+    def inherit(self, draining: Iterable[JobEntry]) -> None:
+        """Notes the jobs of earlier runs, whose `backlog` counts before this run has a plan."""
+        self._jobs = {job.id: job for job in draining}
+
+    def adopt(
+        self, plan: Reservations, jobs: Sequence[JobEntry], newcomers: Set[int], run_state: RunState
+    ) -> None:
+        """Takes a new plan for these running jobs. The `newcomers` need room that they never had."""
+        if self._plan:
+            held = (step for pipeline in self._plan.demand.pipelines for step in run_state.steps_of(pipeline))
+            cut_for = {step: self._cut_for.get(step, self._plan.demand) for step in held}
+            self._cut_for = {
+                step: old for step, old in cut_for.items() if old.pipelines != plan.demand.pipelines
+            }
+        self.waiting = {job for job in newcomers if job in self.waiting or job not in self._jobs}
+        self._plan, self._jobs, self._has_balanced = plan, {job.id: job for job in jobs}, False
+        self.settle(run_state)
+
+    def settle(self, run_state: RunState, hung: Set[int] = frozenset()) -> None:
+        """Gives the waiting jobs their reservations as far as those are free, the highest priority first."""
+        self._cut_for = {
+            step: old for step, old in self._cut_for.items() if not run_state.schedule.is_expired(step)
+        }
+        for job in sorted(
+            self.waiting, key=lambda job: (-self._jobs[job].priority, self._jobs[job].revision)
+        ):
+            if self._books(self._holders(run_state, hung), self.waiting - {job}).is_balanced():
+                self.waiting.remove(job)
+
+    def books(self, run_state: RunState) -> Books:
+        """The books for one round of offers."""
+        return self._books(self._holders(run_state), self.waiting)
+
+    def blockers(self, job: int, run_state: RunState, hung: Set[int]) -> list[str] | None:
+        """None if a waiting job will get its reservation. Else the jobs whose hung analyses prevent it."""
+        holders = [
+            holder if holder.pipeline.id in hung else replace(holder, lagged_steps=[], open_steps=[])
+            for holder in self._holders(run_state, hung)
+        ]
+        books = self._books(holders, self.waiting - {job})
+        if books.is_balanced():
+            return None
+        return [
+            name for name, account in books.accounts().items() if books.together(account.halted_loans).any()
+        ]
+
+    def backlog(self, run_state: RunState) -> list[Bytes]:
+        """One copy of all the steps that are held, by rank of each run."""
+        by_step: dict[tuple[str, int], list[Holder]] = {}
+        for holder in self._holders(run_state):
+            for step in {*holder.lagged_steps, *holder.open_steps} - {STATES}:
+                by_step.setdefault((holder.job.run, step), []).append(holder)
+        by_run: dict[str, Bytes] = {}
+        for (run, step), holders in by_step.items():
+            if backlogs := [
+                holder.pipeline.draining.backlog for holder in holders if holder.pipeline.draining
+            ]:
+                apart = sum(by_rank(backlog.pieces) for backlog in backlogs)
+                sizes = np.minimum(apart, by_rank(backlogs[0].run_pieces))
+            else:
+                sizes = self._demand_of(step).pinned_by([holder.pipeline.id for holder in holders])
+            by_run[run] = by_run.get(run, 0) + sizes
+        return list(by_run.values())
+
+    def pieces_of(self, pipelines: Collection[int], run_state: RunState) -> Pieces:
+        """The most that any step of these pipelines takes. They note it as they begin to drain."""
+        demands = {self._demand_of(step) for pipeline in pipelines for step in run_state.steps_of(pipeline)}
+        sizes = np.max([demand.pinned_by(pipelines) for demand in demands or [self._demand_of(0)]], axis=0)
+        return tuple((int(size), len([*alike])) for size, alike in groupby(sizes.tolist()))
+
+    def violations(self, run_state: RunState) -> Iterator[str]:
+        """The invariants that are broken, in words. The simulator asks after every event."""
+        if (plan := self._plan) is None:
+            return
+        books = self.books(run_state)
+        for job in map(self._jobs.__getitem__, self.waiting):
+            if job.pipelines[0].id in run_state.cursors:
+                yield f"job {job.name!r} has started without its reservation"
+
+        for pipeline in self._halted_with.keys() & books.holders.keys():
+            before, now = self._halted_with[pipeline], books.holders[pipeline]
+            if now.is_halted and {*now.open_steps} > {*before.open_steps}:
+                yield f"pipeline {pipeline} has been given a step although it hangs or drains"
+        stopped = {n for n, cursor in run_state.cursors.items() if cursor.suspended or cursor.is_draining}
+        self._halted_with = {n: holder for n, holder in books.holders.items() if n in stopped}
+
+        # A new plan may begin in debt, as after a loss. Once the books balance, the rest must stay true.
+        self._has_balanced = self._has_balanced or books.is_balanced()
+        if not self._has_balanced:
+            return
+        accounts = books.accounts().values()
+        unreserved = books.together(
+            part for account in accounts for part in beyond(account.holdings, account.room)
+        )
+        if not plan.loads.fit(books.reserved() + unreserved, plan.capacity):
+            yield "some memory is promised twice"
+
+        for claims in plan.demand.by_job().values():
+            window = window_of(claims)
+            holders = [holder for holder in books.holders.values() if holder.job.name == claims[0].job_name]
+            is_alone = [holder.pipeline.id for holder in holders] == window.pipelines
+            keeps_up = len({step for holder in holders for step in holder.open_steps}) < window.steps
+            is_entitled = is_alone and keeps_up and not any(holder.is_halted for holder in holders)
+            if is_entitled and not self.books(run_state).lend(FOREVER, window.pipelines):
+                yield f"job {claims[0].job_name!r} cannot have a step that it has reserved"
+
+    def _demand_of(self, step: int) -> Demand:
+        assert self._plan
+        return self._cut_for.get(step, self._plan.demand)
+
+    def _books(self, holders: Sequence[Holder], waiting: Set[int]) -> Books:
+        assert self._plan
+        return Books(holders, self._plan, self._cut_for, waiting)
+
+    def _holders(self, run_state: RunState, hung: Set[int] = frozenset()) -> list[Holder]:
+        holders = []
+        for job in self._jobs.values():
+            for pipeline in job.pipelines:
+                cursor, end = run_state.cursors.get(pipeline.id), run_state.end_of(pipeline)
+                held = cursor.leased if cursor and cursor.is_draining else run_state.steps_of(pipeline.id)
+                # Steps that were promised beyond the pipeline's end never come.
+                steps = sorted(step for step in held if step < end and pipeline.may_get(step))
+                committed = cursor.watermark.step if cursor else 0
+                lagged = [STATES] * bool(pipeline.draining) + [step for step in steps if step < committed]
+                awaited = run_state.cursors.get(pipeline.past.awaits) if pipeline.past else None
+                is_halted = (
+                    (cursor and cursor.suspended) or pipeline.draining or (awaited and awaited.is_draining)
+                )
+                open_steps = [step for step in steps if step >= committed]
+                holders.append(
+                    Holder(job, pipeline, lagged, open_steps, bool(is_halted) or pipeline.id in hung)
+                )
+        return holders

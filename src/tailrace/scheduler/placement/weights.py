@@ -1,0 +1,72 @@
+"""How much of an ordinary worker's share each worker has the memory for."""
+
+from collections.abc import Sequence
+
+import numpy as np
+
+from tailrace.protocol.control import memory
+from tailrace.protocol.control.placement import Member, Placement
+from tailrace.scheduler.placement.demand import Demand, document_bytes
+from tailrace.scheduler.placement.loads import results_beyond, shares_after_loss
+
+AMPLE_CREDITS = 8
+"""A worker with room for this many steps of an equal share gets an equal share, whatever the others have."""
+ALIKE = 0.95
+"""Machines of one kind differ a little in their memory. A worker with this share of the usual is ordinary."""
+STANDBY_WEIGHT = 0.25
+"""A worker with a lower weight would limit its primary, so it stands by only for want of another machine."""
+SURE_DATA_PART = (1 - memory.RESULT_SHARE - memory.TASK_SHARE) / memory.DATA_SHARE
+"""The part of its share that is left for data while the executors use all of theirs."""
+
+
+def memory_weights(members: Sequence[Member], demand: Demand) -> list[float]:
+    """By worker: how much of an ordinary worker's share it has the memory for, from 0 to 1."""
+    return _weights(_divisible_shares(members, demand), demand)
+
+
+def _weights(shares: Sequence[memory.Shares], demand: Demand) -> list[float]:
+    others = max(1, len(shares) - 1)
+    if not (roomy := [each for each in shares if each.data_bytes >= 0]):
+        # The jobs may just fit on the largest workers, but on none that is much smaller.
+        least_bytes = SURE_DATA_PART * max(each.common_bytes for each in shares)
+        return [float(each.common_bytes >= least_bytes) for each in shares]
+    ordinary = sorted(roomy)[len(roomy) // 2]
+    states = [demand.by_rank(claim.spec.state_bytes) for claim in demand.claims]
+    scratch = max((demand.by_rank(claim.spec.scratch_bytes).sum() for claim in demand.claims), default=0)
+    held = 2 * (AMPLE_CREDITS * demand.whole + demand.earlier_bytes() + 2 * sum(states))
+    held += 2 * sum(demand.static.values())
+    base_bytes = len(demand.claims) * memory.EXECUTOR_BASE_BYTES
+    data_bytes = min(ordinary.data_bytes, held.sum() / others + 2 * held.max())
+    task_bytes = min(ordinary.task_bytes, base_bytes + 3 * (sum(map(np.sum, states)) + scratch) / others)
+    # Ranks come whole, so a worker may end up with one more than its share.
+    one_rank = held.max() * others / max(1, held.sum())
+
+    def weight(own: memory.Shares) -> float:
+        if own.data_bytes >= ALIKE * data_bytes and own.task_bytes >= ALIKE * task_bytes:
+            return 1.0
+        by_tasks = (own.task_bytes - base_bytes) / max(1, task_bytes - base_bytes)
+        return float(max(0, min(own.data_bytes / max(1, data_bytes), by_tasks, 1) - one_rank / 2))
+
+    return [weight(each) for each in shares]
+
+
+def _divisible_shares(members: Sequence[Member], demand: Demand) -> list[memory.Shares]:
+    """By worker: its shares, less the data that it would hold however few ranks it had."""
+    shares = [memory.divide(member.memory_limit_bytes) for member in members]
+    _, after_loss = shares_after_loss(np.ones(len(members)), [member.machine for member in members])
+    results = [2 * claim.spec.result_bytes for claim in demand.claims]
+    taken = results_beyond(np.array([share.result_bytes for share in shares]), results, after_loss.max())
+    taken += sum(document_bytes(claim.spec) for claim in demand.claims)
+    return [
+        each._replace(data_bytes=each.data_bytes - int(size_bytes / SURE_DATA_PART))
+        for each, size_bytes in zip(shares, taken, strict=True)
+    ]
+
+
+def crowds_out_second_copies(placement: Placement, demand: Demand) -> bool:
+    """Whether a worker is its own standby only because no other has room for the results and documents."""
+    members = placement.members
+    if len(members) < 2 or all(worker != standby for worker, standby in enumerate(placement.standbys)):
+        return False
+    without = _weights([memory.divide(member.memory_limit_bytes) for member in members], demand)
+    return sorted(memory_weights(members, demand))[-2] < STANDBY_WEIGHT <= sorted(without)[-2]
