@@ -1,6 +1,6 @@
 # 1863: A backup from just after a failed run is taken for an undone rollback
 
-State: partly fixed. Harm: lost. Found by the tester of the late fixes to saved states. The fix of [1644](1644-restored-copy-does-not-undo-a-rollback.md) caused it, and that of [1721](1721-backup-taken-for-an-undone-rollback.md) missed it, so no release has it.
+State: fixed. Harm: lost. Found by the tester of the late fixes to saved states. The fix of [1644](1644-restored-copy-does-not-undo-a-rollback.md) caused it, and that of [1721](1721-backup-taken-for-an-undone-rollback.md) missed it.
 
 ## How it showed
 
@@ -12,20 +12,18 @@ A run put steps 0 to 19. The next crashed after step 23, before its first checkp
 
 ## Fix
 
-A run is passed over if it put no step, or was aborted without a checkpoint. The run before it decides, up to the step at which the failed one began. The tester's two cases give 1225, and those of 1644 and 1721 still pass.
+A copy undoes later runs at once only if they went back behind a checkpoint that it has marked. Otherwise nothing is dropped, and the restart decides.
+It follows the copy if that reaches its first step, and else the later runs. See [parent runs](../parent-runs.md).
 
 ## Test
 
-`tests/unit/campaign/test_backups.py`. Its five backups fail without the fix. That of a run which closed cleanly without a checkpoint is expected to fail.
+`tests/unit/campaign/test_backups.py`, and `test_the_restart_tells_whether_a_copy_without_a_checkpoint_at_its_end_is_a_backup` in `tests/cluster/campaign/test_batch_jobs.py`.
 
 ## Cost
 
-The cluster cannot know whether the simulation has a checkpoint that it never marked. Where a backup and an undone trial look alike, the copy still counts as undoing the later runs:
-
-- Its last run closed cleanly without a checkpoint, and a later run repeated its steps.
-- It crashed just where a later run has ended or has a checkpoint.
-- It crashed so long ago that the cluster no longer retains its job, which is after 32 more.
+Such a copy gets the rows of a trial that it was meant to undo. They are hidden once the simulation restarts.
 
 ## What did not work
 
+Version 0.6.0 guessed by whether the last run had been aborted. A run that closed cleanly without a checkpoint looks the same in a backup and before a trial.
 Passing over every run without a checkpoint was rejected on paper. A simulation that marks none restarts from the end of its last run, and after an undone trial it would get the trial's state, as `ok`.

@@ -17,7 +17,7 @@ from numpy.typing import ArrayLike
 from tailrace.bridge import exits
 from tailrace.bridge.arrays.arguments import PutArguments
 from tailrace.bridge.arrays.blocks import all_blocks, blocks_of, checked_declaration
-from tailrace.bridge.launch import place_in_launch, simulation_name
+from tailrace.bridge.launch import is_named, place_in_launch, simulation_name
 from tailrace.bridge.receipt import Receipt, limit_s
 from tailrace.bridge.shell import MIN_QUIET_S, RankShell
 from tailrace.bridge.state_machine import Rank
@@ -111,7 +111,13 @@ class Bridge:
         simulation, place = simulation_name(self.size), place_in_launch(self.size, comm)
         self._machine = Rank(
             Join(
-                secrets.token_hex(8), "", *declaration, index(first_step), simulation=simulation, place=place
+                secrets.token_hex(8),
+                "",
+                *declaration,
+                index(first_step),
+                simulation=simulation,
+                place=place,
+                is_named=is_named(),
             )
         )
         self._arguments = PutArguments(blocks, index(first_step))

@@ -79,9 +79,14 @@ def simulation_name(size: int) -> str:
     return f"{launcher.name} {'.'.join(os.environ.get(variable, '') for variable in launcher.ids)}"
 
 
+def is_named() -> bool:
+    """Whether the user has given the simulation a name."""
+    return SIMULATION_VARIABLE in os.environ
+
+
 def place_in_launch(size: int, comm: object) -> Place:
     """Tells apart the simulations of one launch, unless the user has named them."""
-    if SIMULATION_VARIABLE in os.environ or (launcher := _launcher(size)) is None:
+    if is_named() or (launcher := _launcher(size)) is None:
         return Place()
     if processes := _processes_of(comm):
         return Place.of_communicator(processes)

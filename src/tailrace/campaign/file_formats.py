@@ -43,6 +43,10 @@ class _Run(Struct):
     arrays: str = ""
     unserved: bool = False
     launch: str = ""
+    simulation: str = ""
+    grid: tuple[int, ...] = ()
+    is_orphan: bool = False
+    is_dismissed: bool = False
 
 
 class _Identity(Struct):
@@ -138,6 +142,10 @@ def encode_history(history: History) -> bytes:
             s.arrays,
             s.unserved,
             s.launch,
+            s.simulation,
+            s.grid,
+            s.is_orphan,
+            s.is_dismissed,
         )
         for s in history.segments
     ]
@@ -175,6 +183,10 @@ def decode_history(text: bytes, path: Path, read_parts: Callable[[Path], Parts])
             arrays=each.arrays,
             unserved=each.unserved,
             launch=each.launch,
+            simulation=each.simulation,
+            grid=each.grid,
+            is_orphan=each.is_orphan,
+            is_dismissed=each.is_dismissed,
         )
         for each in manifest.history.segments
     ]

@@ -2,12 +2,12 @@
 
 from collections import defaultdict
 from collections.abc import Iterable, Set
-from itertools import dropwhile
+from itertools import takewhile
 from typing import TypeAlias
 
 from msgspec.structs import replace
 
-from tailrace.protocol.state import lineage, snapshots
+from tailrace.protocol.state import parents, snapshots, spares
 from tailrace.protocol.state.snapshots import KEPT_CHECKPOINTS, History, Snapshot
 
 DEFAULT_CHECKPOINTS = 100
@@ -20,24 +20,25 @@ _Place: TypeAlias = tuple[int, str]
 def to_keep(history: History, lines: Set[int], room_bytes: int | None) -> list[Snapshot]:
     """Thins the states out until they fit the room. `lines` are those of the states that are being saved.
 
-    A run that counted from 0 may have forgotten its first step, so the states from before it neither count
-    nor go. The states of such a run itself do, once a restart has passed it over. Of the states that were
-    rolled back, only those of `lines` go. A state that a run with a wrong first step should have gone on from
-    stays too. Only the run's times show that, so nothing that it supersedes goes until they are known.
+    A run that follows no other may have a wrong first step, so the states from before it neither count nor
+    go. Nor do the `spares`. Of the states that were rolled back, only those of `lines` go, and none goes
+    until the times of the run that rolled back are known.
     The last states of an analysis that was changed or removed neither count nor go.
     """
-    states = _without_passed_ends(_with_shared_checkpoints(history.snapshots))
+    states = _with_shared_checkpoints(history.snapshots)
+    spared = set(spares.wanted(History(history.segments, states)))
+    useful = spared.union(_without_passed_ends(states))
+    states = [state for state in states if state in useful]
     stops = snapshots.surviving(history.segments)
-    earlier = {segment.run for segment in lineage.before_latest_start(history.segments)}
-    later = dropwhile(lambda segment: segment.run not in stops, history.segments)
-    undone = {segment.run for segment in later if not segment.first_step and segment.run not in stops}
+    runs = [segment.run for segment in history.segments]
+    earlier, root_of = set(takewhile(lambda run: run not in stops, runs)), parents.roots(history.segments)
+    undone = {run for run in runs if run not in earlier and root_of[run] != root_of[runs[-1]]}
 
     def survives(state: Snapshot) -> bool:
         return state.state_version < stops.get(state.run, 0)
 
-    spared = lineage.true_origins(history)
     for latest in history.segments[-1:]:
-        if latest.rivals:  # It is not yet known which states it supersedes.
+        if latest.awaits_time:  # It is not yet known which states it supersedes.
             return history.snapshots
         if not latest.clock.times and all(each.run != latest.run for each in states):
             spared.update(each for each in states if each.run in stops and not survives(each))

@@ -158,7 +158,7 @@ def note_run(client: Client, directory: Path, timeout_s: float) -> None:
     with saving.take_directory(states) as lock:
         history = files.await_history(states)
         segments = lineage.merged_segments(
-            history, [lineage.new_segment(run.id, run.first_step, run.layouts, run.launch)]
+            history, [lineage.new_segment(run.id, run.first_step, run.layouts, run.launch, run.simulation)]
         )
         files.write_history(lock, History(segments, history.snapshots))
 

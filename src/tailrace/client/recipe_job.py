@@ -152,7 +152,7 @@ class RecipeJob(Job):
 
     def has_older_copy(self, runs: list[str]) -> bool:
         """As `Campaign.is_older_copy`, from what the scheduler said last."""
-        return self.known_campaign().is_older_copy(runs, self._directory.placement.jobs)
+        return self.known_campaign().is_older_copy(runs)
 
     def refresh(self) -> None:
         """Asks the scheduler once. While that is away, the workers still serve the runs that are known."""
@@ -247,7 +247,8 @@ def _attempts_after(campaign: Campaign, after: Attempt | None) -> list[Attempt]:
 
 def _warn_of_gaps(job: JobEntry) -> None:
     for pipeline in job.pipelines:
-        if pipeline.past and not pipeline.past.is_whole:
+        past = pipeline.past
+        if past and not any(possible.is_whole for possible in (past, *past.by_predecessor.values())):
             logger.warning(
-                "In run %s, analysis %r of job %r %s.", job.run, pipeline.name, job.name, pipeline.past.note
+                "In run %s, analysis %r of job %r %s.", job.run, pipeline.name, job.name, past.note
             )

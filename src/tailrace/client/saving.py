@@ -94,7 +94,8 @@ async def _try_to_save(
     """
     before = files.read_history(path)
     await directory.describe()
-    source = next((each.saved for each in directory.placement.campaigns if each.id == campaign), "")
+    listed = (each for each in directory.placement.campaigns if each.id == campaign)
+    source, saved_run = next(((each.saved, each.saved_run) for each in listed), ("", ""))
     elsewhere = files.read_history(Path(source)) if source and Path(source) != path else History()
     held, _ = await directory.ask(Pin(campaign), Pinned, patience_s=directory.timeout_s)
     if held.refusal:
@@ -108,7 +109,7 @@ async def _try_to_save(
     saved = History(
         lineage.merged_segments(before, elsewhere.segments), [*before.snapshots, *elsewhere.snapshots]
     )
-    segments = lineage.merged_segments(saved, held.history.segments)
+    segments = lineage.beside_directory(saved, held.history.segments, saved_run)
     if len(segments) > len(before.segments):  # A new run is noted even if its states take long, or fail.
         await asyncio.to_thread(files.write_history, lock, History(segments, before.snapshots))
     others = [*elsewhere.snapshots, *present]

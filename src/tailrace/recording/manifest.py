@@ -43,7 +43,10 @@ class RecordedRun(Struct, frozen=True):
     first_step: int
     """The run supersedes the results of all earlier runs from this step on."""
     follows: str = ""
-    """The run that it restarted from, if that is known. Any runs in between are superseded whole."""
+    """The run that it restarted from, if that is known. Any runs in between are superseded whole.
+
+    An orphan has its own id here, so that no earlier row passes for one of its simulation.
+    """
 
 
 class Contents(formats.Versioned, frozen=True):
@@ -92,6 +95,8 @@ def with_segments(runs: Sequence[RecordedRun], segments: Sequence[Segment]) -> l
             follows = noted.follows
         elif follows in ends and ends[follows] < segment.first_step:
             follows = line[-1]
+        if segment.is_orphan and not segment.follows:
+            follows = segment.run
         by_id[segment.run] = RecordedRun(segment.run, segment.first_step, follows)
     return [by_id[run] for run in order]
 

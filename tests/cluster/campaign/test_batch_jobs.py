@@ -153,6 +153,22 @@ def test_the_times_undo_a_forgotten_first_step_without_any_state(batch_job, tmp_
     assert values(tmp_path / "kept") == {0: 0, 1: 1, 2: 2}
 
 
+def test_names_keep_two_simulations_apart_in_one_directory(batch_job, tmp_path, monkeypatch):
+    def link(name, steps, base):
+        monkeypatch.setenv("TAILRACE_SIMULATION", name)
+        batch_job(steps, base)
+        return values(tmp_path / "kept")
+
+    link("A", range(2), 0)
+    link("B", range(2), 1000)
+    assert link("A", range(2, 4), 0) == sums(4)
+    assert link("B", range(2, 4), 1000) == {
+        step: total + 1000 * (step + 1) for step, total in sums(4).items()
+    }
+    assert link("neither", range(4, 5), 0) == {4: 4}
+    assert "2 earlier runs" in str(tailrace.open_results(tmp_path / "kept")["sum"].reason.values[0])
+
+
 def test_a_replacement_goes_on_from_its_own_directory_and_not_another_campaigns(
     cluster, keeping, batch_job, tmp_path
 ):
@@ -409,6 +425,25 @@ def test_a_copy_that_takes_the_directorys_place_undoes_a_rollback(
     link(range(4 if rolls_back else 6, 8), option)
     link(range(8, 9))
     assert values(kept) == sums(9)
+
+
+@pytest.mark.parametrize(("first_step", "base"), [(6, 0), (3, 1000)], ids=["a backup", "an undone trial"])
+def test_the_restart_tells_whether_a_copy_without_a_checkpoint_at_its_end_is_a_backup(
+    cluster, keeping, tmp_path, first_step, base
+):
+    def link(steps, base=0):
+        with keeping() as command:
+            simulate(cluster.address, steps, base=base)
+            assert command.wait() == 0
+
+    link(range(2))
+    link(range(2, 3))
+    shutil.copytree(kept := tmp_path / "kept", tmp_path / "backup")
+    link(range(2, 6), base)
+    shutil.rmtree(kept)
+    (tmp_path / "backup").rename(kept)
+    link(range(first_step, 7))
+    assert values(kept) == sums(7)
 
 
 def test_a_checkpoint_is_not_called_saved_if_a_state_had_gone_by_then(cluster, client, keeping, tmp_path):

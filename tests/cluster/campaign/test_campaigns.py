@@ -184,7 +184,7 @@ def test_a_damaged_file_starts_its_analysis_afresh_alone_and_deletes_nothing(
         (10, 12, False, 11, False),
         (10, 27, False, 11, False),
         (10, 27, True, 11, False),
-        (0, 12, False, 10_001, True),
+        (0, 12, False, 1, True),
     ],
 )
 def test_the_clock_tells_a_forgotten_first_step_from_a_new_start(
@@ -209,7 +209,29 @@ def test_the_clock_tells_a_forgotten_first_step_from_a_new_start(
             job.save(tmp_path)
             job.cancel()
             job = client.submit(analyses, "edge", resume=tmp_path)
-    assert (last.value, last.since, "was forgotten" in last.reason) == (total, 0, is_ambiguous)
+    assert (last.value, last.since, "2 earlier runs" in last.reason) == (
+        total,
+        10 * is_ambiguous,
+        is_ambiguous,
+    )
+
+
+def test_the_members_of_a_scan_take_turns_by_name_without_any_directory(cluster, client, monkeypatch):
+    def analyses(arrays):
+        return {"sum": tailrace.scan(lambda total, now: (total + now,) * 2, 0, arrays["u"][:, 0])}
+
+    job, arrays = client.submit(analyses, "edge"), {"u": tailrace.Block((1,), (0,), (1,), "int64")}
+    for first_step in 0, 4, 8:
+        for value in 1, 100, 10_000:
+            monkeypatch.setenv("TAILRACE_SIMULATION", f"member {value}")
+            with tailrace.Bridge(
+                cluster.address, rank=0, size=1, arrays=arrays, first_step=first_step
+            ) as bridge:
+                for step in range(first_step, first_step + 5):
+                    assert bridge.wait_for_analysis(60)
+                    bridge.put({"u": np.full(1, value)}, time=0.1 * step, checkpoint=step % 2 == 1)
+            *_, last = job.latest().results("sum", timeout=20)
+            assert (last.value, last.since) == (value * (first_step + 5), 0)
 
 
 def test_a_forgotten_first_step_erases_nothing(cluster, client, saved, tmp_path):
@@ -361,11 +383,11 @@ def test_an_average_begins_afresh_when_a_restart_has_a_new_clock(fault):
                     cluster.workers[0].kill()
             bridge.close()
             results += job.latest().results("mean", timeout=60)
-    assert [each.step for each in results if each.status != "ok"] == [2, 4]
+    assert [each.step for each in results if each.status != "ok"] == [2]
     good = [each for each in results if each.status == "ok"]
-    assert [each.since for each in good] == [0] * 3 + [4] * 6
+    assert [each.since for each in good] == [0] * 3 + [4] * 7
     np.testing.assert_allclose([each.value for each in good], [(each.since + each.step) / 2 for each in good])
-    assert [each.step for each in good if "time went back" in each.reason] == [5]
+    assert [each.step for each in good if "time does not go on" in each.reason] == [4]
 
 
 @pytest.mark.parametrize(("clock", "since"), [(13, 0), (1, 3)])

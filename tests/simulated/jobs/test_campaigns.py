@@ -108,7 +108,10 @@ def test_an_analysis_that_hangs_before_its_checkpoint_delays_neither_the_next_ru
         "sliced": 7,
         "changed": 7,
     }
-    assert [pipeline.name for pipeline in job.pipelines if pipeline.past.awaits] == ["chunked"]
+    confirmed = {
+        pipeline.name: next(iter(pipeline.past.by_predecessor.values())) for pipeline in job.pipelines
+    }
+    assert [name for name, past in confirmed.items() if past.awaits] == ["chunked"]
     second.put()
     campaign.world.run(300)
     cursors = campaign.cluster.scheduler.machine.registry.admission.run_state.cursors
@@ -336,12 +339,15 @@ def test_a_link_without_a_step_leaves_that_choice_to_the_next(tmp_path, is_mista
         assert chunked_values(campaign)[13] == expected("chunked", weights, Edition())
 
 
-def test_a_restart_whose_times_are_all_nan_does_not_wait_for_ever(tmp_path):
+@pytest.mark.parametrize("has_rival", [False, True])
+def test_a_restart_whose_times_are_all_nan_does_not_wait_for_ever(tmp_path, has_rival):
     campaign = Campaign(0)
     campaign.path, campaign.world.task_s = tmp_path, 0.001
     campaign.propose()
     first = put_and_end(campaign, "first", range(4), 0)
-    put_and_end(campaign, "second", range(8), 4)
+    if has_rival:  # Nothing decides between the two, so the restart takes the state of neither.
+        put_and_end(campaign, "second", range(8), 4)
+        first = []
     run = Run(campaign.world, "last", 4, 0.2, math.nan)
     assert campaign.world.run(20, run.is_admitted)
     run.stop = 5

@@ -57,6 +57,9 @@ def test_an_average_covers_every_step_of_its_clock_and_no_stray_one(seed, is_lar
         behind = []
         for got, weight, since in results:
             now, is_afresh = (got.step, got.time, weight), False
+            if "time does not go on" in got.reason:  # The restart is taken for another simulation.
+                assert got is results[0][0] and got.time < covered[-1][1]
+                covered = []
             if not covered or got.time >= covered[-1][1]:
                 covered, behind = [*covered, now], []
             elif behind and is_large:

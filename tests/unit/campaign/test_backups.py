@@ -2,48 +2,38 @@
 
 import pytest
 
-from tailrace.protocol.control.placement import Campaign, JobEntry
+from tailrace.protocol.control.placement import Campaign
+from tailrace.protocol.state import lineage, snapshots
 from tailrace.protocol.state.snapshots import Clock, History, Segment
+from tests.unit.campaign.test_lineage import restarted
 
 FIRST = Segment("a", 0, 20, clock=Clock((10, 20)))
 SHORT, EMPTY = Segment("b", 20, 24, "a"), Segment("b", 20, 20, "a")
-RETRY, ROLLBACK = Segment("c", 20, 40, "a", Clock((30, 40))), Segment("c", 10, 40, "a")
-
-BACKUPS = {
-    "crash": ([FIRST, SHORT, RETRY], "b"),
-    "no_step": ([FIRST, EMPTY, RETRY], ""),
-    "two_crashes": ([FIRST, SHORT, Segment("x", 20, 24, "a"), RETRY], "bx"),
-    "crash_after_a_rollback": ([FIRST, Segment("b", 10, 14, "a"), ROLLBACK], "b"),
-    "first_run_crashed": ([Segment("a", 0, 4), Segment("c", 0, 20)], "a"),
-}
-UNDOINGS = {
-    "clean_end_without_a_checkpoint": ([FIRST, SHORT, RETRY], ""),
-    "crash_after_a_checkpoint": ([FIRST, SHORT.with_checkpoints([22]), RETRY], "b"),
-    "rollback_past_a_crash": ([FIRST, SHORT, ROLLBACK], "b"),
-    "rollback_past_an_empty_run": ([FIRST, EMPTY, ROLLBACK], ""),
-    "trial_up_to_the_crash": ([FIRST, SHORT, Segment("c", 20, 24, "a")], "b"),
-    "trial_with_a_checkpoint_there": ([FIRST, SHORT, Segment("c", 20, 30, "a", Clock((24,)))], "b"),
-}
+RETRY, ROLLBACK = Segment("r", 20, 40, "a", Clock((30, 40))), Segment("r", 10, 40, "a")
 
 
-def undoes(segments, aborted):
-    """The copy lacks only the last run."""
-    campaign = Campaign(1, "x", 0, None, "kept", history=History(segments), saved_run=segments[-1].run)
-    jobs = [JobEntry(2, "x", run, "finished", 0, 0.0, [], aborted="a rank failed") for run in aborted]
-    return campaign.is_older_copy([each.run for each in segments[:-1]], jobs)
-
-
-@pytest.mark.parametrize("name", BACKUPS)
-def test_the_retry_of_a_failed_run_is_no_rollback(name):
-    assert not undoes(*BACKUPS[name])
-
-
-@pytest.mark.parametrize("name", UNDOINGS)
-def test_a_copy_undoes_the_runs_that_superseded_its_restart(name):
-    assert undoes(*UNDOINGS[name])
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1863")
-def test_the_retry_of_a_run_that_closed_without_a_checkpoint_is_no_rollback():
-    """The cluster sees the same as in the first of the undoings, where the analyst meant the opposite."""
-    assert not undoes([FIRST, SHORT, Segment("c", 20, 40, "a")], "")
+@pytest.mark.parametrize(
+    ("segments", "first_step", "ancestors"),
+    [
+        pytest.param([FIRST, SHORT, RETRY], 40, "ra", id="a retry"),
+        pytest.param([FIRST, SHORT, Segment("r", 20, 40, "a")], 40, "ra", id="a retry without checkpoints"),
+        pytest.param([FIRST, EMPTY, RETRY], 40, "ra", id="a retry after no step"),
+        pytest.param([FIRST, SHORT, Segment("x", 20, 24, "a"), RETRY], 40, "ra", id="a second retry"),
+        pytest.param([FIRST, Segment("b", 10, 14, "a"), ROLLBACK], 40, "ra", id="a retry of a rollback"),
+        pytest.param([Segment("a", 0, 4), Segment("r", 0, 20)], 20, "r", id="a retry of the first run"),
+        pytest.param([FIRST, SHORT, Segment("r", 20, 40, "a", Clock((24,)))], 40, "ra", id="a marked retry"),
+        pytest.param([FIRST, SHORT, RETRY], 24, "ba", id="a trial past the copy's end"),
+        pytest.param([FIRST, SHORT, Segment("r", 20, 24, "a")], 24, "ba", id="a trial up to the copy's end"),
+        pytest.param([FIRST, SHORT, Segment("r", 20, 30, "a", Clock((24,)))], 24, "ba", id="a marked trial"),
+        pytest.param([FIRST, SHORT.with_checkpoints([22]), RETRY], 22, "ba", id="a rollback"),
+        pytest.param([FIRST, SHORT, ROLLBACK], 20, "a", id="a rollback past a crash"),
+        pytest.param([FIRST, EMPTY, ROLLBACK], 20, "a", id="a rollback past an empty run"),
+        pytest.param([Segment("a", 0, 20), EMPTY, Segment("r", 10, 20, "a")], 20, "a", id="no marks at all"),
+    ],
+)
+def test_the_restart_tells_what_a_copy_without_the_last_run_was_for(segments, first_step, ancestors):
+    copy = History(segments[:-1])
+    campaign = Campaign(1, "x", 0, None, "kept", history=History(segments), saved_run="r")
+    undoes = campaign.is_older_copy([segment.run for segment in copy.segments])
+    history = copy if undoes else History(lineage.beside_directory(copy, segments, "r"))
+    assert "".join(snapshots.surviving(restarted(history, first_step).segments)) == "c" + ancestors

@@ -207,7 +207,7 @@ def test_a_run_that_forgot_its_first_step_thins_only_its_own_states():
     again = History([Segment("a", 0, 30), Segment("b", 0, 50), Segment("c", 0, 5)], kept)
     assert retention.to_keep(again, {3}, 3000) == kept
     undone = History([Segment("a", 0, 30), Segment("b", 0, 50), Segment("c", 30, 35, "a")], kept)
-    assert retention.to_keep(undone, {1}, 3000) == old
+    assert retention.to_keep(undone, {1}, 3000) == [*old, *new[-2:]]  # It may be another simulation.
 
 
 @pytest.mark.parametrize("behind", [1, 3])
@@ -230,7 +230,11 @@ def test_a_state_that_serves_another_analysis_checkpoint_stays_once_its_line_has
 
 
 def test_no_state_goes_while_it_is_not_known_which_run_the_latest_follows():
-    segments = [Segment("a", 0, 30), Segment("b", 20, 30, "a"), Segment("c", 30, 30, "a", rivals=("b",))]
+    segments = [
+        Segment("a", 0, 30),
+        Segment("b", 20, 30, "a"),
+        Segment("c", 30, 30, "a", candidates=("a", "b")),
+    ]
     states = [saved("a", 20), saved("a", 30), saved("b", 30)]
     assert retention.to_keep(History(segments, states), {1}, 1) == states
 

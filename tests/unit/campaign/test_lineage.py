@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from tailrace.protocol.state import lineage, snapshots
+from tailrace.protocol.state import lineage, snapshots, spares
 from tailrace.protocol.state.snapshots import Clock, History, Moment, Segment, Snapshot
 
 
@@ -11,8 +11,16 @@ def checkpoint(run, step):
     return Snapshot("x", None, 1, run, 1, ord(run), step - 1, step, is_checkpoint=True)
 
 
-def restarted(history, first_step, arrays=""):
-    return lineage.with_run(history, Segment("c", first_step, first_step, arrays=arrays, unserved=True))
+def restarted(history, first_step, arrays="", **facts):
+    return lineage.with_run(
+        history, Segment("c", first_step, first_step, arrays=arrays, unserved=True, **facts)
+    )
+
+
+def parent(runs, first_step, time=None, step=None, **facts):
+    """The run that a restart follows, once it has put its first step or that one, at that time."""
+    first = None if time is None else Moment(step or first_step, time)
+    return lineage.decided(restarted(History(runs), first_step, **facts), first).segments[-1].parent
 
 
 def timed(run, first_step, times, checkpoints=(), follows=""):
@@ -50,9 +58,10 @@ PASSED_AND_UNDONE = History([*PASSED.segments, Segment("d", 21, 25, "a")], PASSE
         (FORGOTTEN, 11, {"b": 11}, 11),
         (FORGOTTEN, 0, {}, None),
         (PASSED, 21, {"a": 21}, 21),
-        (THINNED, 21, {"b": 21}, None),
-        (UNDONE, 11, {"a": 11}, 11),
-        (PASSED_AND_UNDONE, 31, {"a": 21, "d": 31}, 21),
+        (THINNED, 21, {}, None),
+        (UNDONE, 11, {}, None),
+        (UNDONE, 35, {"a": 21, "d": 35}, 21),
+        (PASSED_AND_UNDONE, 31, {"b": 31}, 31),
     ],
 )
 def test_a_run_takes_the_furthest_state_of_its_own_history(history, first_step, stops, origin):
@@ -61,20 +70,67 @@ def test_a_run_takes_the_furthest_state_of_its_own_history(history, first_step, 
     assert next((each.step for each in reversed(snapshots.usable(history, "x"))), None) == origin
 
 
-@pytest.mark.parametrize(("clock", "follows"), [(11, "a"), (0, "e"), (30, "e")])
-def test_only_a_clock_that_goes_on_from_the_checkpoint_shows_a_second_mistake(clock, follows):
-    """The run "b" was a mistake too, and "d" has undone it. Both "a" and "e" have a state for step 11."""
-    segments = [
-        Segment("a", 0, 25),
-        Segment("b", 0, 40, "", Clock((31, 36))),
-        Segment("d", 21, 30, "a"),
-        Segment("e", 0, 12, "", Clock((11,))),
-    ]
+def named(name, *arguments, **options):
+    return replace(timed(*arguments, **options), simulation=name)
+
+
+SCAN = [named("A", "a", 0, range(20), (10, 20)), named("B", "b", 0, range(20), (10, 20))]
+FORKS = [SCAN[0], *(named(run.upper(), run, 20, range(20, 40), (40,), "a") for run in "de")]
+
+
+@pytest.mark.parametrize(
+    ("runs", "name", "first_step", "follows"),
+    [
+        (SCAN, "A", 20, "a"),
+        (SCAN, "B", 20, "b"),
+        (SCAN, "", 20, ""),
+        (SCAN, "batch job 3", 20, ""),
+        (SCAN[:1], "batch job 2", 20, "a"),
+        ([SCAN[0], replace(SCAN[1], simulation="A")], "A", 20, ""),
+        ([*SCAN, named("A", "d", 20, range(20, 40), (40,), "a")], "B", 20, "b"),
+        ([*SCAN, named("A", "d", 20, range(20, 40), (40,), "a")], "B", 40, "b"),
+        ([SCAN[0], Segment("d", 0, 0, simulation="batch job 2")], "batch job 2", 20, "a"),
+        (FORKS, "D", 40, "d"),
+        (FORKS, "E", 40, "e"),
+        (FORKS, "batch job 4", 40, "e"),
+    ],
+)
+def test_a_name_decides_if_an_earlier_run_has_had_it(runs, name, first_step, follows):
+    assert parent(runs, first_step, first_step, simulation=name) == follows
+
+
+def test_the_grid_decides_between_two_simulations():
+    runs = [replace(SCAN[0], grid=(8,)), replace(SCAN[1], grid=(16,))]
+    assert parent(runs, 20, 20, grid=(8,)) == "a"
+
+
+@pytest.mark.parametrize(
+    ("time", "follows"),
+    [(20, "a"), (19, "a"), (19.001, "a"), (29, "a"), (None, "a"), (0, ""), (15, ""), (100, "")],
+)
+@pytest.mark.parametrize("name", ["", "A"])
+def test_a_sole_candidate_goes_on_unless_the_times_contradict_it(time, follows, name):
+    assert parent(SCAN[:1], 20, time, simulation=name) == follows
+
+
+def test_a_clock_that_runs_backwards_contradicts_nothing():
+    assert parent([timed("a", 0, range(20, 0, -1), (20,))], 20, 0) == "a"
+
+
+@pytest.mark.parametrize(("time", "follows"), [(2.0, "a"), (2.2, "b"), (2.13, ""), (0, "")])
+def test_clocks_that_are_close_decide_only_by_an_exact_fit(time, follows):
+    runs = [timed(run, 0, [pace * n for n in range(20)], (20,)) for run, pace in (("a", 0.1), ("b", 0.11))]
+    assert parent(runs, 20, time) == follows
+
+
+@pytest.mark.parametrize(("clock", "follows"), [(11, "a"), (0, ""), (30, "a")])
+def test_the_states_have_the_times_that_older_releases_did_not_note_for_the_runs(clock, follows):
     states = [
         replace(checkpoint(run, 11), since=0, times=snapshots.Times(first, first + 10))
         for run, first in (("a", 0), ("e", clock))
     ]
-    assert restarted(History(segments, states), 11).segments[-1].follows == follows
+    history = restarted(History([Segment("a", 0, 25), Segment("e", 0, 12)], states), 11)
+    assert lineage.decided(history, Moment(11, 11)).segments[-1].parent == follows
 
 
 @pytest.mark.parametrize(
@@ -83,7 +139,7 @@ def test_only_a_clock_that_goes_on_from_the_checkpoint_shows_a_second_mistake(cl
         (0, [10 + k for k in range(12)], "a"),
         (0, [10 + k / 10 for k in range(12)], "a"),
         (0, [9 + k for k in range(12)], "a"),
-        (0, range(12), "b"),
+        (0, range(12), ""),
         (5, range(10, 13), "a"),
         (5, range(5, 8), "b"),
         (9, range(9, 10), "b"),
@@ -94,21 +150,18 @@ def test_only_a_clock_that_goes_on_from_the_checkpoint_shows_a_second_mistake(cl
 def test_the_times_of_the_runs_tell_a_wrong_first_step_without_any_state(first_step, times, follows):
     true = timed("a", 0, range(12), checkpoints=(5, 10))
     second = timed("b", first_step, times, checkpoints=(10,), follows="a" if first_step else "")
-    assert restarted(History([true, second]), 10).segments[-1].follows == follows
+    assert parent([true, second], 10, 10) == follows
 
 
-@pytest.mark.parametrize(
-    ("own_time", "next_time", "follows"), [(9.5, 11, "b"), (10, 12, "b"), (10, 10, "a"), (10.5, 10.5, "a")]
-)
+@pytest.mark.parametrize(("own_time", "next_time", "follows"), [(9.5, 11, "b"), (10, 12, "b"), (10, 10, "a")])
 def test_the_restarts_time_tells_one_repeated_longer_step_from_a_mistake(own_time, next_time, follows):
     runs = [timed("a", 0, range(10), checkpoints=(10,)), timed("b", 9, [own_time], (10,), follows="a")]
-    history = restarted(History(runs), 10)
-    assert lineage.predecessor_by_time(history, snapshots.Moment(10, next_time)) == follows
+    assert parent(runs, 10, next_time) == follows
 
 
 def test_a_clock_that_stands_still_shows_no_mistake():
     runs = [timed("a", 0, [0] * 12, checkpoints=(5, 10)), timed("b", 5, [0] * 3, follows="a")]
-    assert restarted(History(runs), 10).segments[-1].follows == "b"
+    assert parent(runs, 10, 0) == "b"
 
 
 @pytest.mark.parametrize(("arrays", "stops"), [("own", {"a": 11, "b": 21}), ("other", {"a": 21})])
@@ -130,24 +183,33 @@ def test_the_directory_keeps_every_run_and_a_cluster_the_recent_ones():
 def test_a_run_that_counted_from_0_drops_no_true_state_from_memory():
     states = [checkpoint("a", 10), checkpoint("b", 10)]
     history = History([Segment("a", 0, 12), Segment("b", 0, 12)], states)
-    assert set(lineage.worth_keeping(history, "x", 2)) == set(states)
+    assert set(spares.worth_keeping(history, "x", 2)) == set(states)
 
 
 def test_a_run_that_has_no_job_yet_drops_no_state_from_memory():
     """Whom it follows is decided again once the directory has been read."""
     states = [checkpoint("a", step) for step in (10, 20)]
     history = restarted(History([Segment("a", 0, 25)], states), 20)
-    assert set(lineage.worth_keeping(history, "x", 2)) == set(states)
+    assert set(spares.worth_keeping(history, "x", 2)) == set(states)
     assert (
-        lineage.worth_keeping(restarted(History([Segment("a", 0, 25)], states), 10), "x", 1)[-1] == states[-1]
+        spares.worth_keeping(restarted(History([Segment("a", 0, 25)], states), 10), "x", 1)[-1] == states[-1]
     )
 
 
-@pytest.mark.xfail(strict=True, reason="bug 313")
-def test_a_restart_passes_over_a_mistaken_run_that_gave_no_times():
+def test_memory_keeps_the_last_checkpoints_of_three_other_simulations():
+    states = [checkpoint(run, step) for run in "abde" for step in (10, 20)]
+    kept = spares.worth_keeping(History([Segment(run, 0, 20) for run in "abde"], states), "x", 2)
+    assert set(kept) == {checkpoint("e", 10), *(checkpoint(run, 20) for run in "abde")}
+
+
+def test_a_restart_follows_neither_of_two_runs_that_gave_no_times_and_keeps_the_states_of_both():
     """Without `time=`, a step's time is its number, so a mistake looks just like a new start."""
-    runs = [timed(run, 0, range(12), checkpoints=(10,)) for run in "ab"]
-    assert restarted(History(runs), 10).segments[-1].follows == "a"
+    runs = [timed(run, 0, range(40), checkpoints=(10, 20, 30, 40)) for run in "ab"]
+    history = restarted(History(runs, [checkpoint(run, step) for run in "ab" for step in (10, 30, 40)]), 10)
+    *_, orphan = lineage.decided(history, Moment(10, 10)).segments
+    assert (orphan.follows, orphan.is_orphan) == ("", True)
+    history = History([*runs, replace(orphan, unserved=False)], history.snapshots)
+    assert {checkpoint("a", 10), checkpoint("b", 10)} <= set(spares.worth_keeping(history, "x", 2))
 
 
 def test_runs_that_only_the_directory_has_stay_the_latest():
@@ -161,9 +223,7 @@ def test_a_restart_passes_over_a_mistaken_run_that_another_has_followed(first, f
     """Only the restart's own first time tells that from a rollback within a new phase."""
     runs = [timed("a", 0, range(10), (10,)), timed("b", 0, range(10, 30), (10, 20))]
     runs.append(timed("d", 20, range(30, 33), follows="b"))
-    history = restarted(History(runs), 10)
-    assert history.segments[-1].rivals
-    assert lineage.predecessor_by_time(history, Moment(*first)) == follows
+    assert parent(runs, 10, first[1], first[0]) == follows
 
 
 @pytest.mark.parametrize(
@@ -172,13 +232,12 @@ def test_a_restart_passes_over_a_mistaken_run_that_another_has_followed(first, f
 )
 def test_a_rollback_is_believed_where_the_abandoned_runs_clock_stood_still(abandoned, times):
     runs = [timed("a", 0, abandoned, (20, 30)), timed("b", 20, times, (30,), follows="a")]
-    latest = restarted(History(runs), 30).segments[-1]
-    assert (latest.follows, latest.rivals) == ("b", ())
+    assert parent(runs, 30, 2 * times[-1] - times[-2]) == "b"
 
 
 def test_a_run_that_ended_before_its_first_step_leaves_the_choice_to_the_next():
     runs = [timed("a", 0, range(10), (10,)), timed("b", 0, range(10, 20), (10,)), Segment("d", 10, 10, "a")]
-    assert lineage.predecessor_by_time(restarted(History(runs), 10), Moment(10, 20)) == "b"
+    assert parent(runs, 10, 20) == "b"
 
 
 def test_the_times_of_a_run_without_a_job_choose_whom_it_follows():
@@ -187,16 +246,22 @@ def test_the_times_of_a_run_without_a_job_choose_whom_it_follows():
     assert lineage.merged_segments(saved, [refused])[-1].follows == "b"
 
 
-def test_a_run_that_is_read_from_a_directory_before_its_first_time_has_its_rivals_again():
+def test_a_run_that_is_read_from_a_directory_before_its_first_time_has_its_candidates_again():
     runs = [timed("a", 0, range(10), (10,)), timed("b", 0, range(10, 20), (10,)), Segment("c", 10, 10, "a")]
-    assert restarted(History(runs), 10).segments[-1].rivals == ("b",)
+    assert restarted(History(runs), 10).segments[-1].candidates == ("a", "b")
 
 
 def test_a_rollback_is_believed_though_the_time_step_had_collapsed_just_after_its_checkpoint():
     abandoned = timed("a", 0, [min(step, 29) + 1e-6 * max(0, step - 29) for step in range(40)], (30, 40))
     runs = [abandoned, timed("b", 30, range(30, 40), (40,), follows="a")]
-    latest = restarted(History(runs), 40).segments[-1]
-    assert (latest.follows, latest.rivals) == ("b", ())
+    assert parent(runs, 40, 40) == "b"
+
+
+def test_a_rollback_with_shorter_steps_outlasts_a_link_without_a_step():
+    abandoned = timed("a", 0, [min(step, 29) + 1e-6 * max(0, step - 29) for step in range(40)], (30, 40))
+    rollback = timed("b", 30, [30 + 0.25 * step for step in range(10)], (35, 40), follows="a")
+    history = lineage.with_run(History([abandoned, rollback]), Segment("d", 40, 40))
+    assert parent(history.segments, 35, 31.25) == "b"
 
 
 @pytest.mark.parametrize("first_step", [5, 10, 15, 25])
@@ -206,17 +271,17 @@ def test_a_new_phase_outlasts_a_link_without_a_step(first_step, is_new_phase, em
     history = History([timed("a", 0, range(10), (5, 10)), timed("b", 0, range(10, 20), (5, 10))])
     for n, step in enumerate(empty_links):
         history = lineage.with_run(history, Segment(f"empty{n}", step, step))
-        history = lineage.following(history, lineage.predecessor_by_time(history, Moment(step, step)))
+        history = lineage.decided(history, None)
     first = Moment(first_step, first_step + 10 * is_new_phase)
     history = restarted(history, first_step)
-    history = lineage.following(history, lineage.predecessor_by_time(history, first))
+    history = lineage.decided(history, first)
     assert snapshots.surviving(history.segments).keys() & {"a", "b"} == {"b" if is_new_phase else "a"}
 
 
-def test_a_run_whose_state_is_built_on_a_guess_keeps_its_predecessor():
+def test_a_run_without_times_keeps_its_parent():
     """Its times were all NaN."""
     runs = [timed("a", 0, range(10), (10,)), timed("b", 0, range(10, 20), (10,)), Segment("d", 10, 15, "a")]
-    assert not restarted(History(runs), 15).segments[-1].rivals
+    assert parent(runs, 15, 15) == "d"
 
 
 @pytest.mark.parametrize("has_empty_link", [False, True])
@@ -227,27 +292,27 @@ def test_a_run_whose_state_is_built_on_a_guess_keeps_its_predecessor():
         (0.01, (34, 36), "a"),
         (3, (30, 30), "a"),
         (0.01, (30, 0.3), "b"),
-        (0.01, (30, 15), "b"),
-        (0.01, (30, 0), "b"),
-        (0.95, (30, 30), "b"),
-        (0.7, (40, 40), "b"),
+        (0.01, (30, 15), ""),
+        (0.01, (30, 0), ""),
+        (0.95, (30, 30), "a"),
+        (0.95, (30, 30.1), ""),
     ],
 )
 def test_a_trial_from_step_0_is_passed_over_if_the_restarts_time_rules_it_out(
     has_empty_link, pace, first, follows
 ):
-    """In the last two the time is nearer to the first run's, but a longer time step explains it too."""
+    """In the last the time is nearer to the first run's, but a longer time step explains it too."""
     runs = [timed("a", 0, range(30), (20, 30)), timed("b", 0, [pace * n for n in range(35)], (20, 30))]
     history = restarted(History(runs + [Segment("d", 30, 30, "b")] * has_empty_link), 30)
-    history = lineage.following(history, lineage.predecessor_by_time(history, Moment(*first)))
-    assert snapshots.surviving(history.segments).keys() & {"a", "b"} == {follows}
+    history = lineage.decided(history, Moment(*first))
+    assert snapshots.surviving(history.segments).keys() & {"a", "b"} == set(follows)
 
 
-@pytest.mark.parametrize("trial_pace", [0, 0.01])
+@pytest.mark.parametrize("trial_pace", [1e-6, 0.01])
 @pytest.mark.parametrize("time", [0, 1])
 def test_a_clock_that_starts_again_does_not_lead_back_to_a_slow_trial(trial_pace, time):
     runs = [timed("a", 0, [trial_pace * n for n in range(12)], (10,)), timed("b", 0, range(12), (10,))]
-    assert lineage.predecessor_by_time(restarted(History(runs), 10), Moment(10, time)) == "b"
+    assert parent(runs, 10, time) != "a"
 
 
 @pytest.mark.parametrize("is_served", [False, True])

@@ -1,6 +1,6 @@
 """Who does what during one epoch. Every worker holds a copy, so the scheduler can get it back."""
 
-from collections.abc import Iterable, Sequence, Set
+from collections.abc import Sequence, Set
 from typing import Literal, NamedTuple, TypeAlias
 
 from msgspec import Struct
@@ -328,29 +328,23 @@ class Campaign(Struct, frozen=True):
         """Whether it still serves new runs."""
         return self.state == "active"
 
-    def is_older_copy(self, runs: Sequence[str], jobs: Iterable[JobEntry]) -> bool:
+    def is_older_copy(self, runs: Sequence[str]) -> bool:
         """Whether its directory, which now lists these runs, has been exchanged to undo a rollback.
 
-        A copy that only lacks the runs that went on from it is a backup, and the cluster can fill it in.
-        Nor is it a rollback to try again after a run that put no step, or crashed before any checkpoint.
+        That is so if later runs have gone back behind the copy's last checkpoint. Any other copy may be a
+        backup, so the cluster fills it in, and `lineage.beside_directory` leaves the choice to the restart.
         """
         if not (self.saved_run and runs) or self.saved_run in runs:
             return False
-        segments, aborted = self.history.segments, {job.run for job in jobs if job.aborted}
-        by_run = {each.run: each for each in segments}
-        if runs[-1] not in by_run:
+        segments = self.history.segments
+        if all(segment.run != runs[-1] for segment in segments):
             return True
         now, in_copy = surviving(segments), surviving_in(segments, runs[-1])
-        # A restart from an unmarked checkpoint at one of these steps would get a later run's state unnoticed.
-        taken = {n for run in now.keys() - runs for n in (by_run[run].end, *by_run[run].clock.checkpoints)}
-        for run in [*in_copy, *reversed(runs)]:
-            if (segment := by_run.get(run)) is None:
-                return True
-            has_failed = run in aborted and not segment.clock.checkpoints and segment.end not in taken
-            if segment.end > segment.first_step and not has_failed:
-                restart = max(segment.clock.checkpoints, default=segment.end)
-                return now.get(run, 0) < min(restart, in_copy.get(run, restart))
-        return False
+        return any(
+            now.get(segment.run, 0) < step <= in_copy.get(segment.run, 0)
+            for segment in segments
+            for step in segment.clock.checkpoints
+        )
 
     def awaits(self, run: str) -> bool:
         """Whether it has yet to be compiled for the run."""

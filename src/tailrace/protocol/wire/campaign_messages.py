@@ -109,6 +109,8 @@ class Compile(Message):
     """As in `Campaign`."""
     earlier: list[Snapshot] = []
     """The campaign's states in the workers' memory, oldest first."""
+    saved_run: str = ""
+    """As in `Campaign`."""
 
 
 class Fragment(Message):
@@ -125,6 +127,8 @@ class Compiled(Message):
     run: str
     saved: History = History()
     error: str = ""
+    saved_run: str = ""
+    """That of the order, and so from before the directory was read."""
 
 
 class Resume(Message):

@@ -45,6 +45,8 @@ class Run(Struct, frozen=True):
     """In Unix time."""
     is_sequel: bool = False
     """Its ranks have come from another run without a restart, so they may be well past `first_step`."""
+    simulation: str = ""
+    """The name that the user has given to the simulation, if any."""
 
     @property
     def size(self) -> int:

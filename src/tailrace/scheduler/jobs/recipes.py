@@ -20,7 +20,7 @@ from tailrace.protocol.control.placement import (
     Placement,
     Watermark,
 )
-from tailrace.protocol.state import lineage
+from tailrace.protocol.state import lineage, spares
 from tailrace.protocol.state.snapshots import FIRST_TIME, Clock, History, RestoreSource, Snapshot
 from tailrace.protocol.state_machine import Payload
 from tailrace.protocol.wire import documents
@@ -51,14 +51,14 @@ class _Offer(NamedTuple):
         return (self.compiled.run, self.epoch) == (run, epoch)
 
 
-def _carries_on(old: Campaign, request: Propose, is_mid_run: bool, jobs: Iterable[JobEntry]) -> bool:
+def _carries_on(old: Campaign, request: Propose, is_mid_run: bool) -> bool:
     """Whether a replacement belongs to the campaign of the recipe that it replaces, and so gets its history.
 
     It does not if it names the directory of another campaign, or leaves a recorder's for an empty one between
     two runs, which is how a user starts over. Nor does it if an older copy has taken the directory's place.
     """
     if request.resume in ("", old.saved):
-        return not old.is_older_copy(request.resumed_runs, jobs)
+        return not old.is_older_copy(request.resumed_runs)
     if not request.resumed_runs:
         return is_mid_run or not old.is_kept
     return (latest := request.resumed_runs[-1]) in [segment.run for segment in old.history.segments[-1:]] or (
@@ -117,7 +117,7 @@ class Campaigns:
         )
         if registry.run and registry.admission.run_state.schedule.reached > registry.run.first_step:
             new = replace(new, joined=registry.run.id)
-        if old and _carries_on(old, request, bool(new.joined), self._table.jobs.values()):
+        if old and _carries_on(old, request, bool(new.joined)):
             saved = new.saved or old.saved
             is_kept = old.is_kept and saved == old.saved
             new = replace(new, history=old.history, saved=saved, cluster=old.cluster, is_kept=is_kept)
@@ -289,7 +289,7 @@ class Campaigns:
             if all(segment.run != run.id for segment in campaign.history.segments):
                 history = lineage.with_run(
                     self._with_live_states(campaign, 0),
-                    lineage.new_segment(run.id, first_step, run.layouts, run.launch),
+                    lineage.new_segment(run.id, first_step, run.layouts, run.launch, run.simulation),
                 )
                 history = History(lineage.recent(history.segments), campaign.history.snapshots)
                 self._table.put_campaign(replace(campaign, history=history))
@@ -423,10 +423,10 @@ class Campaigns:
         latest = [job for job in jobs if job and (job.is_over or self._registry.has_started(job))][-1:]
         kept = campaign.history.snapshots
         # While it is not known which run the latest follows, any of the states may be the right ones.
-        for job in [] if whole.segments and whole.segments[-1].rivals else latest:
+        for job in [] if whole.segments and whole.segments[-1].awaits_time else latest:
             pasts = {pipeline.name: pipeline.past for pipeline in job.pipelines if pipeline.past}
             worthy = [
-                s for n, past in pasts.items() for s in lineage.worth_keeping(whole, n, past.checkpoints)
+                s for n, past in pasts.items() for s in spares.worth_keeping(whole, n, past.checkpoints)
             ]
             kept = [each for each in dict.fromkeys(kept) if each in worthy]
         return History(whole.segments, kept)
@@ -434,17 +434,13 @@ class Campaigns:
     def _settle_predecessor(self, campaign: Campaign) -> None:
         """Decides which run the campaign's latest follows, once its first time is known or will never be."""
         registry, admission, latest = self._registry, self._registry.admission, campaign.history.segments[-1]
-        if not latest.rivals:
+        if not latest.awaits_time:
             return
         is_present = registry.run is not None and registry.run.id == latest.run
         clock = admission.progress.clock if is_present and admission.progress else None
-        if clock and clock.times:
-            predecessor = lineage.predecessor_by_time(campaign.history, clock.times[0])
-        elif (clock and clock.is_blank) or registry.ended or not is_present:
-            predecessor = lineage.undecided(campaign.history.segments, latest).follows
-        else:
-            return
-        self._table.put_campaign(replace(campaign, history=lineage.following(campaign.history, predecessor)))
+        first = clock.times[0] if clock and clock.times else None
+        if first or (clock and clock.is_blank) or registry.ended or not is_present:
+            self._table.put_campaign(replace(campaign, history=lineage.decided(campaign.history, first)))
 
     def _settle_origin(self, job_id: int, pipeline: Pipeline) -> None:
         """Gives a replacement its origin, once the pipeline that it replaces has ended or hangs.
@@ -501,9 +497,9 @@ class Campaigns:
         likeliest = next(iter(past.by_predecessor.values()))
         if (own := next((each for each in segments if each.run == job.run), None)) is None:
             return likeliest
-        if own.rivals and own is segments[-1]:
+        if own.awaits_time and own is segments[-1]:
             return None
-        chosen = past.by_predecessor.get(lineage.undecided(segments, own).follows, likeliest)
+        chosen = past.by_predecessor.get(own.parent, likeliest)
         if (heir := self._table.active_campaign(job.name)) and self._is_inherited(job, heir):
             kept = [*heir.history.snapshots, *_restart_points([chosen], job.run, own.first_step)]
             self._table.put_campaign(replace(heir, history=History(heir.history.segments, kept)))
@@ -556,14 +552,16 @@ class Campaigns:
         registry, run, first_step = self._registry, self._registry.run, self._first_step()
         assert run
         assert first_step is not None
-        known = restore_sources.with_saved(self._with_live_states(campaign, 0), offer.compiled.saved)
+        known = restore_sources.with_saved(
+            self._with_live_states(campaign, 0), offer.compiled.saved, offer.compiled.saved_run
+        )
         # A simulation may outlive a cluster on which nobody noted that it had rolled back.
         began = (
             run.first_step
             if lineage.lacks_restart(known.segments, run.launch, run.first_step)
             else first_step
         )
-        segment = lineage.new_segment(run.id, began, run.layouts, run.launch)
+        segment = lineage.new_segment(run.id, began, run.layouts, run.launch, run.simulation)
         is_outdated = run.is_sequel and lineage.was_restarted(known, segment, run.first_step)
         history = known if is_outdated else lineage.with_run(known, segment)
         # Compiling again may give another program, which a worker that was away must not take for the first.
@@ -606,10 +604,9 @@ class Campaigns:
         self, campaign: Campaign, job_id: int, spec: JobSpec, history: History
     ) -> list[RestoreSource | None]:
         """As `_restore_sources`, for each run that the present one may follow."""
-        latest = history.segments[-1]
-        runs = [lineage.undecided(history.segments, latest).follows, *latest.rivals]
+        runs = lineage.outcomes(history.segments[-1])
         pasts = [
-            self._restore_sources(campaign, job_id, spec, lineage.following(history, run)) for run in runs
+            self._restore_sources(campaign, job_id, spec, lineage.with_parent(history, run)) for run in runs
         ]
         return [
             restore_sources.awaiting_first_time(dict(zip(runs, own, strict=True)))

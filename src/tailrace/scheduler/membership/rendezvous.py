@@ -137,4 +137,5 @@ def _judge(run_id: str, joins: list[Join]) -> Run | Wait:
         return Wait(str(error), fatal=True)
     budgets, timeout_s = [join.buffer_bytes for join in ordered], min(join.put_timeout_s for join in ordered)
     instances, machines = [join.instance for join in ordered], [join.machine for join in ordered]
-    return Run(run_id, layouts, instances, budgets, timeout_s, machines, joins[0].first_step)
+    name = joins[0].simulation if joins[0].is_named else ""
+    return Run(run_id, layouts, instances, budgets, timeout_s, machines, joins[0].first_step, simulation=name)

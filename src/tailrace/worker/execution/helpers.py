@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from tailrace.protocol.control import memory
 from tailrace.protocol.control.jobs import FOREVER
 from tailrace.protocol.control.placement import RESUMED, Campaign, JobEntry
-from tailrace.protocol.state.snapshots import Snapshot
+from tailrace.protocol.state.snapshots import RestoreSource, Snapshot
 from tailrace.protocol.state_machine import Link, Machine, Message, Payload
 from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire import campaign_messages as cm
@@ -53,6 +53,8 @@ class _Compiling(_HelperProcess):
 @dataclass
 class _Resuming(_HelperProcess):
     order: cm.Resume
+    seeds: dict[int, Payload] = field(default_factory=dict)
+    """By partition: the states that are ready, but wait for the run's first time to confirm their origin."""
 
 
 @dataclass
@@ -86,8 +88,9 @@ class HelperManager:
 
     def is_resuming(self, pipeline: int) -> bool:
         """Whether some partition here still waits for the state that the pipeline starts from."""
-        helper, analysis = self._helpers.get((pipeline, self._view.epoch)), self._view.analyses.get(pipeline)
-        return bool(analysis and self._unseeded(analysis)) and not self._has_lost_state(helper)
+        analysis = self._view.analyses.get(pipeline)
+        is_lost = self._has_lost_state(self._resumer(pipeline)) and not self._is_unconfirmed(pipeline)
+        return bool(analysis and self._unseeded(analysis)) and not is_lost
 
     def delays_start(self, pipeline: int) -> bool:
         """Whether the pipeline must wait for its earlier state before it starts.
@@ -96,7 +99,10 @@ class HelperManager:
         only once the new one has started.
         """
         past = self._view.pipelines[pipeline].past
-        return past is not None and not past.awaits and self.is_resuming(pipeline)
+        if past and past.awaits:
+            helper = self._resumer(pipeline)
+            return past.can_read_ahead and self.is_resuming(pipeline) and not (helper and helper.outcome)
+        return past is not None and self.is_resuming(pipeline)
 
     def advance(self, scheduler: Link | None) -> None:
         """Starts and ends helper processes to match the placement, and reports their outcomes.
@@ -112,6 +118,8 @@ class HelperManager:
                 self._upload(helper, job)
             elif key not in orders:
                 self._end(self._helpers.pop(key))
+            elif isinstance(helper, _Resuming) and not (helper.outcome and helper.outcome[0].error):
+                self._hand_over(helper)
             elif helper.outcome and scheduler is not None and helper.told_on != (self._view.epoch, scheduler):
                 helper.told_on = (self._view.epoch, scheduler)
                 if isinstance(helper, _Compiling):
@@ -173,8 +181,9 @@ class HelperManager:
                 self._tell(holder, replace(ask, asker=self._view.me, helper=link), b"")
             case cm.Fragment(analysis), _Compiling(fragments=fragments):
                 fragments.setdefault(analysis, []).append(payload)
-            case cm.Seed(partition), _Resuming(order=order):
-                self._seed(order.pipeline, partition, payload)
+            case cm.Seed(partition), _Resuming() as resumer:
+                resumer.seeds[partition] = payload
+                self._hand_over(resumer)
             case cm.Done() | cm.Compiled() as outcome, _:
                 self._finish(helper, outcome, payload)
             case m.Died(), _ if helper.tries < TRIES:
@@ -250,13 +259,32 @@ class HelperManager:
                 for number, fragment in enumerate(fragments):
                     self._tell(pipeline.coordinators[0], m.Upload(pipeline.id, number), fragment)
 
+    def _resumer(self, pipeline: int) -> _HelperProcess | None:
+        """The helper process that reads the pipeline's present origin."""
+        analysis = self._view.analyses.get(pipeline)
+        past = analysis.pipeline.past if analysis else None
+        return self._helpers.get(self._resumption_key(pipeline, past)) if past else None
+
+    def _resumption_key(self, pipeline: int, past: RestoreSource) -> Hashable:
+        return pipeline, self._view.epoch, past.origin and past.origin.id, past.with_history
+
+    def _is_unconfirmed(self, pipeline: int) -> bool:
+        past = self._view.pipelines[pipeline].past
+        return bool(past and past.awaits)
+
+    def _hand_over(self, helper: _Resuming) -> None:
+        pipeline = helper.order.pipeline
+        if helper is self._resumer(pipeline) and not self._is_unconfirmed(pipeline):
+            while helper.seeds:
+                self._seed(pipeline, *helper.seeds.popitem())
+
     def _has_lost_state(self, helper: _HelperProcess | None) -> bool:
         """Whether the state that the helper process was to resume is lost.
 
         A damaged file that is found before the job starts does not count, because the scheduler is told of
         it.
         """
-        if not isinstance(helper, _Resuming) or helper.outcome is None:
+        if not isinstance(helper, _Resuming) or not (helper.outcome and helper.outcome[0].error):
             return False
         return helper.order.origin.held or helper.order.pipeline in self._view.run_state.cursors
 
@@ -276,7 +304,7 @@ class HelperManager:
                 details = (campaign.name, placement.run, campaign.deadline_s, campaign.saved, room_bytes)
                 jobs = [job for job in placement.jobs if job.name == campaign.name and job.holds_states]
                 earlier = [*campaign.history.snapshots, *(each for job in jobs for each in _live_states(job))]
-                order = cm.Compile(campaign.id, *details, campaign.cluster, earlier)
+                order = cm.Compile(campaign.id, *details, campaign.cluster, earlier, campaign.saved_run)
                 yield (campaign.document, placement.run), order
 
     def _resumptions(self) -> Iterator[tuple[Hashable, cm.Resume]]:
@@ -288,14 +316,16 @@ class HelperManager:
         view = self._view
         for pipeline, analysis in view.analyses.items():
             past = analysis.pipeline.past
-            if past is None or past.awaits or not (partitions := self._unseeded(analysis)):
+            if past is None or (past.awaits and not past.can_read_ahead):
+                continue
+            if not (partitions := self._unseeded(analysis)):
                 continue
             if past.origin is None:
                 for partition in partitions:
                     self._seed(pipeline, partition, b"")
             elif view.run_state.complete:
                 order = cm.Resume(-analysis.static_step, pipeline, partitions, past.origin, past.with_history)
-                yield (pipeline, view.epoch), order
+                yield self._resumption_key(pipeline, past), order
 
     def _unseeded(self, analysis: Analysis) -> list[int]:
         view, pipeline = self._view, analysis.pipeline

@@ -34,6 +34,8 @@ class Join(Message):
     epoch: int = 0
     """The epoch of its latest assignment in that run."""
     place: Place = Place()
+    is_named: bool = False
+    """Whether `simulation` is the user's own name, which may outlast the launch."""
 
 
 class Directions(Message):

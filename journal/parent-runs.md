@@ -1,0 +1,36 @@
+# Which run a restart follows
+
+## The problem
+
+Two members of a scan took turns under one recipe. The restart of the first got the second's state, and averaged 50.5 for 1, although both had names and times.
+Version 0.6.0 always chose some parent, as a rule the latest run, and had grown tests of the clocks for the cases in which that was wrong.
+They tried to tell from a run's own times whether it had been a mistake. [313](bugs/313-restart-follows-mistaken-run.md) and [1863](bugs/1863-backup-from-after-a-failed-run.md) were the histories in which no choice is right.
+
+## The decision
+
+Runs are no longer judged. Each tree of runs offers a candidate, and the restart's name, steps, grid and first time rule candidates out. Unless exactly one is left, the restart is an orphan.
+`adopt` makes that cheap to mend, so there is no reason left to guess.
+
+| Question | Chosen | Rejected, on paper |
+|---|---|---|
+| Which names count? | Only `TAILRACE_SIMULATION`. | A launcher's id. Ports and process numbers repeat by chance, and a batch job's id is shared by a mistake and its correction. |
+| What does another name mean? | Nothing, unless the restart's own has been seen before. | Another simulation. The manual had told users to make a name up for each launch. |
+| When do times contradict? | More than one time step back, or more than 20 ahead, by the longest known step. | The old limit of 4. It chose among runs, but now it would reset a sole state whenever the time step grows fivefold. The 20 is a judgement, and was not measured on real codes. |
+| Two runs are both possible. | One wins only if its pace leads exactly to the first time, and the other's misses by a quarter step. | The nearer one. Two adaptive runs differ by noise. |
+| A run was passed over once. | It stays a candidate, unless the analyst chose against it by `adopt` or by restoring a copy. | Dropping it, as 0.6.0 did. In a scan every member is passed over all the time. |
+| An orphan's earlier rows | Hidden. | Showing the latest run's, which is the same guess again. |
+
+## The cost
+
+Even a sole candidate can be contradicted, so every restart now waits for its first time. Reading the state only then would have put the disk into the first step.
+So the workers read and cut it beforehand, as they did, and hold it until the scheduler confirms it. The first step of an analysis with state or lags waits for that exchange, and so for a scheduler.
+
+## What is still inferred
+
+A run that is not known to have reached the first step gives way to one that has. If its cluster was killed just after a checkpoint, it may have reached it after all.
+That matters only where another run without a name of its own has the same steps and times. Treating every killed run as a candidate would orphan the commonest case, a forgotten `first_step` that is stopped with `scancel`.
+
+## Wrong guesses
+
+- The scheduler was to notice a restored copy by comparing the directory with the last saved run. A save between the reading and the comparison made an ordinary rollback look like one. The order to compile now carries the run.
+- Taking the latest descendant of a named run looked natural. It gives A's restart the states of B, if B has branched off from A.

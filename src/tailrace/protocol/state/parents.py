@@ -1,0 +1,101 @@
+"""Which run a restart goes on from. These functions change nothing, and never guess.
+
+The runs of a campaign form trees: a run that counts from 0 is a root, and a restart is a child of the run
+that put the step before its first. Each tree offers one candidate, from the ancestry of its latest run. So
+what a rollback has superseded stays superseded, however little is known of the run that rolled back.
+
+The simulation's name and the candidates' steps narrow them down as the restart forms. Its first time then has
+the last word. If that leaves none or several, the restart is an orphan, and its analyses start afresh.
+"""
+
+from collections.abc import Callable, Iterable, Sequence
+from typing import NamedTuple
+
+from tailrace.protocol.state.run_times import Fit, fit, moments_of
+from tailrace.protocol.state.snapshots import History, Moment, Segment, surviving_in
+
+
+class Candidates(NamedTuple):
+    likely: tuple[str, ...]
+    long_shots: tuple[str, ...]
+    """Runs that count only if the first time speaks for them: they were rolled back, or ended too early."""
+
+
+def candidates(history: History, new: Segment) -> Candidates:
+    """The runs that may have put the step before the new one's first."""
+    step = new.first_step
+    runs = [s for s in history.segments if s.follows or not is_empty(history, s)]
+    namesakes = [segment for segment in runs if segment.simulation == new.simulation != ""]
+    if _offered(history, namesakes, step):  # A new name says nothing, since each batch job may have its own.
+        runs = namesakes
+    offered = likely = _offered(history, runs, step)
+
+    def narrow(is_better: Callable[[Segment], bool]) -> None:
+        nonlocal likely
+        likely = [*filter(is_better, likely)] or likely
+
+    def reach(run: Segment) -> int:
+        return step if can_restart(history, run, step) else min(run.end, step)
+
+    narrow(lambda run: reach(run) == step)
+    # The end of a run is not known if its cluster was killed, but a later run that came further is nearer.
+    narrow(lambda run: all(reach(later) <= reach(run) for later in likely[likely.index(run) :]))
+    if any(can_restart(history, run, step) for run in likely):
+        narrow(lambda run: run.clock.may_have_checkpoint(step) or can_restart(history, run, step))
+    narrow(lambda run: run.grid in ((), new.grid))
+    narrow(lambda run: not run.is_dismissed)
+    rolled_back = [run for run in runs if run.first_step < step and can_restart(history, run, step)]
+    long_shots = [run.run for run in (*offered, *rolled_back) if run not in likely]
+    return Candidates(tuple(run.run for run in likely), tuple(dict.fromkeys(long_shots)))
+
+
+def choose(history: History, new: Segment, first: Moment | None) -> str:
+    """The parent among the new run's candidates, given its first time if it has any. Empty for an orphan."""
+    found = list(new.candidates)
+    if first:
+        runs = (*new.candidates, *new.long_shots)
+        fits = {run: fit(moments_of(history, run), new.first_step, first) for run in runs}
+        least = Fit.UNKNOWN if Fit.EXACT in fits.values() else Fit.DIFFERS
+        reached = {s.run for s in history.segments if s.end >= new.first_step}
+        found = [run for run in found if fits[run] >= least] or [
+            run for run in new.long_shots if fits[run] >= (least if run in reached else Fit.EXACT)
+        ]
+    return found[0] if len(found) == 1 else ""
+
+
+def roots(segments: Iterable[Segment]) -> dict[str, str]:
+    """By run: the root of its tree."""
+    found: dict[str, str] = {}
+    for segment in segments:
+        found[segment.run] = found.get(segment.follows, segment.follows) or segment.run
+    return found
+
+
+def is_empty(history: History, segment: Segment) -> bool:
+    """Whether a run has left no time and no state."""
+    has_steps = segment.end > segment.first_step and not segment.unserved
+    has_state = any(s.run == segment.run and s.state_version >= segment.first_step for s in history.snapshots)
+    return not (has_steps or has_state or segment.clock.times)
+
+
+def can_restart(history: History, segment: Segment, step: int) -> bool:
+    """Whether the run is known to have had a checkpoint for the step, or to have ended there."""
+    return (
+        step in segment.clock.checkpoints
+        or step == segment.end
+        or any(state.run == segment.run and state.is_exact_for(step) for state in history.snapshots)
+    )
+
+
+def _offered(history: History, runs: Sequence[Segment], step: int) -> list[Segment]:
+    """For the latest of these runs in each tree: the last of its ancestry to begin before the step.
+
+    A dismissed run has superseded nothing, so its tree offers the latest of the others too.
+    """
+    segments, root_of = history.segments, roots(history.segments)
+    earlier = {segment.run for segment in segments if segment.first_step < step}
+    latest = {(root_of[segment.run], segment.is_dismissed): segment.run for segment in runs}
+    found = {
+        next((run for run in surviving_in(segments, last) if run in earlier), "") for last in latest.values()
+    }
+    return [segment for segment in segments if segment.run in found]

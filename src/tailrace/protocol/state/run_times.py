@@ -1,0 +1,56 @@
+"""How well a restart's first time fits the times of an earlier run."""
+
+from collections.abc import Sequence
+from enum import IntEnum
+from itertools import pairwise
+from math import inf, isfinite
+
+from tailrace.protocol.state.snapshots import History, Moment, surviving_in
+
+LONGEST_STEP = 20
+"""A restart's time step may be this many times the longest that its parent is known to have taken."""
+ROUNDING, CLEAR_MISS = 0.001, 0.25
+"""In time steps: how far a time may be from the expected one and still be it, and from where on it is not."""
+
+
+class Fit(IntEnum):
+    CONTRADICTS = 0
+    """The time has gone back, or has leapt ahead."""
+    DIFFERS = 1
+    """It would take another time step."""
+    UNKNOWN = 2
+    EXACT = 3
+
+
+def fit(moments: Sequence[Moment], first_step: int, first: Moment) -> Fit:
+    """`moments` are the earlier run's, and `first` is the first that is known of the restart."""
+    paces = [(b.time - a.time) / (b.step - a.step) for a, b in pairwise(moments)]
+    before = [moment for moment in moments if moment.step < first_step]
+    if not before or min(paces, default=0) < 0:  # A clock that runs backwards tells nothing.
+        return Fit.UNKNOWN
+    # The time at the checkpoint lies between the known ones around it.
+    last, later = before[-1], next((m for m in moments if m.step >= first_step - 1), before[-1])
+    longest, steps = max(paces, default=0.0), first.step - min(later.step, first_step - 1)
+    if not last.time - longest <= first.time <= later.time + LONGEST_STEP * steps * (longest or inf):
+        return Fit.CONTRADICTS
+    if not paces:
+        return Fit.UNKNOWN
+    pace = paces[max(0, moments.index(later) - 1)]
+    error = abs(last.time + pace * (first.step - last.step) - first.time)
+    if error <= ROUNDING * pace:
+        return Fit.EXACT
+    return Fit.DIFFERS if error > CLEAR_MISS * pace else Fit.UNKNOWN
+
+
+def moments_of(history: History, run: str) -> list[Moment]:
+    """All that is known of the times of a run and its ancestors, by step. Their states add to the clocks."""
+    if all(segment.run != run for segment in history.segments):
+        return []
+    stops, known = surviving_in(history.segments, run), {}
+    for state in history.snapshots:
+        for step, time in (state.since, state.times.first), (state.state_version, state.times.last):
+            if step is not None and time is not None and isfinite(time) and step < stops.get(state.run, 0):
+                known[step] = time
+    for segment in history.segments:
+        known |= {step: time for step, time in segment.clock.times if step < stops.get(segment.run, 0)}
+    return sorted(map(Moment._make, known.items()))

@@ -1,0 +1,105 @@
+"""The states outside the latest run's ancestry that a later restart may still want.
+
+Memory has room for a few of them, and a directory keeps them all.
+"""
+
+from operator import attrgetter
+
+from tailrace.protocol.state import parents
+from tailrace.protocol.state.snapshots import (
+    KEPT_CHECKPOINTS,
+    Clock,
+    History,
+    Snapshot,
+    furthest,
+    surviving,
+    surviving_in,
+    usable,
+)
+
+
+def worth_keeping(history: History, analysis: str, checkpoints: int) -> list[Snapshot]:
+    """The states that stay in memory: those at the analysis' last checkpoints, and its latest.
+
+    With room for all checkpoints, as many spares stay. The states that were rolled back have what is left
+    of that room, until there may be another checkpoint in their place.
+    """
+    segments = list(history.segments)
+    while len(segments) > 1 and segments[-1].unserved:  # Such a run has made no state that needs the room.
+        segments.pop()
+    history = History(segments, [state for state in history.snapshots if state.analysis == analysis])
+    alive = usable(history, analysis)
+    kept = furthest(alive, checkpoints)
+    others = _ascending([state for state in history.snapshots if state not in alive])
+    if checkpoints < KEPT_CHECKPOINTS or not others:
+        return kept
+    marks = Clock().merge(Clock(tuple(state.step for state in alive if state.is_checkpoint)))
+    rolled_back = furthest((s for s in others if not marks.may_have_checkpoint(s.step)), checkpoints)
+    spares = [state for state in (*wanted(history), *reversed(rolled_back)) if state not in kept]
+    ids = list(dict.fromkeys(state.id for state in spares))[: checkpoints + 1]
+    return [state for state in spares if state.id in ids] + kept
+
+
+def wanted(history: History) -> list[Snapshot]:
+    """The spares, those first that are likeliest to be asked for."""
+    # The analyst may yet adopt one of an orphan's candidates.
+    stops = surviving(history.segments)
+    orphans = [s.run for s in reversed(history.segments) if s.is_orphan and not (s.follows or s.is_dismissed)]
+    return [
+        *(state for run in orphans if run in stops for state in for_first_step(history, run)),
+        *_true_origins(history),
+        *_of_other_simulations(history),
+        *(state for run in orphans if run not in stops for state in for_first_step(history, run)),
+    ]
+
+
+def for_first_step(history: History, run: str) -> list[Snapshot]:
+    """The states that earlier runs have left for this one's first step, the latest run's first."""
+    place = [segment.run for segment in history.segments].index(run)
+    earlier = {segment.run: place - n for n, segment in enumerate(history.segments[:place])}
+    step = history.segments[place].first_step
+    found = [state for state in history.snapshots if state.run in earlier and state.is_exact_for(step)]
+    return sorted(found, key=lambda state: earlier[state.run])
+
+
+def _of_other_simulations(history: History) -> list[Snapshot]:
+    """The last states of every other tree and named branch. Their last checkpoints come first."""
+    segments, root_of = history.segments, parents.roots(history.segments)
+    latest = {(root_of[s.run], s.simulation, s.is_dismissed): s.run for s in segments}
+    heads = set(latest.values()) - {segment.follows for segment in segments} - surviving(segments).keys()
+    ranked: list[tuple[int, Snapshot]] = []
+    for head in (segment.run for segment in reversed(segments) if segment.run in heads):
+        stops = surviving_in(segments, head)
+        own = _ascending(
+            [state for state in history.snapshots if state.state_version < stops.get(state.run, 0)]
+        )
+        for analysis in dict.fromkeys(state.analysis for state in own):
+            *marked, end = furthest((state for state in own if state.analysis == analysis), KEPT_CHECKPOINTS)
+            ranked += enumerate([*marked[-1:], end, *marked[:-1]])
+    return [state for _, state in sorted(ranked, key=lambda pair: pair[0])]
+
+
+def _true_origins(history: History) -> list[Snapshot]:
+    """The states that runs of the latest's ancestry should have gone on from, to judge by their times.
+
+    Such a state is the parent's last checkpoint before the run's first time, if the run gave a first step
+    that lies before that checkpoint or after the parent's end.
+    """
+    stops, found = surviving(history.segments), []
+    ends = {segment.run: segment.end for segment in history.segments}
+    marked = _ascending([s for s in history.snapshots if s.is_checkpoint and s.times.last is not None])
+    for segment in (s for s in history.segments if s.run in stops and s.clock.times):
+        first = segment.clock.times[0]
+        last = {
+            s.analysis: s for s in marked if s.run == segment.follows and (s.times.last or 0) <= first.time
+        }
+        found += [
+            state
+            for state in last.values()
+            if state.state_version >= first.step or ends.get(state.run, 0) < segment.first_step
+        ]
+    return found
+
+
+def _ascending(states: list[Snapshot]) -> list[Snapshot]:
+    return sorted(states, key=attrgetter("state_version", "step"))
