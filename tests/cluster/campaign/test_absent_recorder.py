@@ -58,6 +58,28 @@ def test_captures_that_displace_each_other_before_they_are_whole_are_all_saved(c
     assert len(list((tmp_path / "kept/captures/high").glob("*.zarr"))) == 20
 
 
+@pytest.mark.slow
+def test_an_unsaved_capture_keeps_its_room_and_the_next_run_starts_once_it_is_saved(tmp_path):
+    """The worker has room for the captures of only one run."""
+    capture = "tailrace.capture(u[:, :1] * np.ones(1_000_000), when=u[:, 0] == 15, before=15)"
+    recipe = LARGE.replace("u[:, :1] * np.ones(250_000)", capture)
+    with (
+        tailrace.LocalCluster(1, memory_limit="600MB") as cluster,
+        tailrace.Client(cluster.address) as client,
+    ):
+        with recorder(cluster, tmp_path, recipe) as first:
+            first.process.kill()
+        simulate(cluster.address, range(16))
+        with bridge_at(cluster.address, 16) as bridge:
+            eventually(lambda: len(client.job("edge").campaign().attempts) == 2)
+            assert not bridge.wait_for_analysis(2)
+            with recorder(cluster, tmp_path, recipe) as second:
+                put(bridge, [16])
+                bridge.close()
+                assert second.wait() == 0
+    assert len(list((tmp_path / "kept/captures/high").glob("step-15-*.zarr"))) == 1
+
+
 @pytest.mark.parametrize("lacks_scheduler", [False, True])
 def test_a_job_goes_on_without_a_recorder_that_was_stopped_on_purpose(
     cluster, client, tmp_path, lacks_scheduler

@@ -6,6 +6,7 @@ has it.
 
 import hashlib
 from collections.abc import Iterable, Iterator
+from math import inf
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -182,11 +183,11 @@ class Campaigns:
             if not is_compiling and all(map(registry.has_started, registry.running(old.name))):
                 self._table.let_go(old.id)
 
-    def _retry_refused(self, run: str, placement: Placement) -> None:
-        """A run may form before all workers have joined, so a lack of room is not final."""
+    def _retry_refused(self, run: str, memory_bytes: float) -> None:
+        """A lack of room is not final, since workers may join, or a recorder may free a job's captures."""
         for campaign in [each for each in self._table.campaigns.values() if each.is_active and each.attempts]:
             *earlier, last = campaign.attempts
-            if last.run == run and 0 < last.refused_at_bytes < _memory_bytes(placement):
+            if last.run == run and 0 < last.refused_at_bytes < memory_bytes:
                 self._table.put_campaign(replace(campaign, attempts=[*earlier, replace(last, is_due=True)]))
 
     def note_unreadable(self, pipeline_id: int, error: str) -> None:
@@ -236,6 +237,7 @@ class Campaigns:
         self._table.put_campaign(replace(active, recorded=request.recipes, recorder=request.recorder))
         for job_id in self._table.unrecorded_jobs().intersection(request.written):
             self._table.put(replace(self._table.jobs[job_id], is_recorded=True))
+            self._retry_refused(self._registry.run.id if self._registry.run else "", inf)
         return self._table.campaigns[active.id].revision
 
     def _pin_states(self, campaign: Campaign, ticks: int) -> None:
@@ -266,7 +268,7 @@ class Campaigns:
             del self._offers[offer.compiled.campaign]
         self._note_run()
         if registry.open_run:
-            self._retry_refused(run, placement)
+            self._retry_refused(run, _memory_bytes(placement))
         self._drop_orphans(placement)
         self._held_until = {pipeline: until for pipeline, until in self._held_until.items() if ticks < until}
         admission.release_states(keep=self._held_until.keys())
