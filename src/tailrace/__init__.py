@@ -22,6 +22,7 @@ if TYPE_CHECKING:
     from tailrace.errors import ClusterError as ClusterError
     from tailrace.errors import JobRefused as JobRefused
     from tailrace.errors import ResultsMissed as ResultsMissed
+    from tailrace.executor.copies.ownership import import_on_workers as import_on_workers
     from tailrace.graph import VirtualArray as VirtualArray
     from tailrace.graph import capture as capture
     from tailrace.graph import chunk_starts as chunk_starts
@@ -60,6 +61,7 @@ _MODULES = {
     "reduce_groups": "graph",
     "with_turnover": "graph",
     "without_copies": "graph",
+    "import_on_workers": "executor.copies.ownership",
     "time_average": "analyses.averages",
     "evaluate": "offline",
     "LocalCluster": "local",

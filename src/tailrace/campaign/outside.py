@@ -22,7 +22,7 @@ from types import CodeType, FunctionType
 from typing import Any
 
 from tailrace.campaign.sources import SourceFile
-from tailrace.graph.rules.libraries import files_of_small_package, is_library
+from tailrace.executor.copies.ownership import files_of_small_package, is_library
 
 HASHED_BYTES = 256 << 20
 """Of a file of twice this size or more, about this much counts, in evenly spread blocks."""

@@ -15,9 +15,9 @@ from pathlib import Path
 from types import CodeType
 from typing import Any
 
+from tailrace.executor.copies.ownership import is_library
 from tailrace.executor.namespaces import nested_code
 from tailrace.executor.own_modules import OwnModules, Text
-from tailrace.graph.rules.libraries import is_library
 
 _DOCUMENTED = (ast.Module, ast.ClassDef, ast.FunctionDef, ast.AsyncFunctionDef)
 

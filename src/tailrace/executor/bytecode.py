@@ -10,7 +10,7 @@ from typing import Any
 
 import cloudpickle
 
-from tailrace.executor import namespaces
+from tailrace.executor.copies.pickler import ByValuePickler
 from tailrace.protocol import pythons
 
 
@@ -20,16 +20,8 @@ def _reduce_code(code: CodeType) -> tuple[Callable[..., CodeType], tuple[Any, ..
     return pythons.load_code, (pythons.VERSION, marshal.dumps(code.replace(co_consts=()), 2), code.co_consts)
 
 
-class Pickler(namespaces.Pickler):
+class Pickler(ByValuePickler):
     dispatch_table = ChainMap({CodeType: _reduce_code}, cloudpickle.Pickler.dispatch_table)
-
-    def reducer_override(self, item: Any) -> Any:
-        reduced = super().reducer_override(item)
-        if not isinstance(item, type) or reduced is NotImplemented or len(reduced) < 3:
-            return reduced
-        make, arguments, members, _, _, set_members = reduced
-        pythons.note_sent(item)
-        return make, arguments, (set_members, members), None, None, pythons.load_class
 
 
 def dumps(value: Any, buffer_callback: Callable[[pickle.PickleBuffer], bool] | None = None) -> bytes:

@@ -61,10 +61,7 @@ def _is_shortage(error: BaseException) -> bool:
 
 def _describe(error: BaseException) -> str:
     if isinstance(error, ModuleNotFoundError) and error.name:
-        return (
-            f"module {error.name!r} is missing on the workers: install it there, or send it with the job by "
-            "calling cloudpickle.register_pickle_by_value(module) before submitting"
-        )
+        return f"module {error.name!r} is missing on the workers: install it, or put it on their PYTHONPATH"
     try:
         reason = f"{type(error).__name__}: {error}".removesuffix(": ")
     except Exception:  # An analyst's own exception can have a faulty `__str__`.

@@ -1,9 +1,7 @@
 """The seed of Python's string hashes, which decides the order of a set and of all that is made from one."""
 
 import os
-import subprocess
 import sys
-from functools import cache
 from pathlib import Path
 
 VARIABLE = "PYTHONHASHSEED"
@@ -20,16 +18,3 @@ def restart_with_fixed() -> None:
     is_command = "tailrace" in (program.name, program.parent.name if program.stem == "__main__" else "")
     if is_command and not os.environ.get(VARIABLE, "").isdigit():
         os.execve(sys.executable, [sys.executable, *sys.orig_argv[1:]], os.environ | {VARIABLE: FIXED})
-
-
-@cache
-def own() -> str | None:
-    """The seed that gives another process the hashes of this one. None if Python drew them at random."""
-    if not sys.flags.hash_randomization:
-        return "0"
-    if not (seed := os.environ.get(VARIABLE, "")).isdigit():
-        return None
-    # The variable has had no effect if it was set after Python's start.
-    command = [sys.executable, "-S", "-c", "print(hash('a'))"]
-    probe = subprocess.run(command, stdin=subprocess.DEVNULL, capture_output=True, text=True, check=False)
-    return seed if probe.stdout.strip() == str(hash("a")) else None

@@ -75,10 +75,18 @@ def to_send() -> OwnModules | None:
     return _SENT.get()
 
 
+def decoded(source: bytes) -> str:
+    """Python imports a file that has any bytes in its comments, though its own `decode_source` refuses it."""
+    try:
+        return decode_source(source)
+    except (SyntaxError, UnicodeDecodeError):
+        return decode_source(source.decode(errors="replace").encode())
+
+
 def _installed(texts: Mapping[str, Text]) -> OwnModules:
     for text in texts.values():
         # Tracebacks and digests read the text from this cache, which keeps an entry that has no date.
-        lines = decode_source(text.source).splitlines(keepends=True)
+        lines = decoded(text.source).splitlines(keepends=True)
         linecache.cache[text.file] = (len(text.source), None, lines, text.file)
     sys.meta_path.insert(0, modules := OwnModules(texts))
     return modules

@@ -1,9 +1,11 @@
 """The compiled form of an analysis: what the compiler writes and an executor loads.
 
 Each partition's tasks are pickled apart, and so is each function or constant that they mention. An
-executor therefore unpickles its own partitions' tasks and what they use, and nothing else.
+executor therefore unpickles its own partitions' tasks and what they use, and nothing else. Those may in
+turn refer to a call's copy of the analyst's code, and that to its tables, which are all kept apart too.
 """
 
+import hashlib
 import io
 import pickle
 from collections.abc import Callable, Iterable, Iterator, Mapping
@@ -16,6 +18,7 @@ from typing import Any, TypeAlias
 from msgspec import msgpack
 
 from tailrace.executor import bytecode, own_modules
+from tailrace.executor.copies.taking import Copy, Table, refusing
 from tailrace.protocol.control.jobs import MAX_RESULT_BYTES, Program
 
 CALL, ALWAYS, PIECE, TIMESTAMP, STEPS, RECALL, SAVE, PUBLISH, SHARD = range(9)
@@ -82,8 +85,57 @@ def too_large(nbytes: int) -> str:
     )
 
 
-def dump(partitions: Mapping[int, list[Record]]) -> Program:
-    shared: dict[int, tuple[int, object]] = {}
+class _SharedObjects:
+    """The pickles of what tasks mention, by number."""
+
+    def __init__(self, what: str) -> None:
+        self._what = what
+        self.pickles: dict[int, bytes] = {}
+        self._known: dict[int, tuple[object, list[int]]] = {}
+
+    def add(self, value: object) -> list[int]:
+        """Returns the value's number, and then those of all that its pickle refers to."""
+        if id(value) not in self._known:
+            if isinstance(value, Table):
+                number, pickled, needs = _number_for(value.digest), value.contents, list[int]()
+            else:
+                pickled, needs = self._pickle(value)
+                is_copy = isinstance(value, Copy)
+                number = _number_for(hashlib.sha256(pickled).digest()) if is_copy else len(self.pickles)
+                while number in self.pickles:  # Two calls have a copy each, however alike those are.
+                    number += 1
+            self.pickles[number] = pickled
+            self._known[id(value)] = value, [number, *needs]
+        return self._known[id(value)][1]
+
+    def _pickle(self, value: object) -> tuple[bytes, list[int]]:
+        pickler = _SharedPickler(file := io.BytesIO(), value, self)
+        with refusing(self._what, pickler):
+            pickler.dump(value)
+        return file.getvalue(), pickler.needs
+
+
+def _number_for(digest: bytes) -> int:
+    """Copies and tables are numbered by their contents, so that equal pickles still mean equal values."""
+    return int.from_bytes(digest[:8]) >> 2
+
+
+class _SharedPickler(bytecode.Pickler):
+    def __init__(self, file: io.BytesIO, value: object, shared: _SharedObjects) -> None:
+        super().__init__(file, 5)
+        self._value, self._shared = value, shared
+        self.needs: list[int] = []
+
+    def reducer_override(self, item: Any) -> Any:
+        if item is self._value or type(item) not in (Copy, Table):
+            return super().reducer_override(item)
+        self.needs += (numbers := self._shared.add(item))
+        return _table if type(item) is Table else _shared, (numbers[0],)
+
+
+def dump(partitions: Mapping[int, list[Record]], what: str = "the analysis") -> Program:
+    """`what` names the analysis in an error."""
+    shared = _SharedObjects(what)
     uses: dict[int, list[int]] = {partition: [] for partition in partitions}
 
     class Pickler(pickle.Pickler):
@@ -91,9 +143,8 @@ def dump(partitions: Mapping[int, list[Record]]) -> Program:
         def reducer_override(self, value: Any) -> Any:
             if value is _shared or value is slice or type(value) is slice:
                 return NotImplemented
-            number, _ = shared.setdefault(id(value), (len(shared), value))
-            uses[partition].append(number)
-            return _shared, (number,)
+            uses[partition] += (numbers := shared.add(value))
+            return _shared, (numbers[0],)
 
     pickled = {}
     for partition, records in partitions.items():
@@ -101,19 +152,27 @@ def dump(partitions: Mapping[int, list[Record]]) -> Program:
         # The modules come before the tasks, so that they are in place when a function is looked up in one.
         Pickler(file, pickle.HIGHEST_PROTOCOL).dump((own_modules.to_send(), records))
         pickled[partition] = file.getvalue()
-    return Program(pickled, uses, {number: bytecode.dumps(value) for number, value in shared.values()})
+        uses[partition] = list(dict.fromkeys(uses[partition]))
+    return Program(pickled, uses, shared.pickles)
 
 
 def load(
-    packed: bytes | memoryview, partitions: Iterable[int], open_shared: Callable[[bytes], Any] = pickle.loads
+    packed: bytes | memoryview, partitions: Iterable[int], open_shared: Callable[[bytes], Any] | None = None
 ) -> Iterator[tuple[int, Record]]:
-    """`open_shared` turns the pickle of a function or a constant into what the tasks are given."""
+    """With `open_shared`, tasks get what it makes of the pickle of a function or a constant."""
     program = msgpack.decode(packed, type=Program)
-    fetch: Callable[[int], Any] = cache(lambda number: open_shared(program.shared[number]))
+
+    @cache
+    def fetch(number: int) -> Any:
+        pickled = program.shared[number]
+        return open_shared(pickled) if open_shared else Unpickler(io.BytesIO(pickled)).load()
+
+    lookups = {_shared.__name__: fetch, _table.__name__: program.shared.__getitem__}
 
     class Unpickler(pickle.Unpickler):
         def find_class(self, module: str, name: str) -> Any:
-            return fetch if name == _shared.__name__ else super().find_class(module, name)
+            is_lookup = module == __name__ and name in lookups
+            return lookups[name] if is_lookup else super().find_class(module, name)
 
     for partition in partitions:
         if partition in program.tasks:
@@ -141,3 +200,8 @@ def _naming_versions(compiled_with: str) -> Iterator[None]:
 def _shared(number: int) -> Any:
     """Stands in a partition's pickle for an object that is pickled apart. `load` puts in its own lookup."""
     raise pickle.UnpicklingError(f"shared object {number} can only be read by `load`")
+
+
+def _table(number: int) -> Any:
+    """Likewise for the contents of a table."""
+    return _shared(number)

@@ -1,6 +1,6 @@
 """Keeping Python bytecode from an interpreter of another minor version, which would misread it silently.
 
-A function that is not importable travels as bytecode. `executor.bytecode` pickles each piece of it as a call
+A function of the analyst's travels as bytecode. `executor.bytecode` pickles each piece of it as a call
 of `load_code`, so a program, a state or a result checks the version wherever it is opened.
 """
 
@@ -53,5 +53,5 @@ def mismatch(made_by: str, run_by: str) -> str:
     return (
         f"a function was sent as bytecode of Python {made_by}, which Python {run_by} cannot run. Use the "
         "same minor version of Python for the analysts and the workers, or put the function in a module that "
-        "all of them can import"
+        "you pass to tailrace.import_on_workers"
     )

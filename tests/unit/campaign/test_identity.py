@@ -17,7 +17,7 @@ from msgspec.structs import replace
 
 import tailrace
 from tailrace.campaign import digests, earlier_lags, outside, recipes, sources
-from tailrace.graph.rules import libraries
+from tailrace.executor.copies import ownership
 from tailrace.protocol.arrays.declaration import assemble
 from tailrace.protocol.control.jobs import NO_ROLE
 from tailrace.protocol.state.snapshots import History, Segment, Snapshot
@@ -228,8 +228,8 @@ def test_a_file_that_was_edited_after_it_ran_is_no_source_and_a_notebooks_cell_i
 def test_a_package_is_a_library_wherever_it_is_installed(tmp_path):
     (info := tmp_path / "solver-1.0.dist-info").mkdir()
     (info / "RECORD").write_text("solver/__init__.py,,\n")
-    assert libraries.is_library(str(tmp_path / "solver" / "__init__.py"))
-    assert not libraries.is_library(str(tmp_path / "wave.py"))
+    assert ownership.is_library(str(tmp_path / "solver" / "__init__.py"))
+    assert not ownership.is_library(str(tmp_path / "wave.py"))
 
 
 def test_a_version_overrides_the_code_and_nothing_else():

@@ -25,7 +25,6 @@ from tailrace.graph.ir.precision import widen_range
 from tailrace.graph.ir.subexpressions import fields_behind
 from tailrace.graph.ir.tasks import ANYWHERE, Graph, Task, without_collecting
 from tailrace.graph.ir.warmup import together
-from tailrace.graph.rules import foreign
 from tailrace.graph.rules.extremes import is_made_of_rounded
 from tailrace.graph.rules.timeline import one_run
 from tailrace.protocol.arrays import boxes
@@ -114,7 +113,7 @@ def _compile(analyses: Mapping[str, Reaction], is_resumable: bool, draws: Draws)
     )
     overwriting.copy_shared_arguments(graph, tasks)
     records = _records(tasks, is_shared)
-    pickled = foreign.sent(program.dump, records, f"analysis {name!r}")
+    pickled = program.dump(records, f"analysis {name!r}")
     depth = max(
         (task.details[-1] or 0 for task in tasks if task.kind in (PIECE, TIMESTAMP, STEPS)), default=0
     )

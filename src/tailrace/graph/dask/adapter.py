@@ -7,12 +7,10 @@ graph of tasks or an expression that yields one. An analyst's function gets the 
 import operator
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
-from hashlib import blake2b
 from importlib import import_module
 from threading import get_ident
 from typing import Any, NamedTuple, TypeAlias
 
-import cloudpickle
 import dask.array as da
 import numpy as np
 from dask._expr import ProhibitReuse
@@ -21,6 +19,8 @@ from dask.core import flatten
 from dask.delayed import Delayed
 from dask.highlevelgraph import HighLevelGraph
 from dask.task_spec import Alias, GraphNode, Task
+
+from tailrace.executor.copies.taking import Copy
 
 Chunks: TypeAlias = tuple[tuple[int, ...], ...]
 
@@ -94,7 +94,7 @@ def sparing_classes() -> Iterator[None]:
     before, thread = tokens._normalize_pickle, get_ident()
 
     def normalize(value: Any) -> Any:
-        return blake2b(cloudpickle.dumps(value)).hexdigest() if get_ident() == thread else before(value)
+        return Copy([value], "a value").digest if get_ident() == thread else before(value)
 
     tokens._normalize_pickle = normalize
     try:

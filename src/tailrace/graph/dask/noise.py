@@ -14,9 +14,9 @@ from typing import Any
 import dask.array as da
 import numpy as np
 
+from tailrace.executor.copies.ownership import is_library
 from tailrace.executor.namespaces import closure_of
 from tailrace.graph.dask import adapter
-from tailrace.graph.rules.libraries import is_library
 
 _ATTRIBUTES = "LOAD_ATTR", "LOAD_METHOD"
 

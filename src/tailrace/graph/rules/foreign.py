@@ -4,16 +4,14 @@ On the workers their arguments are copies or read-only, so that they cannot chan
 """
 
 import gc
-import pickle
 from collections.abc import Callable
 from dataclasses import dataclass
 from types import BuiltinFunctionType, FunctionType, ModuleType
-from typing import Any, TypeVar
+from typing import Any
 
 import numpy as np
 from dask.utils import methodcaller
 
-T = TypeVar("T")
 _LIBRARIES = {"builtins", "cytoolz", "dask", "functools", "numpy", "_operator", "operator", "toolz"}
 _COMPILER = ("tailrace.executor.", "tailrace.graph.", "tailrace.protocol.arrays.summaries")
 """With the libraries, the code that only reads its arguments. The built-in analyses are not part of it."""
@@ -72,13 +70,3 @@ def _holds_foreign_code(value: Any, passed_over: tuple[type, ...], ours: tuple[s
         elif not _is_trusted(item.__module__ or "builtins", ours):
             return True
     return False
-
-
-def sent(dump: Callable[[Any], T], value: Any, what: str) -> T:
-    try:
-        return dump(value)
-    except (TypeError, pickle.PicklingError) as error:
-        raise TypeError(
-            f"{what} cannot be sent to the workers ({error}): "
-            "functions must not refer to open files, locks or the client"
-        ) from error

@@ -1,0 +1,16 @@
+"""Each call takes a copy of everything of the analyst's that it uses, as it is on that line.
+
+A copy is one pickle, so whatever was one object is still one. Nothing here asks what the code does with a
+variable, and nothing tells a setting from a memo. See journal/one-copy-for-each-call.md.
+
+ownership    which modules are copied, and which travel by name
+names        the names in a function's bytecode
+variables    the variables that those names lead to
+pickler      writes functions, classes and modules by value
+rebuilding   the functions that such a pickle calls as it loads
+compiled     the names of compiled functions, and the variables of Fortran modules
+caches       the entries of a `functools.cache`
+views        arrays that share their memory
+taking       `Copy`, which the analyst's process takes
+opened       `Opened`, which is a copy that has been loaded, and can run
+"""

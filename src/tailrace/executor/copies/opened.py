@@ -1,0 +1,152 @@
+"""A call's copy once it is loaded: modules and classes that belong to that call alone."""
+
+import io
+import pickle
+import sys
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager, suppress
+from types import FunctionType, ModuleType
+from typing import Any
+
+import numpy as np
+from cloudpickle.cloudpickle import _DYNAMIC_CLASS_TRACKER_BY_CLASS as CLASS_KEYS
+
+from tailrace.executor.copies import caches, compiled, rebuilding
+
+
+class Opened:
+    def __init__(self, data: bytes, tables: Sequence[tuple[bytes, bool]]) -> None:
+        """`tables` has the contents of the pickle's large arrays, and whether each is read-only."""
+        self.modules: dict[str, ModuleType] = {}
+        """The copies of imported modules, by name."""
+        self._classes: dict[str, type] = {}
+        """By the key that cloudpickle has given the original."""
+        self._hidden: dict[str, ModuleType | None] = {}
+        """What `sys.modules` had in the places that the copies now take."""
+        self._fortran: dict[ModuleType, dict[tuple[str, str], Any]] = {}
+        """This call's Fortran variables. While it runs, those that they have replaced."""
+        own: dict[Any, Any] = {
+            compiled.set_fortran_variables: self._fortran.__setitem__,
+            rebuilding.new_module: self._new_module,
+            rebuilding.new_class: self._new_class,
+            rebuilding.imported: self._imported,
+        }
+
+        class Unpickler(pickle.Unpickler):
+            def find_class(self, module: str, name: str) -> Any:
+                found = super().find_class(module, name)
+                return own.get(found, found) if module in (rebuilding.__name__, compiled.__name__) else found
+
+        buffers = (table if is_fixed else np.frombuffer(table, np.uint8).copy() for table, is_fixed in tables)
+        try:  # Loading may run the analyst's code, or have Numba compile it. So each module is shown at once.
+            self.values: Sequence[Any] = Unpickler(io.BytesIO(data), buffers=buffers).load()
+        finally:
+            self._hide_modules()
+
+    def value(self, number: int) -> Any:
+        return self.values[number]
+
+    @contextmanager
+    def entered(self) -> Iterator[None]:
+        """In this block, an import of one of the analyst's modules gives the copy."""
+        self._swap_fortran_variables()
+        self._show_modules()
+        try:
+            yield
+        finally:
+            self._hide_modules()
+            self._swap_fortran_variables()
+
+    def call(self, function: Callable[..., Any], constants: int, /, *arguments: Any) -> Any:
+        """The first `constants` arguments are this call's own. The others may come from other calls."""
+        if self._classes:
+            arguments = (*arguments[:constants], *map(self._adopted, arguments[constants:]))
+        with self.entered():
+            return function(*arguments)
+
+    def _swap_fortran_variables(self) -> None:
+        """A process can load a compiled module only once, so its calls must take turns."""
+        for module, variables in self._fortran.items():
+            self._fortran[module] = compiled.fortran_variables(module)
+            compiled.set_fortran_variables(module, variables)
+
+    def _show_modules(self) -> None:
+        for name, module in self.modules.items():
+            self._hidden.setdefault(name, sys.modules.get(name))
+            sys.modules[name] = module
+
+    def _hide_modules(self) -> None:
+        while self._hidden:
+            name, original = self._hidden.popitem()
+            if original is None:
+                sys.modules.pop(name, None)
+            else:
+                sys.modules[name] = original
+
+    def _new_module(
+        self, header: dict[str, Any], reasons: dict[str, str], is_imported: bool, set_up_from: str | None
+    ) -> ModuleType:
+        module = rebuilding.new_module(header, reasons, is_imported, set_up_from)
+        if set_up_from:  # What its import has set up inside compiled code is in no copy.
+            with suppress(ModuleNotFoundError):  # A call that needs the compiled module will say so.
+                self._imported(module.__name__, set_up_from)
+        if is_imported:
+            self.modules[module.__name__] = module
+            self._show_modules()
+        return module
+
+    def _imported(self, *arguments: Any) -> ModuleType:
+        """A module that the worker imports outlives this call, so it must not import the call's copies."""
+        self._hide_modules()
+        try:
+            return rebuilding.imported(*arguments)
+        finally:
+            self._show_modules()
+
+    def _new_class(
+        self, make: Callable[..., type], arguments: tuple[Any, ...], key: str, watchers: Sequence[type]
+    ) -> type:
+        """It keeps its original's key, so that its objects come home to the analyst's own class."""
+        if key not in self._classes:
+            self._classes[key] = rebuilding.new_class(make, arguments, None, watchers)
+            CLASS_KEYS[self._classes[key]] = key
+        return self._classes[key]
+
+    def _adopted(self, value: Any) -> Any:
+        """A copy whose objects belong to this call's classes, or the value itself if they do already."""
+        if _is_numbers(value):
+            return value
+        kept: list[Any] = []
+        with suppress(Exception):  # It may hold what has no pickle, such as a C library's factorisation.
+            _Splitter(file := io.BytesIO(), kept).dump(value)
+            own = [self._classes.get(CLASS_KEYS.get(x), x) if isinstance(x, type) else x for x in kept]
+            if any(new is not old for new, old in zip(own, kept, strict=True)):
+                return _Joiner(io.BytesIO(file.getvalue()), own).load()
+        return value
+
+
+def _is_numbers(value: Any) -> bool:
+    return type(value) is np.ndarray and not value.dtype.hasobject
+
+
+class _Splitter(pickle.Pickler):
+    """Pickles objects, and sets their code and their arrays aside in a list."""
+
+    def __init__(self, file: io.BytesIO, kept: list[Any]) -> None:
+        super().__init__(file)
+        self._kept = kept
+
+    def persistent_id(self, item: Any) -> int | None:
+        if not (_is_numbers(item) or isinstance(item, type | FunctionType | ModuleType | caches.CACHE)):
+            return None
+        self._kept.append(item)
+        return len(self._kept) - 1
+
+
+class _Joiner(pickle.Unpickler):
+    def __init__(self, file: io.BytesIO, kept: list[Any]) -> None:
+        super().__init__(file)
+        self._kept = kept
+
+    def persistent_load(self, number: int) -> Any:
+        return self._kept[number]

@@ -1,0 +1,163 @@
+"""Takes the copy for one call, or refuses it with the name of what cannot be copied."""
+
+import builtins
+import hashlib
+import io
+import pickle
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
+from dataclasses import dataclass
+from functools import partial
+from types import FunctionType, ModuleType
+from typing import Any
+from uuid import uuid4
+from weakref import WeakValueDictionary
+
+import numpy as np
+
+from tailrace.executor import bytecode
+from tailrace.executor.copies import compiled, views
+from tailrace.executor.copies.names import names_in
+from tailrace.executor.copies.opened import Opened
+from tailrace.executor.copies.pickler import Holder
+from tailrace.executor.copies.variables import Variable
+from tailrace.executor.namespaces import closure_of
+
+TABLE_BYTES = 64 << 10
+"""An array of this size is kept beside the pickle, so that all copies with the same contents share them."""
+
+
+class CopyError(TypeError):
+    """Something cannot be sent to the workers. The message names it, and says what to do."""
+
+
+@contextmanager
+def refusing(what: str, pickler: bytecode.Pickler) -> Iterator[None]:
+    try:
+        yield
+    except (CopyError, MemoryError):
+        raise
+    except Exception as error:  # Pickling runs the analyst's code, which may raise anything.
+        raise CopyError(f"{what} cannot be sent to the workers: {pickler.refusal(error)}") from error
+
+
+@dataclass(eq=False)
+class Table:
+    """The contents of a large array. It loads as those bytes."""
+
+    digest: bytes
+    contents: bytes
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return bytes, (self.contents,)
+
+
+_TABLES: WeakValueDictionary[bytes, Table] = WeakValueDictionary()
+
+
+def _table_of(contents: memoryview) -> Table:
+    digest = hashlib.sha256(contents).digest()
+    return _TABLES.get(digest) or _TABLES.setdefault(digest, Table(digest, bytes(contents)))
+
+
+class Copy:
+    """Some values as they are now, with all of the analyst's that they reach. It loads as an `Opened`."""
+
+    def __init__(self, values: Sequence[Any], what: str) -> None:
+        """`what` names the values in an error."""
+        written = _Writer(values, what, views.SharedMemory())
+        if len(written.arrays) > 1 and (shared := views.SharedMemory(written.arrays)).stretches:
+            written = _Writer(values, what, shared)
+        self.data, self.classes = written.file.getvalue(), written.classes
+        self.tables = [(_table_of(buffer), buffer.readonly) for buffer in written.buffers]
+        self._what, self._functions = what, written.functions
+        self._undefined = set(_undefined(self._functions))
+
+    @property
+    def digest(self) -> str:
+        """Copies with the same one are equal. Equal copies may have different ones."""
+        return hashlib.sha256(b"".join([self.data, *(table.digest for table, _ in self.tables)])).hexdigest()
+
+    def open(self) -> Opened:
+        return Opened(self.data, [(table.contents, is_read_only) for table, is_read_only in self.tables])
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        if late := self._undefined and self._undefined - set(_undefined(self._functions)):
+            raise CopyError(
+                f"{self._what} uses {min(name for _, name in late)!r}, which got its value only after the "
+                "call was written. A call takes its variables as they are on its line: define it before"
+            )
+        return Opened, (self.data, self.tables)
+
+
+def _undefined(functions: Sequence[FunctionType]) -> Iterator[tuple[FunctionType, str]]:
+    """The variables that have no value, and get none from these functions."""
+    assigned = {name for function in functions for name in names_in(function.__code__).assigned}
+    for function in functions:
+        read = {read.variable for read in names_in(function.__code__).reads if read.is_global}
+        missing = {name for name in read if name not in function.__globals__ and not hasattr(builtins, name)}
+        missing |= {*function.__code__.co_freevars} - closure_of(function).keys()
+        yield from ((function, name) for name in missing - assigned)
+
+
+class _Writer(bytecode.Pickler):
+    """Pickles the values, and notes what it meets."""
+
+    slims_classes = False
+
+    def __init__(self, values: Sequence[Any], what: str, shared: views.SharedMemory) -> None:
+        self.file, self._shared = io.BytesIO(), shared
+        self.buffers: list[memoryview] = []
+        self.arrays: list[Any] = []
+        self.classes: list[type] = []
+        self.functions: list[FunctionType] = []
+        self._integers: dict[int, Holder] = {}
+        super().__init__(self.file, 5, partial(_keep_inside, self.buffers))
+        self.holders.append(Holder("an object in it", None))
+        with refusing(what, self):
+            self.dump(values)
+            self._refuse_addresses()
+
+    def _refuse_addresses(self) -> None:
+        for array in self.arrays if self._integers else ():
+            if holder := self._integers.get(array.ctypes.data):
+                self.holders.append(holder)
+                raise ValueError("it is the address of an array in this process")
+
+    def _reduce_variable(self, variable: Variable) -> Any:
+        reduced = super()._reduce_variable(variable)
+        if type(variable.value) is int:
+            self._integers[variable.value] = self.holders[-1]
+        return reduced
+
+    def _reduce_module(self, module: ModuleType) -> Any:
+        reduced = super()._reduce_module(module)
+        if variables := compiled.fortran_variables(module):
+            return *reduced, variables, None, None, compiled.set_fortran_variables
+        return reduced
+
+    def _reduce_function(self, function: FunctionType) -> Any:
+        self.functions.append(function)
+        return super()._reduce_function(function)
+
+    def _reduce_class(self, kind: type) -> Any:
+        self.classes.append(kind)
+        return super()._reduce_class(kind)
+
+    def _reduce_object(self, item: Any) -> Any:
+        kind = type(item)
+        if kind.__name__ == "_CustomPickled" and "uuid" in item.states:
+            # Numba would give all copies one compiled function, with the constants of the first.
+            item.states["uuid"] = uuid4().hex
+        if not issubclass(kind, np.ndarray):
+            return super()._reduce_object(item)
+        if kind is np.memmap or kind.__module__.startswith("tailrace."):  # These travel as plain arrays.
+            return np.asarray, (np.asarray(item),)
+        self.arrays.append(item)
+        return self._shared.reduce(item) or NotImplemented
+
+
+def _keep_inside(large: list[memoryview], buffer: pickle.PickleBuffer) -> bool:
+    if (contents := buffer.raw()).nbytes >= TABLE_BYTES:
+        large.append(contents)
+    return contents.nbytes < TABLE_BYTES

@@ -1,1 +1,0 @@
-"""Finds the variables of an analyst's own modules that a call must take along."""
