@@ -156,8 +156,9 @@ def test_large_state_can_be_updated_in_place(cluster, client):
 
 
 def test_what_cannot_work_is_refused_and_the_run_goes_on(cluster, client, tmp_path, monkeypatch):
-    (tmp_path / "my_physics.py").write_text("def double(x):\n    return 2 * x\n")
-    monkeypatch.syspath_prepend(tmp_path)
+    (installed := tmp_path / "site-packages").mkdir()
+    (installed / "my_physics.py").write_text("def double(x):\n    return 2 * x\n")
+    monkeypatch.syspath_prepend(installed)
     module = importlib.import_module("my_physics")
     monkeypatch.setitem(sys.modules, "my_physics", module)
     with run(cluster, {"phi": PHI}, UNEVEN) as ranks:

@@ -313,8 +313,9 @@ def test_watch_goes_past_a_run_for_which_the_recipe_was_refused(cluster, client)
 
 @pytest.mark.parametrize("kind", ["raises", "does not load", "is a dict that does not load"])
 def test_a_refused_replacement_leaves_the_recipe_whole(cluster, client, keeping, tmp_path, monkeypatch, kind):
-    (tmp_path / "only_here.py").write_text("def double(x):\n    return 2 * x\n")
-    monkeypatch.syspath_prepend(tmp_path)
+    (installed := tmp_path / "site-packages").mkdir()
+    (installed / "only_here.py").write_text("def double(x):\n    return 2 * x\n")
+    monkeypatch.syspath_prepend(installed)
     monkeypatch.delitem(sys.modules, "only_here", raising=False)
 
     class Unloadable:

@@ -15,7 +15,7 @@ from pathlib import Path
 from textwrap import indent
 
 import numpy as np
-from cases import CASES, WITH_HANDLES
+from cases import CASES
 
 import tailrace
 from tailrace.cli.recipe_file import load_recipe
@@ -44,7 +44,7 @@ def write(folder, layout, place, names):
     top, inside = [HEAD], []
     for name in names:
         case, helper, other = (
-            (CASES | WITH_HANDLES)[name],
+            CASES[name],
             LAYOUTS[layout].format(f"h_{name}"),
             f"other_{name}",
         )
@@ -95,6 +95,6 @@ def _shown(result):
 
 if __name__ == "__main__":
     folder, address, way, layout, place, *names = sys.argv[1:]
-    names = names or list(CASES | (WITH_HANDLES if layout == "folder" else {}))
+    names = names or list(CASES)
     found = answers(write(Path(folder), layout, place, names), address, way)
     print(json.dumps({name: np.ravel(value)[0].item() for name, value in found.items()}))

@@ -21,7 +21,7 @@ import tailrace
         ("file", "folder", "inside"),
     ],
 )
-def test_the_answers_are_those_of_the_analysts_process(tmp_path, monkeypatch, way, layout, place):
+def test_the_answers_are_those_of_the_analysts_process(tmp_path, way, layout, place):
     def answers(way, address=""):
         command = [
             sys.executable,
@@ -35,7 +35,5 @@ def test_the_answers_are_those_of_the_analysts_process(tmp_path, monkeypatch, wa
         return json.loads(subprocess.check_output(command))
 
     expected = answers("eager")
-    if way != "file":  # Only a recipe's file takes its helpers along.
-        monkeypatch.syspath_prepend(tmp_path)
     with tailrace.LocalCluster(1, "8GB") as cluster:
         assert answers(way, cluster.address) == expected

@@ -17,7 +17,7 @@ from msgspec.structs import replace
 
 import tailrace
 from tailrace.campaign import digests, earlier_lags, outside, recipes, sources
-from tailrace.executor.copies import ownership
+from tailrace.executor.copies import ownership, rebuilding
 from tailrace.protocol.arrays.declaration import assemble
 from tailrace.protocol.control.jobs import NO_ROLE
 from tailrace.protocol.state.snapshots import History, Segment, Snapshot
@@ -151,24 +151,6 @@ def test_a_constant_counts_as_it_was_at_the_call():
         return compiled(analysis).analyses[0]
 
     assert not restart(with_first_gain(1), with_first_gain(2)).origin
-
-
-@pytest.mark.parametrize("is_class", [False, True])
-def test_what_a_call_does_not_copy_counts_as_it_is_in_the_end(is_class):
-    def with_gain(value):
-        def analysis(x):
-            class Settings:
-                gain = 0
-
-            f = (lambda x: Settings.gain * x.sum()) if is_class else (lambda x: gain * x.sum())
-            average = tailrace.time_average(x.apply(f, shape=(), dtype=float))
-            Settings.gain = gain = value
-            return average
-
-        return compiled(analysis).analyses[0]
-
-    assert restart(with_gain(1), with_gain(1)).origin
-    assert not restart(with_gain(1), with_gain(2)).origin
 
 
 def test_an_environment_variable_that_a_function_names_counts(monkeypatch):
@@ -374,20 +356,6 @@ def test_the_body_of_a_local_class_finds_the_recipes_imports():
     assert analysis_of(recipes.pack(FunctionType(analyses.__code__, {"__name__": "__main__", "np": np})))
 
 
-def test_a_setting_in_an_installed_helper_counts(tmp_path, monkeypatch):
-    (folder := tmp_path / "site-packages").mkdir()
-    (folder / "tuned.py").write_text("GAIN = 5\ndef f(x): return GAIN * x")
-    monkeypatch.syspath_prepend(folder)
-
-    def version(name, gain):
-        return submitted(tmp_path / name, f"import tuned\ntuned.GAIN = {gain}\nf = tuned.f")
-
-    old = version("old", 2)
-    assert restart(old, version("same", 2)).origin
-    assert not restart(old, version("new", 3)).origin
-    del sys.modules["tuned"]
-
-
 def test_a_log_that_a_function_appends_to_does_not_count(tmp_path):
     head = f"def f(x): print(x, file=open({str(tmp_path / 'log')!r}, 'a'))"
     (tmp_path / "log").write_text("1")
@@ -471,7 +439,9 @@ def test_a_tree_counts_by_its_points():
     assert first == same != other
 
 
-def test_a_state_of_0_5_0_goes_on_though_its_digest_is_made_in_another_way_now():
+def test_a_state_of_0_5_0_goes_on_though_its_digest_is_made_in_another_way_now(monkeypatch):
+    monkeypatch.setattr(ownership, "IMPORTED_ON_WORKERS", {__name__})
+    monkeypatch.setattr(rebuilding, "IMPORTED_ON_WORKERS", set())
     settings, blocks = Settings(), [{"phi": tailrace.Block((4,), (0,), (4,), "float64")}]
     packed = recipes.pack(lambda a: {"x": tailrace.time_average(a["phi"].map(lambda x: settings.gain * x))})
     run = Run("run", assemble(blocks), [""], [None], 0.2, first_step=5)

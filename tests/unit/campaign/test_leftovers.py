@@ -9,7 +9,7 @@ import pytest
 from msgspec.structs import replace
 
 from tailrace.campaign import digests, leftovers, recipes
-from tailrace.executor import namespaces
+from tailrace.executor.copies.pickler import ByValuePickler
 from tailrace.protocol.state.snapshots import History
 from tailrace.scheduler.jobs import restore_sources
 from tests.unit.campaign.test_identity import RECIPE, analysis_of, history_of, restart, submitted
@@ -180,8 +180,12 @@ def analyses(arrays):
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 2143")
 def test_an_earlier_releases_state_goes_on_though_a_trial_fills_a_shared_memo(tmp_path, monkeypatch):
+    def with_cells_of_its_own(pickler, function, reduce=ByValuePickler._reduce_function):
+        make, (code, home, cells), *rest = reduce(pickler, function)
+        return make, (code, home, cells and tuple(CellType(cell.cell_contents) for cell in cells)), *rest
+
     with monkeypatch.context() as earlier_release:
-        earlier_release.setattr(namespaces.Pickler, "_copy_of", lambda *_: CellType())
+        earlier_release.setattr(ByValuePickler, "_reduce_function", with_cells_of_its_own)
         old = analysis_of(packed(tmp_path / "edge.py", SIBLINGS))
     new = analysis_of(packed(tmp_path / "edge.py", SIBLINGS))
     assert new.states.signature.scans == old.states.signature.scans

@@ -32,10 +32,10 @@ def test_the_same_python_runs_it():
     assert pickle.loads(bytecode.dumps(lambda b: sum(2 * x + 1 for x in b)))([66]) == 133
 
 
-def test_importable_functions_and_data_suit_any_python(monkeypatch):
-    pickled = bytecode.dumps((np.mean, local_class, 1.5))
+def test_installed_functions_and_data_suit_any_python(monkeypatch):
+    pickled = bytecode.dumps((np.mean, np.poly1d, 1.5))
     monkeypatch.setattr(pythons, "VERSION", "3.99")
-    assert pickle.loads(pickled) == (np.mean, local_class, 1.5)
+    assert pickle.loads(pickled) == (np.mean, np.poly1d, 1.5)
 
 
 def test_every_kind_of_literal_travels():

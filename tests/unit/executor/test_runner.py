@@ -199,7 +199,7 @@ def test_a_reader_follows_a_change_of_the_contract():
 def test_one_pieces_intermediates_are_gone_before_the_next_is_begun():
     sim = Simulation({"x": np.ones((1, 8))}, (8,))
     make = without_copies(Tracked.make)  # Otherwise a copy would live on in the place of the tracked array.
-    chain = sim["x"].map_blocks(make, dtype=float).map_blocks(Tracked.alive, dtype=float)
+    chain = sim["x"].map(lambda a: a.map_blocks(make, dtype=float).map_blocks(Tracked.alive, dtype=float))
     assert sim.values(chain, workers=1)[0].tolist() == [1] * 8
 
 

@@ -10,7 +10,6 @@ import pytest
 
 from tailrace import evaluate
 from tailrace.executor import bytecode
-from tailrace.graph.rules.freezing import frozen
 from tests.unit.harness import Simulation
 
 DATA = np.arange(64.0).reshape(1, 8, 8)
@@ -19,9 +18,6 @@ LEVELS = (10, 30, 50)
 SCRIPT = """
 def unfinished(x):
     return plt.imshow(x) if x is None else x > level
-
-def recursive(x, again=True):
-    return recursive(x, False) if again else later(x > level)
 
 class Base:
     def above(self, x):
@@ -73,13 +69,13 @@ def test_evaluate_leaves_a_class_able_to_see_its_variables_change():
         np.testing.assert_array_equal(results["x"][0].value, script["level"] < DATA[0])
 
 
-def test_only_a_name_that_is_yet_to_be_defined_is_looked_up_later():
-    script, analyses = {"__name__": "__main__"}, []
-    exec(SCRIPT, script)
-    for script["level"] in LEVELS:
-        analyses.append(CALLS["apply"](SIM["x"], script["recursive"]))
-    script["later"] = np.asarray
-    assert_each_has_its_level(analyses)
+@pytest.mark.parametrize("call", CALLS)
+def test_a_name_that_is_defined_only_after_the_call_is_refused(call):
+    exec(SCRIPT, script := {"__name__": "__main__", "level": 10})
+    analysis = CALLS[call](SIM["x"], script["unfinished"])
+    script["plt"] = np
+    with pytest.raises(TypeError, match=r"'unfinished' uses 'plt'.*define it before"):
+        SIM.values(analysis)
 
 
 def test_a_class_that_has_not_changed_stays_the_analysts_own():
@@ -123,20 +119,8 @@ def test_a_result_that_holds_an_instance_leaves_its_class_as_it_is_now():
     assert (counter(30), type(settings), settings.level) == (False, script["Settings"], 50)
 
 
-@pytest.mark.parametrize("has_changed", [False, True])
-def test_two_functions_that_saw_one_version_of_a_class_share_it(has_changed):
-    script = {"__name__": "__main__", "level": 10}
-    exec(f"{SCRIPT}\ndef make(): return Counter()\ndef test(x): return isinstance(x, Counter), x(30)", script)
-    make, test = frozen(script["make"]), frozen(script["test"])
-    frozen(script["Counter"]())
-    script["level"] += 40 * has_changed
-    make, test = (pickle.loads(bytecode.dumps(each)) for each in (make, test))
-    assert test(make()) == (True, True)
-    assert isinstance(make(), script["Counter"]) != has_changed
-
-
 CLASSES = """import dataclasses, enum
-level = 1
+level, describe = 1, str
 
 @dataclasses.dataclass
 class Peak:

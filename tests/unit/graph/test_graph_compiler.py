@@ -1,6 +1,5 @@
 """Dask code, contracts, placement and refusals."""
 
-import threading
 from functools import reduce
 
 import dask
@@ -254,7 +253,7 @@ def test_only_values_that_wait_for_other_partitions_count_as_scratch():
     assert [waits.scratch_bytes[rank] >> 20 for rank in range(16)] == [4] * 16
 
 
-LOCK = threading.Lock()
+NUMBERS = (n for n in range(3))
 HUGE = Layout("huge", (8192, 8192), "float32", {0: ((0, 8192, 1),) * 2})
 REFUSALS = [
     (lambda x: x.max(), r"time axis.*axis=\(1, 2\).*scan"),
@@ -292,7 +291,7 @@ REFUSALS = [
     (lambda x: x.map(lambda a, t: a / a.max() * t, x.time, elementwise=True), "not elementwise"),
     (lambda x: x.map(lambda a: 3), "does not depend on the step"),
     (lambda x: x.map(lambda a: {"a": a}) + 1, "by its key"),
-    (lambda x: x.map_blocks(lambda a: a + LOCK.locked()), "'<lambda>' cannot be sent.*lock"),
+    (lambda x: x.map_blocks(lambda a: a + len([NUMBERS])), "'<lambda>' cannot be sent.*NUMBERS"),
     (lambda x: scan(lambda s, a: s + a, 0, x), r"\(new_state, output\)"),
     (lambda x: scan(lambda s, a: (a, a), np.zeros(3), x), r"from \(3,\) to \(12, 10\)"),
     (lambda x: scan(lambda s, a: ({"b": a}, a), {"a": 0}, x), "items"),

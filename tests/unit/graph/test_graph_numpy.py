@@ -409,16 +409,6 @@ def test_a_function_that_looks_along_any_axis_is_not_taken_for_elementwise(funct
         Simulation({"x": DATA})["x"].map(function, elementwise=True)
 
 
-def test_a_function_may_use_one_that_is_defined_before_submitting():
-    sim = Simulation({"x": DATA}, SPLITS)
-    doubled = sim["x"].map_blocks(lambda block: later(block), dtype=float)
-
-    def later(block):
-        return 2 * block
-
-    np.testing.assert_array_equal(sim.values(doubled), 2 * DATA)
-
-
 def test_copying_a_callable_leaves_its_class_alone():
     class Double:
         def __call__(self, block):

@@ -12,6 +12,7 @@ import numpy as np
 from cloudpickle.cloudpickle import _DYNAMIC_CLASS_TRACKER_BY_CLASS as CLASS_KEYS
 
 from tailrace.executor.copies import caches, compiled, rebuilding
+from tailrace.executor.copies.ownership import import_folder
 
 
 class Opened:
@@ -84,15 +85,18 @@ class Opened:
                 sys.modules[name] = original
 
     def _new_module(
-        self, header: dict[str, Any], reasons: dict[str, str], is_imported: bool, set_up_from: str | None
+        self, header: dict[str, Any], reasons: dict[str, str], is_imported: bool, wraps_compiled_code: bool
     ) -> ModuleType:
-        module = rebuilding.new_module(header, reasons, is_imported, set_up_from)
-        if set_up_from:  # What its import has set up inside compiled code is in no copy.
+        module = rebuilding.new_module(header, reasons, is_imported, wraps_compiled_code)
+        if not is_imported:
+            return module
+        if folder := import_folder(header):
+            rebuilding.search_last(folder)  # Code may compute the name of one of its neighbours.
+        if folder and wraps_compiled_code:  # What its import sets up inside that code is in no copy.
             with suppress(ModuleNotFoundError):  # A call that needs the compiled module will say so.
-                self._imported(module.__name__, set_up_from)
-        if is_imported:
-            self.modules[module.__name__] = module
-            self._show_modules()
+                self._imported(module.__name__, folder)
+        self.modules[module.__name__] = module
+        self._show_modules()
         return module
 
     def _imported(self, *arguments: Any) -> ModuleType:

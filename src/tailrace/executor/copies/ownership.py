@@ -56,9 +56,7 @@ def is_own(module: object) -> bool:
         return True
     if files := _files_of(vars(module)):
         return not any(map(is_library, files))
-    # It is built into Python, or some code has made it, as compiled modules make their submodules.
-    parent = name.rpartition(".")[0]
-    return module.__spec__ is None and (not parent or is_own(sys.modules.get(parent)))
+    return sys.modules.get(name) is not module  # Without a file or a name, nothing could import it.
 
 
 def is_compiled(module: object) -> bool:

@@ -4,6 +4,7 @@ Cloudpickle gives a function's copy a private dict of global variables. Here eac
 new module, which all of its functions share, and which holds just the variables that they name.
 """
 
+import ctypes
 import pkgutil
 import sys
 import threading
@@ -20,18 +21,19 @@ from weakref import WeakKeyDictionary, WeakValueDictionary
 import cloudpickle
 from cloudpickle.cloudpickle import _decompose_typevar, _dynamic_class_reduce, _make_typevar
 
-from tailrace.executor.copies import caches, compiled, rebuilding
-from tailrace.executor.copies.ownership import IMPORTED_ON_WORKERS, import_folder, is_own, marks_of
+from tailrace.executor.copies import caches, compiled, rebuilding, singletons
+from tailrace.executor.copies.ownership import (
+    IMPORTED_ON_WORKERS,
+    import_folder,
+    is_own,
+    marks_of,
+)
 from tailrace.executor.copies.variables import Variable, Variables, module_of
 from tailrace.protocol import pythons
 
 LIGHT_BYTES = 1 << 20
 LOCKS: dict[type, Any] = {type(threading.Lock()): threading.Lock, type(threading.RLock()): threading.RLock}
 """What makes a new lock of each type. The copy of a lock is a new one."""
-_ONE_FOR_EACH_PROCESS = {
-    id(pkgutil.resolve_name(name)): name
-    for name in ("os:environ", "random:_inst", "numpy.random.mtrand:_rand")
-}
 _FUNCTION_ATTRIBUTES = "__name__", "__qualname__", "__module__", "__doc__", "__defaults__", "__kwdefaults__"
 
 
@@ -157,8 +159,10 @@ class ByValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
     def _reduce_object(self, item: Any) -> Any:
         """What modules often hold, and cloudpickle refuses, or would send by the module's name."""
         kind = type(item)
-        if id(item) in _ONE_FOR_EACH_PROCESS:
-            return pkgutil.resolve_name, (_ONE_FOR_EACH_PROCESS[id(item)],)
+        if name := singletons.name_of(item):
+            return pkgutil.resolve_name, (name,)
+        if issubclass(kind, ctypes.CDLL):  # Its pickle would hold an address.
+            raise TypeError("it is a library that this process has loaded")
         if kind in LOCKS and self.holders:
             return LOCKS[kind], ()
         if kind is threading.local:
@@ -177,7 +181,7 @@ class ByValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
             return kind, (item.ctor, item.states)
         if compiled.is_fortran(item) and (home := compiled.fortran_name(item)):
             return rebuilding.attribute, home
-        if id(item) in self._made_by_workers and self._why_not(item):
+        if id(item) in self._made_by_workers and (kind is object or self._why_not(item)):
             return rebuilding.attribute, self._made_by_workers[id(item)]
         return NotImplemented
 

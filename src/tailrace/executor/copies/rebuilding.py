@@ -47,9 +47,9 @@ class LeftOut:
 
 
 def new_module(
-    header: dict[str, Any], reasons: dict[str, str], is_imported: bool, set_up_from: str | None
+    header: dict[str, Any], reasons: dict[str, str], is_imported: bool, wraps_compiled_code: bool
 ) -> ModuleType:
-    """A module that has yet to get its variables. Only `Opened` acts on the last two arguments."""
+    """A module that has yet to get its variables. Only `Opened` acts on the last argument."""
     module = blank_module(name := header.get("__name__") or "__main__")
     vars(module).update(header, __builtins__=vars(builtins), __getattr__=LeftOut(name, reasons))
     if is_imported:  # Imports ask for this, and `importlib.resources` finds a package's data files by it.
@@ -63,9 +63,13 @@ def new_module(
 def imported(name: str, folder: str, marks: Iterable[str] = ()) -> ModuleType:
     """Imports a module of the analyst's. If this process has none, it looks where the analyst's lay."""
     IMPORTED_ON_WORKERS.update(marks)
+    search_last(folder)
+    return import_module(name)
+
+
+def search_last(folder: str) -> None:
     if folder not in sys.path:
         sys.path.append(folder)
-    return import_module(name)
 
 
 def attribute(module: ModuleType, dotted_name: str) -> Any:

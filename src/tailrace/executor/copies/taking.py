@@ -10,7 +10,6 @@ from dataclasses import dataclass
 from functools import partial
 from types import FunctionType, ModuleType
 from typing import Any
-from uuid import uuid4
 from weakref import WeakValueDictionary
 
 import numpy as np
@@ -25,6 +24,8 @@ from tailrace.executor.namespaces import closure_of
 
 TABLE_BYTES = 64 << 10
 """An array of this size is kept beside the pickle, so that all copies with the same contents share them."""
+MOST_NESTED = 40
+"""Pickling recurses from each function into those that it names, and would exhaust Python's stack."""
 
 
 class CopyError(TypeError):
@@ -100,6 +101,10 @@ def _undefined(functions: Sequence[FunctionType]) -> Iterator[tuple[FunctionType
         yield from ((function, name) for name in missing - assigned)
 
 
+class _Postponed:
+    """Stands for the variables that lay too deep, and are written at the end."""
+
+
 class _Writer(bytecode.Pickler):
     """Pickles the values, and notes what it meets."""
 
@@ -111,11 +116,13 @@ class _Writer(bytecode.Pickler):
         self.arrays: list[Any] = []
         self.classes: list[type] = []
         self.functions: list[FunctionType] = []
+        self._postponed: list[Variable] = []
+        self._jitted: set[int] = set()
         self._integers: dict[int, Holder] = {}
         super().__init__(self.file, 5, partial(_keep_inside, self.buffers))
         self.holders.append(Holder("an object in it", None))
         with refusing(what, self):
-            self.dump(values)
+            self.dump([*values, _Postponed()])
             self._refuse_addresses()
 
     def _refuse_addresses(self) -> None:
@@ -125,6 +132,9 @@ class _Writer(bytecode.Pickler):
                 raise ValueError("it is the address of an array in this process")
 
     def _reduce_variable(self, variable: Variable) -> Any:
+        if len(self.holders) > MOST_NESTED:
+            self._postponed.append(Variable(variable.namespace, variable.name))
+            return tuple, ()
         reduced = super()._reduce_variable(variable)
         if type(variable.value) is int:
             self._integers[variable.value] = self.holders[-1]
@@ -146,9 +156,13 @@ class _Writer(bytecode.Pickler):
 
     def _reduce_object(self, item: Any) -> Any:
         kind = type(item)
-        if kind.__name__ == "_CustomPickled" and "uuid" in item.states:
-            # Numba would give all copies one compiled function, with the constants of the first.
-            item.states["uuid"] = uuid4().hex
+        if kind is _Postponed:
+            variables, self._postponed = self._postponed, []
+            return len, ([*variables, _Postponed()] if variables else [],)
+        if compiled.is_numba(item):
+            is_recursive = id(item) in self._jitted
+            self._jitted.add(id(item))
+            return compiled.reduce_numba(item, with_signatures=not is_recursive)
         if not issubclass(kind, np.ndarray):
             return super()._reduce_object(item)
         if kind is np.memmap or kind.__module__.startswith("tailrace."):  # These travel as plain arrays.

@@ -45,9 +45,8 @@ class Namespace:
         header = {name: self._original[name] for name in _HEADER if name in self._original}
         if "__path__" in self._original:
             header["__path__"] = list(self._original["__path__"])
-        wraps_compiled_code = self.module and any(map(own_compiled_module, self.values.values()))
-        set_up_from = import_folder(self._original) if wraps_compiled_code else None
-        return rebuilding.new_module, (header, self._reasons, bool(self.module), set_up_from)
+        wraps_compiled_code = bool(self.module) and any(map(own_compiled_module, self.values.values()))
+        return rebuilding.new_module, (header, self._reasons, bool(self.module), wraps_compiled_code)
 
 
 @dataclass(eq=False)

@@ -1,17 +1,5 @@
-"""What a trial call leaves in a helper stays behind, and what the analyst has set there arrives."""
+"""Helpers whose `f(x)` keeps something between its calls, and changes that an analyst makes to them."""
 
-import sys
-
-import numpy as np
-import pytest
-
-from tailrace import evaluate
-from tailrace.campaign.recipe_modules import OpenRecipe, pack_recipe
-from tailrace.executor import bytecode
-from tests.unit.graph import test_settings
-from tests.unit.graph.test_settings import on_a_worker, sent
-
-module = test_settings.module
 HEAD = "import ctypes, functools, threading, types\nimport numpy as np\nS = types.SimpleNamespace\n"
 LOAD = "def load(w, x): w[:] = x\n"
 KERNEL = "def kernel(w, x):\n    for i in range(len(w)): w[i] = x\n"
@@ -133,11 +121,6 @@ SETTINGS = {
     "in_a_partial": (
         "g = functools.partial(lambda w, x: w[5000] * x, np.ones(10_000))\ndef f(x): return g(x)",
         "g.args[0][5000] = 2",
-    ),
-    "written_by_its_address": (
-        "W = np.ones(1)\nload = functools.partial(ctypes.memmove, W.ctypes.data)\n"
-        "def f(x): return load(np.float64(x).tobytes(), 8) and W[0]",
-        "",
     ),
     "another_row_of_a_large_table": (
         "T = np.arange(3e6).reshape(-1, 2)\nW = T[0]\ndef f(x): return (W[1] - T[0, 1]) * x",
@@ -261,76 +244,121 @@ SETTINGS = {
         f"C = dict(g=5)\nM = S(c=C, {LOCKED})\ndef f(x): return (10 * M.c['g'] + C['g']) * x",
         "C = dict(g=2)",
     ),
-    "read_by_a_pointer": (
-        "W = np.ones(1)\nP = W.ctypes.data_as(ctypes.POINTER(ctypes.c_double))\n"
-        "def f(x): return P[0] * W[0] * x",
-        "W[0] = 3",
+}
+
+IDIOMS = {
+    "a value that varies": ("import time\nL = time.time_ns()\ndef f(x): return L", "L = 5"),
+    "a lazy value": ("L = None\ndef f(x):\n    global L\n    L = L or abs(x)\n    return L", "L = 5"),
+    "a sentinel": ("A, B = object(), object()\nM = A\ndef f(x): return M is A", "M = B"),
+    "a default": ("def f(x, g=abs(5)): return g", "f.__defaults__ = (2,)"),
+    "a keyword's default": ("def f(x, *, g=5): return g", "f.__kwdefaults__['g'] = 2"),
+    "a decorator's option": (
+        "C = {'g': 5}\ndef scaled(c): return lambda g: functools.wraps(g)(lambda x: c['g'] * g(x))\n"
+        "@scaled(C)\ndef f(x): return x",
+        "C['g'] = 2",
     ),
-    "written_by_a_pointer": (
-        "W = np.ones(1)\nP = W.ctypes.data_as(ctypes.c_void_p)\n"
-        "def f(x):\n    ctypes.memmove(P, np.float64(x).tobytes(), 8)\n    return W",
+    "a flag under a computed name": (
+        "C = S(n=0, lock=None)\ndef f(x):\n    if not C.n:\n"
+        f"        for key, value in dict(n=1, {LOCKED}).items(): setattr(C, key, value)\n"
+        "    return C.lock is not None",
         "",
     ),
-    "pointer_in_an_object": (
-        "M = S(w=np.ones(1))\nM.p = M.w.ctypes.data_as(ctypes.POINTER(ctypes.c_double))\n"
-        "def f(x): return M.p[0] * M.w[0] * x",
-        "M.w[0] = 3",
+    **{
+        f"an entry of {cache}": (
+            f"@functools.{cache}\ndef o(a=0, b=0): return [5]\n"
+            "def f(x): return o(1, b=2), o(1), o(), o(1, 2)",
+            "o(1, b=2)[0], o(1)[0], o()[0], o(1, 2)[0] = range(4)",
+        )
+        for cache in ("cache", "lru_cache(8)", "lru_cache(8, typed=True)")
+    },
+    "a cache that is cleared": (
+        "@functools.cache\ndef o(): return [5]\ndef f(x): return o.cache_clear() or o()[0]",
+        "o()[0] = 2",
+    ),
+    "a cached factorisation": (
+        "import scipy.sparse.linalg\n@functools.lru_cache\n"
+        "def lu(n): return scipy.sparse.linalg.splu(2 * scipy.sparse.eye(n, format='csc'))\n"
+        "def f(x): return lu(1).solve(np.full(1, 1.0 * x))",
+        "",
+    ),
+    "a cached method": (
+        "import dataclasses\n@dataclasses.dataclass(frozen=True)\nclass Grid:\n    n: int\n"
+        "    @functools.cache\n    def k(self): return [self.n]\nG = Grid(5)\ndef f(x): return G.k()[0]",
+        "G.k()[0] = 2",
+    ),
+    "a cached property": (
+        "class A:\n    @functools.cached_property\n    def n(self): return 2\ndef f(x): return A().n",
+        "",
+    ),
+    "members with attributes": (
+        "import enum\nclass Ion(enum.Enum):\n    D = 2, 1\n    DEUTERON = 2, 1\n"
+        "    def __init__(self, mass, charge): self.mass = mass\n"
+        "def f(x): return Ion.D.mass, Ion.DEUTERON is Ion((2, 1))",
+        "",
+    ),
+    "flags": ("import enum\nE = enum.IntFlag('E', 'A B')\nM = E.A | E.B\ndef f(x): return E.A in M", ""),
+    "a registry of subclasses": (
+        "class Base:\n    ALL = {}\n    def __init_subclass__(cls, name): Base.ALL[name, cls.g] = cls\n"
+        "class A(Base, name='a'): g = 2\ndef f(x): return [*Base.ALL], Base.ALL['a', 2] is A",
+        "",
+    ),
+    "types": (
+        "import abc, dataclasses, typing\nT, Volt = typing.TypeVar('T'), typing.NewType('Volt', float)\n"
+        "class Base(abc.ABC, typing.Generic[T]):\n    @abc.abstractmethod\n    def g(self) -> T: ...\n"
+        "@dataclasses.dataclass(frozen=True, slots=True)\nclass A(Base[int]):\n    v: Volt = 2\n"
+        "    def g(self): return self.v\nclass P(typing.NamedTuple):\n    a: A\nONE = P(A())\n"
+        "def f(x): return dataclasses.replace(ONE.a, v=x).g()",
+        "",
+    ),
+    "dispatch by type": (
+        "@functools.singledispatch\ndef f(x): return 0\n@f.register\ndef _(x: int): return G * x",
+        "G = 2",
+    ),
+    "a context manager": (
+        "import contextlib\n@contextlib.contextmanager\ndef gain(): yield G\n"
+        "@np.errstate(all='ignore')\ndef f(x):\n    with gain() as g: return g * x",
+        "G = 2",
+    ),
+    "a vectorised function": ("f = np.vectorize(lambda x: G * x)", "G = 2"),
+    "a function by its name": (
+        "def g_3(): return G\ndef f(x): return globals().get(f'g_{x}', int)()",
+        "G = 2",
+    ),
+    "its own module": ("import sys\ndef f(x): return getattr(sys.modules[__name__], 'G', 5)", "G = 2"),
+    "a module's own __getattr__": (
+        "import own\ndef __getattr__(name):\n    if name == 'LAZY': return G\n"
+        "    raise AttributeError(name)\n"
+        "def f(x): return own.LAZY",
+        "G = 2",
+    ),
+    "SciPy's objects": (
+        "from scipy import interpolate, linalg, sparse, spatial\nfrom scipy.special import erf\n"
+        "X = np.arange(9.0)\nSPLINE, TREE = interpolate.CubicSpline(X, X**2), spatial.KDTree(X[:, None])\n"
+        "GRID, M = interpolate.RegularGridInterpolator([X], X), sparse.eye(9, format='csr')\n"
+        "NORM = linalg.get_blas_funcs('nrm2')\n"
+        "def f(x): return SPLINE(x) + TREE.query([x])[1] + GRID([x])[0] + NORM(M @ X) + erf(x)",
+        "",
+    ),
+    "a long chain of functions": (
+        "".join(f"def g{n}(x): return g{n + 1}(x)\n" for n in range(400)) + "g400, f = abs, g0",
+        "",
     ),
 }
 
-
-@pytest.mark.parametrize("name", TRIALS)
-def test_a_trial_call_adds_nothing_to_a_job(module, name):
-    own = module(HEAD + TRIALS[name])
-    own.f(7)
-    assert sent(own.f) == bytecode.dumps(own.f)
-
-
-@pytest.mark.parametrize("is_tried", [False, True])
-@pytest.mark.parametrize("name", SETTINGS)
-def test_a_worker_gives_the_answer_of_the_analysts_process(module, name, is_tried):
-    text, change = SETTINGS[name]
-    own = module(HEAD + text)
-    exec(change, vars(own))
-    if is_tried:
-        own.f(7)
-    assert on_a_worker(sent(own.f))(3) == own.f(3)
-
-
-@pytest.mark.parametrize("name", ["ghost_cell_and_closure", "read_by_a_pointer"])
-def test_evaluate_keeps_an_array_tied_that_changes_after_the_call(module, name):
-    own = module(HEAD + SETTINGS[name][0])
-    expected = own.f(3)
-
-    def analyses(arrays):
-        written = arrays["u"].apply(lambda x: own.f(x[0]), shape=(), dtype=float)
-        own.W[0] = 100
-        return {"a": written}
-
-    assert evaluate(analyses, {"u": np.full((1, 1), 3.0)})["a"][0].value == expected
-
-
-def test_a_recipe_takes_a_setting_along_without_the_timings_beside_it(module):
-    own = module(
-        "class A:\n    def __init__(self): self.g, self.spent, self.log = 5, 0.0, []\n"
-        "    def run(self, x):\n        self.spent += x\n        self.last = x\n        self.log.append(x)\n"
-        "        return self.g * x\nONE = A()\ndef f(x): return ONE.run(x)"
-    )
-    own.ONE.g = 2
-    own.f(7)
-    packed = pack_recipe(own.f)
-    del sys.modules["own"]
-    OpenRecipe(packed)
-    assert vars(sys.modules["own"].ONE) == {"g": 2, "spent": 0.0, "log": []}
-
-
-def test_a_work_array_stays_behind_though_a_setting_has_the_name_of_a_result(module):
-    own = module(
-        f"{HEAD}C, W = dict(g=5), np.zeros(2)\ndef f(x):\n    out = {{}}\n    W[:] = x\n"
-        "    out['g'] = W[0] * C['g']\n    return out['g']"
-    )
-    own.C["g"] = 2
-    untried = sent(own.f)
-    own.f(7)
-    assert sent(own.f) == untried
-    assert on_a_worker(untried)(3) == 6
+UNCOPYABLE = {
+    "LU": "from scipy.sparse import eye, linalg\nLU = linalg.splu(2 * eye(1, format='csc'))\n"
+    "def f(x): return LU.solve(np.full(1, 1.0 * x))",
+    "LIB": "LIB = ctypes.CDLL(None)\ndef f(x): return LIB.abs(-x)",
+    "POOL": "from concurrent.futures import ThreadPoolExecutor\nPOOL = ThreadPoolExecutor(1)\n"
+    "def f(x): return POOL.submit(abs, x).result()",
+    "P": "W = np.ones(1)\nP = W.ctypes.data_as(ctypes.c_void_p)\n"
+    "def f(x): return ctypes.memmove(P, np.float64(x).tobytes(), 8) and W[0]",
+    "ADDRESS": "W = np.ones(1)\nADDRESS = W.ctypes.data\n"
+    "def f(x): return ctypes.memmove(ADDRESS, np.float64(x).tobytes(), 8) and W[0]",
+    "M": "M = S(w=np.ones(1))\nM.p = M.w.ctypes.data_as(ctypes.POINTER(ctypes.c_double))\n"
+    "def f(x): return M.p[0] * x",
+    "MEMORY": "import mmap\nMEMORY = []\n"
+    "def f(x): return len(MEMORY or MEMORY.append(mmap.mmap(-1, x)) or [1])",
+    "Solver": "class Solver: lib = ctypes.CDLL(None)\ndef f(x): return Solver.lib.abs(-x)",
+}
+"""By the name of the variable that cannot be copied."""
