@@ -2,6 +2,7 @@
 
 import pkgutil
 import sys
+from dataclasses import MISSING
 from functools import lru_cache
 from types import ModuleType
 
@@ -18,6 +19,8 @@ def name_of(item: object) -> str | None:
 
     A sentinel is an object without contents, which its package recognises by `is`.
     """
+    if item is MISSING:  # Saved states have the digests of dataclasses that were copied with it.
+        return None
     kind = type(item)
     if kind is object:
         return _bare_objects(len(sys.modules)).get(item)
