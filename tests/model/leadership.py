@@ -1,0 +1,210 @@
+"""A model of the leadership protocol, small enough that every one of its states can be visited.
+
+Each worker is a machine, and all the members of an epoch hold each result. Any enabled action may come next,
+or never. That covers pauses, a scheduler's death, a stalled file system and cuts: in a one-way cut a seal
+arrives and its report does not. A scheduler may read any old entry of the log, as from a stale cache. A worker
+may crash and return empty. The model shares no code with the product.
+
+`python -m tests.model.leadership MACHINES SCHEDULERS ENTRIES` checks a larger model than the tests do.
+"""
+
+import sys
+from collections import deque
+from dataclasses import dataclass
+from itertools import combinations
+from typing import NamedTuple
+
+
+class Roster(NamedTuple):
+    epoch: int
+    members: frozenset
+    """Each member is a machine and the count of its restarts."""
+
+
+class Entry(NamedTuple):
+    """Its leader seals with the epoch that is one more than its place in the log."""
+
+    leader: int
+    roster: Roster
+    base: Roster
+
+
+class Worker(NamedTuple):
+    restarts: int = 0
+    sealed: int = 0
+    installed: int = 0
+    results: tuple = ()
+    """Each result is the epoch that computed it, so that two epochs never agree by chance."""
+
+
+class Report(NamedTuple):
+    installed: int
+    results: tuple
+    member: tuple
+
+
+class Scheduler(NamedTuple):
+    place: int | None = None
+    """The place in the log of the entry by which it believes that it leads."""
+    entry: Entry | None = None
+    reports: frozenset = frozenset()
+    plan: tuple | None = None
+    """The entry that it is appending, and the results that its epoch builds on."""
+
+
+class State(NamedTuple):
+    log: tuple
+    workers: tuple
+    schedulers: tuple
+    installs: frozenset = frozenset()
+    """The rosters that have been sent, each with its results. They may arrive at any later time."""
+    published: tuple = ()
+    is_broken: bool = False
+    """Whether an epoch has published without building on all that was published before."""
+
+
+def _with(items, index, item):
+    return (*items[:index], item, *items[index + 1 :])
+
+
+@dataclass(frozen=True)
+class Model:
+    machines: int = 2
+    schedulers: int = 2
+    entries: int = 4
+    results: int = 2
+    crashes: int = 1
+    error: str = ""
+    """A mistake to plant."""
+
+    def start(self):
+        roster = Roster(0, frozenset((machine, 0) for machine in range(2)))
+        entry = Entry(0, roster, roster)
+        workers = (Worker(), Worker(), *[Worker(installed=-1)] * (self.machines - 2))
+        return State((entry,), workers, (Scheduler(0, entry), *[Scheduler()] * (self.schedulers - 1)))
+
+    def reachable(self, start=None, side=None):
+        """Yields every state. With `side`, only the scheduler and the worker of that number act."""
+        start = start or self.start()
+        schedulers, machines = (
+            (range(self.schedulers), range(self.machines)) if side is None else ([side], [side])
+        )
+        seen, queue = {start}, deque([start])
+        while queue:
+            yield (state := queue.popleft())
+            for following in self._steps(state, schedulers, machines):
+                if following not in seen:
+                    seen.add(following)
+                    queue.append(following)
+
+    def _steps(self, state, schedulers, machines):
+        for number in schedulers:
+            if state.schedulers[number].plan:
+                yield from self._append_plan(state, number)
+            elif len(state.log) < self.entries:
+                yield from self._claim(state, number)
+                if state.schedulers[number].entry:
+                    yield from self._seal(state, number, machines)
+                    yield from self._plan(state, number)
+        for machine in machines:
+            yield from self._install(state, machine)
+            yield from self._return_empty(state, machine)
+        yield from self._publish(state, machines)
+
+    def _link(self, log, place, entry):
+        """Yields each outcome of an append: the log, and whether the scheduler believes that it has won."""
+        if place == len(log) or self.error == "rename in place of link":
+            # NFS may repeat a link whose answer was lost, and then reports that the name exists.
+            outcomes = [(_with(log, place, entry), says_exists) for says_exists in (False, True)]
+        else:
+            outcomes = [(log, True)]
+        for after, says_exists in outcomes:
+            is_own = after[place] == entry or self.error == "an existing name passes for a repeated link"
+            yield after, not says_exists or is_own
+
+    def _claim(self, state, number):
+        for place, read in enumerate(state.log):
+            if read.leader != number:
+                entry = read._replace(leader=number)
+                target = len(state.log) if self.error == "a stale entry is appended at the end" else place + 1
+                for log, has_won in self._link(state.log, target, entry):
+                    scheduler = Scheduler(target, entry) if has_won else Scheduler()
+                    yield state._replace(log=log, schedulers=_with(state.schedulers, number, scheduler))
+
+    def _seal(self, state, number, machines):
+        scheduler = state.schedulers[number]
+        for machine in machines:
+            worker = state.workers[machine]
+            if worker.sealed <= scheduler.place + 1:
+                workers = _with(state.workers, machine, worker._replace(sealed=scheduler.place + 1))
+                yield state._replace(workers=workers)
+                report = Report(worker.installed, worker.results, self._member(state, machine))
+                informed = scheduler._replace(reports=scheduler.reports | {report})
+                yield state._replace(workers=workers, schedulers=_with(state.schedulers, number, informed))
+
+    def _plan(self, state, number):
+        scheduler = state.schedulers[number]
+        entry, reports = scheduler.entry, scheduler.reports
+        witnesses = {report.member for report in reports if report.installed < entry.roster.epoch}
+        if self.error != "any worker can show that an epoch never began":
+            witnesses &= entry.roster.members
+        in_force = entry.base if witnesses else entry.roster
+        reporters = {report.member for report in reports}
+        is_excused = witnesses and self.error == "the base is not kept"
+        if reporters.isdisjoint(in_force.members) and not is_excused:
+            return
+        newest = max(reports)
+        for size in (1, 2):
+            for members in combinations(sorted(reporters), size):
+                roster = Roster(scheduler.place + 1, frozenset(members))
+                plan = Entry(number, roster, in_force), newest.results
+                planning = scheduler._replace(reports=frozenset(), plan=plan)
+                early = {(roster, newest.results)} if self.error == "install before the append" else set()
+                yield state._replace(
+                    schedulers=_with(state.schedulers, number, planning), installs=state.installs | early
+                )
+
+    def _append_plan(self, state, number):
+        scheduler = state.schedulers[number]
+        entry, results = scheduler.plan
+        for log, has_won in self._link(state.log, scheduler.place + 1, entry):
+            after = Scheduler(scheduler.place + 1, entry) if has_won else Scheduler()
+            installs = state.installs | ({(entry.roster, results)} if has_won else set())
+            yield state._replace(log=log, schedulers=_with(state.schedulers, number, after), installs=installs)
+
+    def _install(self, state, machine):
+        worker = state.workers[machine]
+        for roster, results in state.installs:
+            is_due = worker.sealed == roster.epoch or self.error == "a late install undoes a seal"
+            if is_due and worker.installed < roster.epoch:
+                installed = Worker(worker.restarts, roster.epoch, roster.epoch, results)
+                yield state._replace(workers=_with(state.workers, machine, installed))
+
+    def _return_empty(self, state, machine):
+        if sum(worker.restarts for worker in state.workers) < self.crashes:
+            empty = Worker(state.workers[machine].restarts + 1, installed=-1)
+            yield state._replace(workers=_with(state.workers, machine, empty))
+
+    def _publish(self, state, machines):
+        if len(state.published) == self.results:
+            return
+        for roster in {state.log[0].roster, *(roster for roster, _ in state.installs)}:
+            holders = {machine: state.workers[machine] for machine, _ in roster.members}
+            if roster.members <= {self._member(state, machine) for machine in machines} and all(
+                worker.sealed == worker.installed == roster.epoch for worker in holders.values()
+            ):
+                workers, published = state.workers, (*state.published, roster.epoch)
+                for machine, worker in holders.items():
+                    workers = _with(workers, machine, worker._replace(results=published))
+                is_broken = any(worker.results != state.published for worker in holders.values())
+                yield state._replace(workers=workers, published=published, is_broken=is_broken)
+
+    def _member(self, state, machine):
+        keeps_id = self.error == "a worker that returns empty keeps its id"
+        return machine, 0 if keeps_id else state.workers[machine].restarts
+
+
+if __name__ == "__main__":
+    verdicts = [state.is_broken for state in Model(*map(int, sys.argv[1:])).reachable()]
+    print(f"{sum(verdicts)} of {len(verdicts)} states are broken")
+    sys.exit(any(verdicts))

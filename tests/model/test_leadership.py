@@ -1,0 +1,54 @@
+"""The leadership protocol never loses or changes a published result, in any order of events."""
+
+import pytest
+
+from tests.model.leadership import Model
+
+
+@pytest.mark.parametrize("model", [Model(), Model(machines=3, entries=3)], ids=["two machines", "three"])
+def test_every_epoch_builds_on_all_that_was_published(model):
+    states = list(model.reachable())
+    assert not any(state.is_broken for state in states)
+    assert any(len(set(state.published)) > 1 and state.log[-1].leader for state in states)
+
+
+@pytest.mark.parametrize(
+    ("error", "entries", "crashes"),
+    [
+        ("rename in place of link", 4, 0),
+        ("an existing name passes for a repeated link", 4, 0),
+        ("a stale entry is appended at the end", 4, 0),
+        ("install before the append", 4, 0),
+        ("a late install undoes a seal", 4, 0),
+        ("any worker can show that an epoch never began", 4, 0),
+        ("the base is not kept", 5, 0),
+        ("a worker that returns empty keeps its id", 3, 1),
+    ],
+)
+def test_a_planted_error_is_caught(error, entries, crashes):
+    assert any(state.is_broken for state in Model(entries=entries, crashes=crashes, error=error).reachable())
+
+
+def can_publish(model, state, side):
+    return any(later.published != state.published for later in model.reachable(state, side))
+
+
+def test_either_machine_can_go_on_alone_until_the_log_drops_it_or_its_copy():
+    roomy = Model(entries=6, crashes=0)
+    for state in Model(entries=3, results=1, crashes=0).reachable():
+        entry = state.log[-1]
+        for side in (0, 1):
+            if (side, 0) in entry.roster.members & entry.base.members:
+                assert can_publish(roomy, state, side)
+
+
+def test_a_machine_that_goes_on_alone_stops_the_other_for_as_long_as_they_are_apart():
+    """This is the limit of two machines.
+
+    Machine 0 takes the same steps whether machine 1 is dead, or cut off and slow to reach the log. If it
+    publishes, as it must in the first case, then machine 1 cannot in the second.
+    """
+    model = Model(entries=6, crashes=0)
+    gone_on = [state for state in Model(results=1, crashes=0).reachable(side=0) if state.published]
+    assert gone_on
+    assert not any(can_publish(model, state, side=1) for state in gone_on)
