@@ -24,7 +24,7 @@ class Roster(NamedTuple):
 class Entry(NamedTuple):
     """Its leader seals with the epoch that is one more than its place in the log."""
 
-    leader: int
+    leader: tuple
     roster: Roster
     base: Roster
 
@@ -79,7 +79,7 @@ class Model:
 
     def start(self):
         roster = Roster(0, frozenset((machine, 0) for machine in range(2)))
-        entry = Entry(0, roster, roster)
+        entry = Entry((0, 0), roster, roster)
         workers = (Worker(), Worker(), *[Worker(installed=-1)] * (self.machines - 2))
         return State((entry,), workers, (Scheduler(0, entry), *[Scheduler()] * (self.schedulers - 1)))
 
@@ -123,13 +123,14 @@ class Model:
             yield after, not says_exists or is_own
 
     def _claim(self, state, number):
+        """A new process takes this scheduler's place. It may have read any entry."""
         for place, read in enumerate(state.log):
-            if read.leader != number:
-                entry = read._replace(leader=number)
-                target = len(state.log) if self.error == "a stale entry is appended at the end" else place + 1
-                for log, has_won in self._link(state.log, target, entry):
-                    scheduler = Scheduler(target, entry) if has_won else Scheduler()
-                    yield state._replace(log=log, schedulers=_with(state.schedulers, number, scheduler))
+            entry = read._replace(leader=(number, len(state.log)))
+            target = len(state.log) if self.error == "a stale entry is appended at the end" else place + 1
+            for log, has_won in self._link(state.log, target, entry):
+                if has_won:
+                    schedulers = _with(state.schedulers, number, Scheduler(target, entry))
+                    yield state._replace(log=log, schedulers=schedulers)
 
     def _seal(self, state, number, machines):
         scheduler = state.schedulers[number]
@@ -157,7 +158,7 @@ class Model:
         for size in (1, 2):
             for members in combinations(sorted(reporters), size):
                 roster = Roster(scheduler.place + 1, frozenset(members))
-                plan = Entry(number, roster, in_force), newest.results
+                plan = Entry(entry.leader, roster, in_force), newest.results
                 planning = scheduler._replace(reports=frozenset(), plan=plan)
                 early = {(roster, newest.results)} if self.error == "install before the append" else set()
                 yield state._replace(

@@ -5,11 +5,19 @@ import pytest
 from tests.model.leadership import Model
 
 
-@pytest.mark.parametrize("model", [Model(), Model(machines=3, entries=3)], ids=["two machines", "three"])
+@pytest.mark.parametrize(
+    "model",
+    [
+        Model(entries=3),
+        pytest.param(Model(entries=4), marks=pytest.mark.slow),
+        pytest.param(Model(machines=3, entries=3), marks=pytest.mark.slow),
+    ],
+    ids=["two machines", "a longer log", "three machines"],
+)
 def test_every_epoch_builds_on_all_that_was_published(model):
     states = list(model.reachable())
     assert not any(state.is_broken for state in states)
-    assert any(len(set(state.published)) > 1 and state.log[-1].leader for state in states)
+    assert any(len(set(state.published)) > 1 and state.log[-1].leader[0] for state in states)
 
 
 @pytest.mark.parametrize(
@@ -21,7 +29,7 @@ def test_every_epoch_builds_on_all_that_was_published(model):
         ("install before the append", 4, 0),
         ("a late install undoes a seal", 4, 0),
         ("any worker can show that an epoch never began", 4, 0),
-        ("the base is not kept", 5, 0),
+        pytest.param("the base is not kept", 5, 0, marks=pytest.mark.slow),
         ("a worker that returns empty keeps its id", 3, 1),
     ],
 )
