@@ -128,7 +128,7 @@ stop_steps() {
     [[ ! -s $contact ]] || tailrace stop "$contact" --timeout 5 || true
     until scancel --signal=TERM "$SLURM_JOB_ID" 2>/dev/null || [[ $(about_job %T) != RUNNING ]]; do sleep 2; done
     until wait; do :; done
-    rm -f "$contact" "$PWD/.${contact##*/}".* "$warned" "$recorded" "$stopping"
+    rm -rf "$contact" "$PWD/.${contact##*/}".* "$warned" "$recorded" "$stopping"
 }
 trap 'trap "" TERM; settle_next_link; stop_steps' EXIT
 trap 'trap "" TERM; if [[ -z $has_finished && $(about_job %r) == TimeLimit ]]; then goes_on=1; fi; exit 143' TERM

@@ -1,4 +1,4 @@
-"""The contact file decides which scheduler leads, and whether it is the same cluster as before."""
+"""The log decides which scheduler leads, and the contact file whether it is the same cluster as before."""
 
 import os
 import shutil
@@ -107,16 +107,15 @@ def next_or_none(results):
         return next(results)
 
 
-def test_of_two_schedulers_that_race_for_a_file_the_last_to_write_it_stays(cluster, tmp_path):
-    loser = cluster.start_scheduler()
-    cluster.enter_context(Command("worker", cluster.path)).line("serving")
-    winner = cluster.enter_context(Command("scheduler", "--contact-file", tmp_path / "draft.json"))
-    winner.line("listening")
-    own_path = contact.read(cluster.path).path  # A racer writes the very same file, and no copy of another.
-    contact.write(cluster.path, replace(contact.read(tmp_path / "draft.json"), path=own_path))
-    assert loser.wait() == 1
-    with tailrace.Client(cluster.path) as client:
-        eventually(lambda: client.status().workers)
+def test_of_schedulers_that_start_together_one_stays_and_has_the_jobs(cluster):
+    first, client = cluster.start_with_a_recipe()
+    stop(first)
+    racers = [cluster.enter_context(Command("scheduler", "--contact-file", cluster.path)) for _ in range(3)]
+    eventually(lambda: [racer.process.poll() for racer in racers].count(1) == 2)
+    (winner,) = (racer for racer in racers if racer.process.poll() is None)
+    address = winner.line("listening").split()[-1]
+    eventually(lambda: contact.read(cluster.path).address == address)
+    assert await_workers_jobs(client, cluster.path) == ["recipe"]
 
 
 def await_workers_jobs(client, path):
@@ -195,7 +194,7 @@ def test_a_replaced_scheduler_that_wakes_during_a_restart_does_not_take_the_file
     assert contact.read(cluster.path) == before
 
 
-def test_nor_does_it_if_the_whole_folder_was_removed_and_it_gives_way_to_the_next(tmp_path):
+def test_nor_does_it_if_the_whole_folder_was_removed(tmp_path):
     (folder := tmp_path / "run").mkdir()
     with Cluster(folder / "contact.json") as cluster:
         old = cluster.start_scheduler()
@@ -204,16 +203,14 @@ def test_nor_does_it_if_the_whole_folder_was_removed_and_it_gives_way_to_the_nex
             folder.mkdir()
             stop(cluster.start_scheduler())
             before = contact.read(cluster.path)
-        old.line("names another scheduler")
-        assert contact.read(cluster.path) == before
-        cluster.start_scheduler()
         assert old.wait() == 1
+        assert contact.read(cluster.path) == before
 
 
-@pytest.mark.parametrize("copied", ["contact.json", "*"])
+@pytest.mark.parametrize("copied", ["contact.json", "**/*"])
 def test_the_jobs_outlive_a_restart_on_an_old_copy_of_the_file_or_of_its_folder(cluster, tmp_path, copied):
     stop(cluster.start_scheduler())
-    backup = {path: path.read_bytes() for path in tmp_path.glob(copied)}
+    backup = {path: path.read_bytes() for path in tmp_path.glob(copied) if path.is_file()}
     os.remove(cluster.path)
     scheduler, client = cluster.start_with_a_recipe()
     stop(scheduler)

@@ -2,8 +2,8 @@
 
 Each worker is a machine, and all the members of an epoch hold each result. Any enabled action may come next,
 or never. That covers pauses, a scheduler's death, a stalled file system and cuts: in a one-way cut a seal
-arrives and its report does not. A scheduler may read any old entry of the log, as from a stale cache. A worker
-may crash and return empty. The model shares no code with the product.
+arrives and its report does not. A scheduler may read any old entry of the log, as from a stale cache. A
+worker may crash and return empty. The model shares no code with the product.
 
 `python -m tests.model.leadership MACHINES SCHEDULERS ENTRIES` checks a larger model than the tests do.
 """
@@ -171,7 +171,9 @@ class Model:
         for log, has_won in self._link(state.log, scheduler.place + 1, entry):
             after = Scheduler(scheduler.place + 1, entry) if has_won else Scheduler()
             installs = state.installs | ({(entry.roster, results)} if has_won else set())
-            yield state._replace(log=log, schedulers=_with(state.schedulers, number, after), installs=installs)
+            yield state._replace(
+                log=log, schedulers=_with(state.schedulers, number, after), installs=installs
+            )
 
     def _install(self, state, machine):
         worker = state.workers[machine]

@@ -23,8 +23,8 @@ def test_every_epoch_builds_on_all_that_was_published(model):
 @pytest.mark.parametrize(
     ("error", "entries", "crashes"),
     [
-        ("rename in place of link", 4, 0),
-        ("an existing name passes for a repeated link", 4, 0),
+        ("rename in place of link", 3, 0),
+        ("an existing name passes for a repeated link", 3, 0),
         ("a stale entry is appended at the end", 4, 0),
         ("install before the append", 4, 0),
         ("a late install undoes a seal", 4, 0),
@@ -41,12 +41,12 @@ def can_publish(model, state, side):
     return any(later.published != state.published for later in model.reachable(state, side))
 
 
-def test_either_machine_can_go_on_alone_until_the_log_drops_it_or_its_copy():
+def test_either_machine_can_go_on_alone_until_the_log_drops_it():
     roomy = Model(entries=6, crashes=0)
     for state in Model(entries=3, results=1, crashes=0).reachable():
         entry = state.log[-1]
         for side in (0, 1):
-            if (side, 0) in entry.roster.members & entry.base.members:
+            if (side, 0) in entry.roster.members & entry.base.members and not state.schedulers[side].plan:
                 assert can_publish(roomy, state, side)
 
 

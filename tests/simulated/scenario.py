@@ -19,8 +19,8 @@ from tailrace.protocol.control import memory
 from tailrace.protocol.control.jobs import FOREVER
 from tailrace.protocol.control.placement import Member
 from tailrace.protocol.wire import fragments
-from tailrace.scheduler.recovery import epochs
-from tailrace.scheduler.recovery.takeover import Predecessor
+from tailrace.scheduler.leadership.entries import Entry, Leader
+from tailrace.scheduler.leadership.succession import LOG_EPOCHS
 from tailrace.scheduler.state_machine import Running, Scheduler
 from tailrace.worker.cluster import relay
 from tailrace.worker.state_machine import Store
@@ -53,9 +53,7 @@ class Cluster:
         self.workers = []
         self.check_exit = lambda store: None
         """Runs when a worker leaves of its own accord."""
-        self.first_epoch = 0
-        """What the contact file hands on to the next scheduler."""
-        self._marks = random.Random(workers)
+        self._claims = count()
         self.draw_skew_s = lambda: 0
         """How far the next scheduler's clock is off."""
         self.restart_scheduler()
@@ -63,18 +61,13 @@ class Cluster:
             self.add_worker()
 
     def restart_scheduler(self):
-        earlier = self.world.nodes.get("scheduler")
-        unix_time = UNIX_TIME + self.world.now + self.draw_skew_s()
-        self.first_epoch = self.next_first_epoch(unix_time)
-        self.scheduler = self.world.start("scheduler", Scheduler(self.first_epoch, None, RANK_TIMEOUT_TICKS))
-        self.scheduler.machine.unix_time = unix_time
-        if earlier:
-            is_silent = earlier.alive or not earlier.powered
-            self.scheduler.machine.predecessor = Predecessor.SILENT if is_silent else Predecessor.ENDED
-
-    def next_first_epoch(self, unix_time):
-        """It takes no notice of the clock, unless a test plants that bug."""
-        return epochs.new_term(self.first_epoch, self._marks.getrandbits(epochs.MARK_BITS))
+        folder, number = self.world.folder, next(self._claims)
+        leader, claim = Leader(f"claim{number}", "scheduler", None, RANK_TIMEOUT_TICKS), folder.read()
+        first = Entry(1, "cluster", leader, 1 + number * LOG_EPOCHS)
+        while claim is None or claim.leader != leader:
+            claim = folder.append(claim, claim.claimed_by(leader) if claim else first)
+        self.scheduler = self.world.start("scheduler", Scheduler(claim))
+        self.scheduler.machine.unix_time = UNIX_TIME + self.world.now + self.draw_skew_s()
 
     def add_worker(self, limit_bytes=MACHINE_BYTES, machine=None):
         number = next(self._numbers)

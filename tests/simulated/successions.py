@@ -1,7 +1,6 @@
 """More trouble of the scheduler: skewed clocks, successors to the living, and firewalls that refuse."""
 
 from tailrace.net.locator import WATCH_S
-from tailrace.protocol.state_machine import Use
 from tests.simulated.outages import Outages, machine_with_scheduler
 from tests.simulated.world import KEEPALIVE_S, both_ways
 
@@ -66,17 +65,12 @@ class Successions(Outages):
 
     def _replace(self, blind):
         """Starts a successor. The others read of it within `WATCH_S`, once they are not among the `blind`."""
-        old = self.cluster.scheduler
         self.cluster.restart_scheduler()
-        for node in [old, *self.cluster.live_workers()]:
-            self.world.after(self.rng.uniform(0, WATCH_S), self._read_contact_file, node, old, blind)
+        for node in self.cluster.live_workers():
+            self.world.after(self.rng.uniform(0, WATCH_S), self._read_contact_file, node, blind)
 
-    def _read_contact_file(self, node, old, blind):
+    def _read_contact_file(self, node, blind):
         if node.alive and (node.paused or node in blind):
-            self.world.after(WATCH_S, self._read_contact_file, node, old, blind)
-        elif node.alive and node is old:
-            self.world.kill(old)
+            self.world.after(WATCH_S, self._read_contact_file, node, blind)
         elif node.alive:
-            for end in [end for end in node.ends.values() if end.use is Use.SCHEDULER_LINK]:
-                if end.other.node is old:
-                    self.world._give_up(end)
+            self.world.leave_old_schedulers(node)

@@ -3,6 +3,7 @@
 Links behave like TCP: ordered, delayed at random, stalled by a cut and resumed when it heals. A link that
 is reset or whose process dies drops whatever was still on its way. After a long cut each end gives the link
 up, unless it is a control link. A worker is soon told when one of those goes unanswered.
+The file system is a node too, so a cut can stall the leadership log.
 """
 
 import heapq
@@ -28,9 +29,10 @@ from tailrace.protocol.state_machine import (
 )
 from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire import tasks
-from tailrace.protocol.wire.messages import Assignment, Beat, Died, Stuck, TileCopy, Unanswered
+from tailrace.protocol.wire.messages import Assignment, Beat, Died, Probe, Stuck, TileCopy, Unanswered
 from tailrace.scheduler.state_machine import Scheduler
 from tailrace.worker.state_machine import Store
+from tests.simulated.folder import MemoryFolder
 
 CONNECT_TIMEOUT_S, HANDSHAKE_TIMEOUT_S, KEEPALIVE_S = 3.0, 20.0, 30.0
 CLOSE = Ending.CLOSED
@@ -133,7 +135,8 @@ class World:
     def __init__(self, rng, delay_s=0.002, task_s=0.002):
         self.rng, self.delay_s, self.task_s = rng, delay_s, task_s
         self.now = 0.0
-        self.nodes = {}
+        self.files, self.folder = Node(self, "files", None), MemoryFolder()
+        self.nodes = {"files": self.files}
         self.cuts = set()
         """Pairs of nodes: nothing gets from the first to the second."""
         self.walls, self._silenced = set(), set()
@@ -263,7 +266,35 @@ class World:
                     end.unsent.append((message, bytes(action.payload)))
             else:
                 self._close(end)
+        if isinstance(node.machine, Scheduler):
+            self._serve_log(node)
         self.check(node)
+
+    def _serve_log(self, node):
+        if node.machine.is_deposed:
+            self.kill(node)
+        elif operation := node.machine.log.take_operation():
+            self.after(self.delay_s, self._when_files_answer, node, self._run_on_log, operation)
+
+    def _when_files_answer(self, node, action, argument):
+        is_stalled = node.paused or self.files.paused or self.cuts & both_ways([node], [self.files])
+        if node.alive and is_stalled:
+            self.after(TICK_S, self._when_files_answer, node, action, argument)
+        elif node.alive:
+            action(node, argument)
+
+    def _run_on_log(self, node, operation):
+        self.after(self.delay_s, self._when_files_answer, node, self._finish, operation.run(self.folder))
+
+    def _finish(self, node, outcome):
+        node.machine.log.finish(outcome)
+        self.flush(node)
+
+    def leave_old_schedulers(self, worker):
+        """The worker learns which scheduler leads, from the contact file or from that scheduler's probe."""
+        for end in [end for end in worker.ends.values() if end.use is Use.SCHEDULER_LINK]:
+            if end.other.node is not self.nodes["scheduler"]:
+                self._give_up(end)
 
     def _do(self, node, work):
         work()
@@ -415,6 +446,8 @@ class World:
             else:
                 node.heard.add(end.link)
                 node.machine.deliver(end.link, *item)
+                if isinstance(item[0], Probe) and node.machine.is_summoned_by(item[0]):
+                    self.leave_old_schedulers(node)
             self.flush_soon(node)
         end.inbox.clear()
         end.waking = False

@@ -15,6 +15,7 @@ from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire import documents
 from tailrace.protocol.wire import messages as m
 from tailrace.protocol.wire.documents import Run
+from tailrace.scheduler.leadership.entries import Entry, Leader
 from tailrace.scheduler.state_machine import Scheduler
 from tailrace.worker.state_machine import Store
 
@@ -103,6 +104,9 @@ class Driver:
             elif isinstance(action, Hangup):
                 self.dialled.pop(action.link, None)
         self.actions += actions
+        if isinstance(self.machine, Scheduler) and (operation := self.machine.log.take_operation()):
+            self.machine.log.finish(operation.entry or operation.known)
+            self.flush()
 
     def take(self, name, kind):
         """The messages of that kind which have gone to the peer since the last such call."""
@@ -217,11 +221,18 @@ def piece(step, rank):
     return m.Key(m.Kind.PIECE, step, rank, readers=(1,))
 
 
+def new_scheduler(epoch=100, **fields):
+    """A scheduler that has claimed a log with these fields."""
+    return Scheduler(
+        Entry(1, "cluster", Leader("claim", "scheduler", None, RANK_TIMEOUT_TICKS), epoch, **fields)
+    )
+
+
 class DrivenScheduler(Driver):
     """A scheduler whose workers run an epoch. The test speaks for each, on the link "worker NAME"."""
 
     def __init__(self, names="abc"):
-        super().__init__(Scheduler(100, None, RANK_TIMEOUT_TICKS))
+        super().__init__(new_scheduler())
         self.names = names
         for name in names:
             self.hear(f"worker {name}", m.Register(member(name), 0, False))

@@ -264,15 +264,10 @@ class Rank(Machine):
             if self.session.has_left and not self.closing:
                 self._start_over()
         links = self.session.links if self.session else None
-        hears_holder = links is not None and links.hears_holder
         if (links is None or links.lost) and self._lookup.is_due and not self.is_closed(firm=True):
             stalled = links is not None and links.silent_ticks >= TIMEOUTS.stall
             unreachable = links.holders[0] if links and stalled else ""
-            epoch = self.session.assignment.epoch if self.session else 0
-            self._lookup.ask(
-                replace(self.join, unreachable=unreachable, hears_holder=hears_holder, epoch=epoch)
-            )
-        self._lookup.update(hears_holder)
+            self._lookup.ask(replace(self.join, unreachable=unreachable))
 
     @property
     def _next_steps_session(self) -> RunSession | None:
@@ -334,8 +329,6 @@ class Rank(Machine):
                 links.routed(link, epoch, holders)
             case m.Ping():
                 links.answer_ping(link)
-            case m.CheckEpoch():
-                links.check_epoch(link, message, session.assignment.epoch)
             case m.Assignment() if links.assigned(link, message.epoch):
                 if message.revision:  # A cluster that has had a job keeps its own run.
                     self._forget_parked()

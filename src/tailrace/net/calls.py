@@ -20,17 +20,12 @@ class _UnreachedError(ClusterError):
     """The connection never opened, so the peer has not seen the question."""
 
 
-class RefusedError(_UnreachedError):
-    """The peer's machine has said that nothing listens at its address."""
-
-
 class _Channel:
     def __init__(self, token: str, scheduler: Contact | None) -> None:
         self.scheduler = scheduler
         """The scheduler that it leads to, or None if it leads to a worker."""
         use = Use.SCHEDULER_LINK if scheduler else Use.PLAIN
         self.connection = Connection(self, token, dialled=True, use=use)
-        self.ending = Ending.UNKNOWN
         self.answer: asyncio.Future[tuple[Message, Payload] | str] = (
             asyncio.get_running_loop().create_future()
         )
@@ -44,7 +39,6 @@ class _Channel:
 
     def lost(self, reason: str, ending: Ending) -> None:
         if not self.answer.done():
-            self.ending = ending
             self.answer.set_result(reason)
 
 
@@ -82,7 +76,7 @@ class Caller:
                 answer, load = await ask_at(known)
             except _UnreachedError as error:
                 if (found := await self._locator.find_again()) == known:
-                    raise type(error)(self._locator.explain(str(error))) from None
+                    raise ClusterError(self._locator.explain(str(error))) from None
                 answer, load = await ask_at(found)
         assert isinstance(answer, kind)
         return answer, load
@@ -118,7 +112,7 @@ class Caller:
             if isinstance(answer, str):
                 if channel.connection.proven:
                     raise ClusterError(answer)
-                raise (RefusedError if channel.ending is Ending.REFUSED else _UnreachedError)(answer)
+                raise _UnreachedError(answer)
         except BaseException:
             channel.connection.close()
             raise

@@ -1,12 +1,15 @@
 """Finding a cluster: `tcp://host:port` with TAILRACE_TOKEN, or the scheduler's contact file."""
 
+import hashlib
 import os
+import shutil
 import tempfile
 from pathlib import Path
 from typing import Annotated, TypeAlias
 from urllib.parse import urlsplit
 
 import msgspec
+from msgspec.structs import replace
 
 from tailrace.errors import ClusterError
 from tailrace.net.system import hosts
@@ -37,6 +40,13 @@ class Contact(msgspec.Struct, frozen=True):
     """Whose loopback interface the scheduler listens on, if it listens on no other."""
     path: str = ""
     """The file that the scheduler wrote this to, which tells it from a copy of another cluster's file."""
+
+    def at(self, address: str) -> "Contact":
+        """The contact of the same cluster's scheduler at another address."""
+        host, port = split(address)
+        return replace(
+            self, host=host, port=port, name=hashlib.sha256(address.encode()).hexdigest()[:16], epoch=0
+        )
 
     def is_unrelated_to(self, other: "Contact") -> bool:
         """Whether this comes from another cluster's own file, so that it cannot be the other's successor."""
@@ -95,13 +105,18 @@ def read(address: Address) -> Contact:
         ) from None
 
 
-def write(path: Path, content: object) -> None:
-    """Writes the contact file, or one beside it. Only its owner can read it, and never half-written."""
+def write(path: Path, content: object, *, is_update: bool = False) -> None:
+    """Writes the contact file, so that only its owner can read it, and never half-written.
+
+    An update keeps the file's mode, and does not bring back a file that has been removed.
+    """
     try:
         with tempfile.NamedTemporaryFile(dir=path.parent, prefix=path.name, delete=False) as draft:
             draft.write(msgspec.json.encode(content))
             draft.flush()
             os.fsync(draft.fileno())  # A file that a loss of power has left empty would end the cluster.
+        if is_update:
+            shutil.copymode(path, draft.name)
         os.replace(draft.name, path)
     except OSError as error:
         raise ClusterError(f"the contact file {path} cannot be written: {error.strerror}") from None

@@ -31,8 +31,8 @@ class Locator:
         self._address = address
         self._longest_pause_s = longest_pause_s
         self.known: Contact | None = None
-        self.known_at = 0.0
-        """When the latest read that gave `known` began."""
+        self._last_read: Contact | None = None
+        """Only a change of this replaces `known`, since the file may lag behind what peers have said."""
         self._unreadable = ""
         """Why the last read failed, if it did."""
         self._reading: asyncio.Future[None] | None = None
@@ -51,6 +51,11 @@ class Locator:
         if self.known:
             return self.known
         raise ClusterError(self._unreadable or f"the file system has not answered for {self._address}")
+
+    def hear_of(self, address: str) -> None:
+        """Notes that the scheduler has said where it is."""
+        if self.known and self.known.address != address:
+            self.known = self.known.at(address)
 
     def reached(self) -> None:
         """Notes that the scheduler was reached, so that the next failure leads to a read at once."""
@@ -77,20 +82,20 @@ class Locator:
         return f"{reason}. Is the contact file {self._address} left over from a scheduler that has ended?"
 
     def _read(self, loop: asyncio.AbstractEventLoop) -> None:
-        began = time.monotonic()
         try:
             found, unreadable = contact.read(self._address), ""
         except (ClusterError, ValueError) as error:
             found, unreadable = None, str(error)
         with suppress(RuntimeError):  # The loop has been closed meanwhile.
-            loop.call_soon_threadsafe(self._finish, found, unreadable, began)
+            loop.call_soon_threadsafe(self._finish, found, unreadable)
 
-    def _finish(self, found: Contact | None, unreadable: str, began: float) -> None:
+    def _finish(self, found: Contact | None, unreadable: str) -> None:
         assert self._reading
         if found and found.is_out_of_reach and self.known and not self.known.is_out_of_reach:
             found = None  # A cluster on another machine uses the same file, and replaces nothing here.
-        if found:
-            self.known, self.known_at = found, began
+        if found and found != self._last_read:
+            is_awaited = self.known != self._last_read and self.known == found.at(found.address)
+            self.known, self._last_read = self.known if is_awaited else found, found
         self._unreadable = unreadable
         self._pause_s = min(self._longest_pause_s, self._pause_s * PAUSE_GROWTH)
         self._read_at = time.monotonic()

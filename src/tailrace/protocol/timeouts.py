@@ -32,6 +32,8 @@ class Timeouts:
     """A peer that has been silent for this long is reported, and its work moves."""
     bulk_beat: int = 20
     """Between two heartbeats on a rank's bulk link."""
+    log_read: int = 20
+    """Between two reads of the leadership log, by which a scheduler learns that it has been replaced."""
     failover: int = 30
     """A failover has normally ended by now, so a rank that has heard of none asks the scheduler."""
     silent_rank: int = 30
@@ -51,13 +53,11 @@ class Timeouts:
     lookup: int = 90
     """A waiting rank that has had no reminder for this long takes its link to the scheduler for dead."""
     rejoin: int = 100
-    """A scheduler that has been out of touch leaves nobody out until no worker has returned for this long."""
+    """A side that may itself be cut off leaves nobody out until no worker has returned for this long."""
     stuck: int = 200
     """An analysis whose task has run or slept for this long may be suspended."""
     abandon: int = 300
     """A closing rank that hears no worker gives up its pending steps."""
-    dead_link: int = 400
-    """By now TCP has given up a link to a silent scheduler, and an idle worker has found the next one."""
     longest_term: int = 450
     """The longest that a worker is benched, or that ranks are kept away from it, before another try."""
     calm: int = 600

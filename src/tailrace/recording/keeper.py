@@ -108,7 +108,7 @@ class Keeper:
         self._campaign = recipes[-1].campaign()
         self._earlier = {recipe.id for recipe in recipes[:-1]}
         self._placement, self._run_state = self._directory.placement, RunState()
-        self._heard_at = self._listed_at = time.monotonic()
+        self._heard_at = time.monotonic()
         self._stopped = Event()
         self._confirmer = Confirmer(self._directory, self._positions)
         self._captures = CaptureSaver(recorder.directory, captures_bytes, self._confirmer.wake)
@@ -205,9 +205,7 @@ class Keeper:
                     raise ClusterError(
                         f"the cluster has been silent for {directory.timeout_s:g} s: {error}"
                     ) from None
-        if self._may_yet_return(placement):
-            return
-        self._placement, self._listed_at = placement, time.monotonic()
+        self._placement = placement
         self._find_recipes(placement)
         if placement.run != before.run:
             self._run_state, self._checkpoint, self._awaited = RunState(), None, set()
@@ -216,13 +214,6 @@ class Keeper:
             self._pass_checkpoints(stats.checkpoint)
             if stats.run_state.schedule.aborted:
                 self._aborted[placement.run] = stats.run_state.schedule.aborted
-
-    def _may_yet_return(self, placement: Placement) -> bool:
-        """A new scheduler that has only new workers lacks the job, until the silent ones bring it back."""
-        if placement.jobs or placement.campaigns or placement.cluster != self._placement.cluster:
-            return False
-        self._say(f"The cluster lacks job {self._campaign.name!r}. Waiting for the workers that had it.")
-        return time.monotonic() - self._listed_at < self._directory.timeout_s
 
     def _find_recipes(self, placement: Placement) -> None:
         """Goes on to each recipe that has replaced the followed one, and so has taken over its directory."""

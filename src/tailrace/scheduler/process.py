@@ -3,25 +3,29 @@
 import asyncio
 import ipaddress
 import logging
+import secrets
 import socket
 import time
+from functools import partial
 from pathlib import Path
 
 from msgspec.structs import replace
 
-from tailrace import storage
 from tailrace.errors import ClusterError
 from tailrace.net import contact, loops
 from tailrace.net.connection import Connection, Traffic
 from tailrace.net.contact import Contact
+from tailrace.net.locator import WATCH_S
 from tailrace.net.shell import Shell
 from tailrace.net.system import hosts
 from tailrace.protocol.state_machine import SCHEDULER, TICK_S, Ending, Link, Message, Payload
 from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire.messages import Answer, Counted, Join, Stop, Wait
-from tailrace.scheduler import history, succession
 from tailrace.scheduler.audit import AuditLog
-from tailrace.scheduler.recovery.takeover import Predecessor
+from tailrace.scheduler.leadership import succession
+from tailrace.scheduler.leadership.entries import Leader
+from tailrace.scheduler.leadership.folder import LogFolder
+from tailrace.scheduler.leadership.log import Operation
 from tailrace.scheduler.state_machine import Scheduler
 
 logger = logging.getLogger("tailrace")
@@ -33,70 +37,78 @@ def serve(
     *,
     host: str = "127.0.0.1",
     port: int = 0,
-    contact_file: Path | None = None,
+    contact_file: Path,
     lost_timeout_s: float | None = None,
     rank_timeout_s: float = 5.0,
 ) -> None:
     """Runs a scheduler until it is told to stop. Raises ClusterError once another takes the contact file."""
-    earlier = succession.read_earlier(contact_file)
-    begins_empty = contact_file is not None and not storage.exists(contact_file)
-    token = succession.choose_token(contact_file, earlier)
-    file_limit = loops.raise_file_limit()
+    # A link on the way may later lead to another cluster's folder, so the real path is used.
+    path = contact_file.parent.resolve() / contact_file.name
+    earlier = succession.read_earlier(path)
+    token = succession.choose_token(path, earlier)
 
     async def main(stop: asyncio.Event) -> None:
-        predecessor = (
-            await succession.find_predecessor(contact_file) if contact_file and earlier else Predecessor.NONE
-        )
+        if earlier:
+            await succession.check_vacant(path)
         listener = loops.listen(host, port)
-        reachable = hosts.advertised(host, socket.gethostname())
-        own = succession.succeed(earlier, reachable, listener.getsockname()[1], token)
-        if ipaddress.ip_address(listener.getsockname()[0]).is_loopback:
-            own = replace(own, loopback=hosts.own_loopback())
-        machine = Scheduler(
-            own.epoch,
+        bound_host, bound_port = listener.getsockname()[:2]
+        leader = Leader(
+            secrets.token_hex(8),
+            contact.join(hosts.advertised(host, socket.gethostname()), bound_port),
             None if lost_timeout_s is None else round(lost_timeout_s / TICK_S),
             round(rank_timeout_s / TICK_S),
         )
-        machine.predecessor, machine.cluster, machine.begins_empty = predecessor, own.cluster, begins_empty
-        if contact_file:
-            own = replace(own, path=str(contact_file.parent.resolve() / contact_file.name))
-            machine.ended_clusters = history.add(own, found_no_file=begins_empty)
-        shell = _SchedulerShell(machine, own, file_limit, stop)
+        claim = await loops.in_daemon_thread(partial(succession.claim, path, earlier, leader))
+        loopback = hosts.own_loopback() if ipaddress.ip_address(bound_host).is_loopback else ""
+        own = Contact(host, port, token, cluster=claim.cluster, loopback=loopback, path=str(path))
+        own = replace(own.at(leader.address), epoch=claim.epoch)
+        shell = _SchedulerShell(machine := Scheduler(claim), own, stop)
         # Those who have no contact file cannot know its name.
         shell.names = [own.name, own.address, SCHEDULER]
+        contact.write(path, own)
         shell.start()
         server = await asyncio.get_running_loop().create_server(
             shell.accept, sock=listener, backlog=loops.BACKLOG
         )
-        successor = asyncio.Future[Contact]()
-        if contact_file:
-            shell.note_led_at(time.monotonic())
-            contact.write(contact_file, own)
-            # A link on the way may later lead to another cluster's folder, so the real path is watched.
-            successor = asyncio.create_task(
-                succession.await_successor(Path(own.path), own, shell.note_led_at)
-            )
-            successor.add_done_callback(lambda _: stop.set())
         logger.info("listening at %s", own.address)
         await stop.wait()
         server.close()
         shell.stop()
-        if successor.done():
-            raise ClusterError(f"the scheduler at {successor.result().address} has taken over {contact_file}")
+        if machine.is_deposed:
+            successor = machine.log.latest.leader
+            raise ClusterError(f"the scheduler at {successor.address} has taken over {contact_file}")
 
     loops.serve(main)
 
 
 class _SchedulerShell(Shell[Scheduler]):
-    def __init__(self, machine: Scheduler, own: Contact, file_limit: int, ended: asyncio.Event) -> None:
+    def __init__(self, machine: Scheduler, own: Contact, ended: asyncio.Event) -> None:
         super().__init__(machine, token=own.token)
-        self._own, self._file_limit, self._ended = own, file_limit, ended
+        self._own, self._ended, self._file_limit = own, ended, loops.raise_file_limit()
         self._traffic = Traffic()
         self._audit = AuditLog(machine)
         self._said = ""
 
-    def note_led_at(self, time_s: float) -> None:
-        self.machine.led_at = time_s
+    def start(self) -> None:
+        super().start()
+        self.spawn(self._keep_contact_file())
+
+    def flush(self) -> None:
+        super().flush()
+        if self.machine.is_deposed:
+            self._ended.set()
+        elif operation := self.machine.log.take_operation():
+            self.spawn(self._run_on_log(operation))
+
+    async def _run_on_log(self, operation: Operation) -> None:
+        folder = LogFolder(Path(self._own.path))
+        self.machine.log.finish(await loops.in_daemon_thread(partial(operation.run, folder)))
+        self.flush()
+
+    async def _keep_contact_file(self) -> None:
+        while not self._ended.is_set():
+            await loops.in_daemon_thread(partial(succession.mend, self._own, self.machine.log.latest))
+            await asyncio.sleep(WATCH_S)
 
     def connect(self, link: Link, token: str | None, *, dialled: bool) -> Connection:
         made = super().connect(link, token, dialled=dialled)
@@ -121,12 +133,13 @@ class _SchedulerShell(Shell[Scheduler]):
 
     async def _stop_cluster(self) -> None:
         """The scheduler goes last, so that no worker takes its end for a fault."""
+        self.machine.is_stopping = True
         for _ in range(TIMEOUTS.failover):
             for link in self.machine.membership.workers:
                 self.machine.send(link, Stop())
             self.flush()
             await asyncio.sleep(TICK_S)
-            if not self.machine.membership.workers:
+            if not (self.machine.membership.workers or self.machine.log.pending):
                 break
         self._ended.set()
 

@@ -1,15 +1,16 @@
-"""The scheduler as a state machine. The cluster is always in one of two phases.
+"""The scheduler as a state machine. It goes round three phases.
 
 `Running`: an epoch is under way. The scheduler talks to the root of the relay tree alone, except to tell
 every worker of a change of the jobs.
 
-`Sealing` (`recovery/sealing.py`): the workers change, or ranks have to move. Every worker stops and reports,
-and the next placement is installed. A restarted scheduler begins here, and learns all from the reports.
+`Sealing`: the workers change, or ranks have to move. Every worker stops and reports, and the next placement
+is worked out. A new scheduler begins here, and learns all from the reports.
+
+`Appending`: the placement's workers go into the leadership log. It is then installed, unless another
+scheduler has claimed the cluster.
 """
 
 from collections.abc import Set
-from dataclasses import dataclass, field
-from math import inf
 
 from msgspec.structs import replace
 
@@ -25,57 +26,36 @@ from tailrace.scheduler.broadcast import Broadcast
 from tailrace.scheduler.jobs.recipes import Campaigns
 from tailrace.scheduler.jobs.registry import JobRegistry
 from tailrace.scheduler.jobs.requests import RequestHandler
+from tailrace.scheduler.leadership.entries import Entry
+from tailrace.scheduler.leadership.log import Log
 from tailrace.scheduler.membership.absent_workers import AbsentWorkers, departed_workers
+from tailrace.scheduler.membership.applicants import Applicants, refusal_of
 from tailrace.scheduler.membership.rendezvous import Rendezvous, is_rank_of
 from tailrace.scheduler.membership.workers import Membership, Worker, name_workers, priorities_of
+from tailrace.scheduler.phases import Appending, Running
 from tailrace.scheduler.rebalance import Balance, StepBoundaries
-from tailrace.scheduler.recovery import epochs
+from tailrace.scheduler.recovery.reports import installed_epochs
 from tailrace.scheduler.recovery.sealing import Sealing
-from tailrace.scheduler.recovery.takeover import Predecessor, Takeover
-
-
-@dataclass
-class Running:
-    root: Link
-    broadcast: Broadcast
-    silent_ticks: int = 0
-    """The ticks since the root last sent anything."""
-    deaf_ticks: int = 0
-    """The ticks since the root last showed that it hears the scheduler."""
-    lagging_ticks: int = 0
-    """The ticks for which some worker has lacked a change of the jobs, and the workers have taken up none."""
-    progress_reports: list[ProgressReport] = field(default_factory=list)
-    regroup_at: int | None = None
-    """The tick at which newcomers get work. Workers come in groups, and one epoch serves them all."""
-    stalled: set[Link] = field(default_factory=set)
-    """The leaving workers whose handover has stalled. They may go once all copies are in their places."""
-    rank_died_at: float = inf
-    """When the workers first reported `RankSummary.died`."""
+from tailrace.scheduler.recovery.takeover import Takeover
 
 
 class Scheduler(Machine):
-    def __init__(self, incarnation: int, lost_timeout_ticks: int | None, rank_timeout_ticks: int) -> None:
-        """`incarnation` is the first epoch, from `epochs.new_term`."""
+    def __init__(self, claim: Entry) -> None:
+        """`claim` is the entry of the log from which this scheduler leads."""
         super().__init__()
+        self.leader, self.log = claim.leader, Log(self, claim)
         self.placement = Placement()
         self.membership = Membership()
         self.registry = JobRegistry()
-        self.absences = AbsentWorkers(self, lost_timeout_ticks, lambda: self._epoch)
+        self.absences = AbsentWorkers(self, claim.leader, lambda: self._epoch)
         self.epochs = 0
         self.unix_time = 0.0
         """Set by the shell, to label runs with."""
-        self.predecessor = Predecessor.NONE
-        """Set by the shell, from the contact file that this scheduler replaces."""
-        self.cluster = ""
-        """Set by the shell: the id in this scheduler's contact file."""
-        self.begins_empty = False
-        """Set by the shell if that file did not exist, which is how an operator asks for an empty cluster."""
-        self.ended_clusters = frozenset[str]()
-        """Set by the shell: the clusters that are known to have had that file before it was removed."""
-        self.led_at = inf
-        """Set by the shell, if there is such a file: the latest time at which it named this scheduler."""
-        self._epoch = incarnation
-        self._rank_timeout_ticks = rank_timeout_ticks
+        self.is_stopping = False
+        """Set by the shell, once an operator has stopped the cluster."""
+        self._epoch = claim.epoch
+        self._workers_epoch = 0
+        """The least epoch that all workers can be sealed with, as they said when they came."""
         self._run_state = RunState()
         """The latest run state that was sent under the present placement."""
         self._campaigns = Campaigns(self.registry)
@@ -83,42 +63,42 @@ class Scheduler(Machine):
             Rendezvous(self),
             RequestHandler(self, self.registry, self._campaigns),
         )
-        self._takeover = Takeover(self, self.membership, self.registry, self._rendezvous)
-        self.phase: Sealing | Running = Sealing(self, self.membership, self.absences, self._takeover)
+        self._takeover = Takeover(self, self.membership, self.registry)
+        self.phase: Sealing | Appending | Running = Sealing(self, self.membership, self.absences, self.log)
         self._balance, self._boundaries = Balance(self.registry), StepBoundaries()
-        self._applicants: dict[Link, tuple[Link, m.Register]] = {}
-        """New workers, by the link on which the scheduler is checking that it can reach them."""
+        self._applicants = Applicants(self)
         self._giving_up_until = 0
         """An operator has given up the ranks that are silent, and the workers have until this tick to act."""
         self._is_run_forming = False
         """Whether this scheduler has formed a run, some of whose ranks have yet to reach a worker."""
+        self.absences.miss(claim.roster.members + claim.roster.benched)
+
+    @property
+    def is_deposed(self) -> bool:
+        """Whether another scheduler has claimed the cluster. The shell then ends this one."""
+        return self.log.latest.leader != self.leader
 
     @property
     def waiting_for(self) -> str:
         if not self.membership.workers:
             return "a worker"
+        if isinstance(self.phase, Appending) and self.log.is_stalled:
+            return f"the contact file's file system: {self.log.error or 'it does not answer'}"
         if awaited := self._awaited():
             return f"{name_workers(awaited)}, which may hold the only copies of some data"
         if all(worker.leaving for worker in self.membership.workers.values()):
             return "another worker to take the leaving workers' data, or `tailrace stop`"
-        if self._takeover.awaits_ranks(self.placement):
-            return "a rank, to show whether the lost workers went on alone"
-        if self._awaits_old_workers and self.predecessor is Predecessor.SILENT:
-            return "the workers of the earlier scheduler, whose machine is silent, to find this one"
-        if isinstance(self.phase, Sealing):
+        if isinstance(self.phase, Sealing) and self.phase.awaits_rank:
+            return "a rank, to show that the remaining workers are not themselves cut off"
+        if not isinstance(self.phase, Running):
             return "the workers to take up their work"
-        if self.registry.admission.run_state.is_in_doubt:
-            return "the ranks, to show that the part of the cluster which serves is not itself cut off"
-        if self._has_heard_of_a_run:
-            return "the workers of the simulation's run to find this scheduler"
         if self.registry.run is None or self.registry.ended:
             return self._rendezvous.state.awaited
         return "" if self.placement.fed() else "a job"
 
     def receive(self, link: Link, message: Message, payload: Payload) -> None:
-        if link in self._applicants:
-            self.hangup(link)
-            self._register(*self._applicants.pop(link))
+        if link in self._applicants.probes:
+            self._register(*self._applicants.answered(link))
         elif self.absences.owns(link):
             self.absences.answered(link, message)
         elif worker := self.membership.workers.get(link):
@@ -129,12 +109,9 @@ class Scheduler(Machine):
     def closed(self, link: Link, ending: Ending) -> None:
         self._rendezvous.leave(link)
         self._request_handler.leave(link)
-        self._applicants = {probe: each for probe, each in self._applicants.items() if each[0] != link}
-        if link in self._applicants:
-            asker, register = self._applicants.pop(link)
-            reason = f"the scheduler cannot reach this worker at {register.member.address}"
-            advice = "give it another --host or --interface"
-            self.send(asker, m.Wait(f"{reason}: {advice}", fatal=ending is Ending.REFUSED))
+        self._applicants.leave(link)
+        if link in self._applicants.probes:
+            self._applicants.unanswered(link, ending)
         elif self.absences.owns(link):
             self.absences.closed(link, ending)
         elif worker := self.membership.workers.pop(link, None):
@@ -145,19 +122,19 @@ class Scheduler(Machine):
         self.absences.watch()
         registry, obstacle = self.registry, ""
         match self.phase:
-            case Sealing():
+            case Sealing() | Appending():
                 self._takeover.watch(heard)
                 obstacle = self.waiting_for
             case Running() as phase:
                 self._boundaries.watch(registry.admission.run_state.schedule, self.ticks)
                 self._balance.watch(self.placement, self.ticks)
                 self.membership.watch(registry.admission.run_state, self._awaited(), self.ticks)
-                self._watch_root(phase, heard)
-                self._watch_amendments(phase)
-                if self._should_regroup(phase):
+                is_lagging = self._request_handler.revision != self.placement.revision
+                phase.watch(heard, registry.admission, is_lagging=is_lagging)
+                if has_lost_root := phase.has_lost_root(self.placement.timeout_factor):
+                    self.membership.accuse("", [self.placement.members[self.placement.root].id])
+                if has_lost_root or self._should_regroup(phase):
                     self.seal()
-                    obstacle = self.waiting_for
-                elif self._has_heard_of_a_run:
                     obstacle = self.waiting_for
                 elif not registry.may_make_way():
                     obstacle = "the end of the run before it"
@@ -171,21 +148,30 @@ class Scheduler(Machine):
             self.seal()
 
     def advance(self, now: float) -> None:
+        if self.is_deposed:
+            return
+        if self.is_stopping:
+            if self.log.latest.roster.members and not self.log.pending:
+                self.log.append(self.log.latest.stopping())
+            return
+        if isinstance(self.phase, Appending) and not self.log.pending:
+            self._install(self.phase)
         if isinstance(self.phase, Running):
             self._run(self.phase, now)
-        if isinstance(self.phase, Sealing):
+        if isinstance(self.phase, Sealing) and not self.log.pending:
             self._gather(self.phase)
 
     def seal(self) -> None:
         """Ends the epoch, unless that is already under way."""
-        if isinstance(self.phase, Running):
-            self._begin_seal()
+        if isinstance(self.phase, Appending):
+            self.phase.is_outdated = True
+        elif isinstance(self.phase, Running):
+            self.phase = Sealing(self, self.membership, self.absences, self.log)
+            self._ask_all(self.phase)
 
-    def _begin_seal(self) -> None:
-        self._epoch = epochs.after(self._epoch)
-        if isinstance(self.phase, Running):
-            self.phase = Sealing(self, self.membership, self.absences, self._takeover)
-        self.phase.ask_all(self._epoch, self.placement)
+    def _ask_all(self, phase: Sealing) -> None:
+        self._epoch = self.log.latest.epoch
+        phase.ask_all(self._epoch, self.placement)
 
     def _from_worker(self, worker: Worker, message: Message, payload: Payload) -> None:
         name = worker.member.id
@@ -197,8 +183,8 @@ class Scheduler(Machine):
                 self.seal()
             case m.Report(epoch=self._epoch) as report, Sealing() as sealing:
                 sealing.hear(worker, report)
-            case m.CheckedRanks() as checked, Sealing():
-                self._takeover.note_checked(worker.link, checked)
+            case m.Ping(), Sealing() as sealing:
+                sealing.reaches_rank = True
             case ProgressReport(epoch=self._epoch) as progress, Running() as running:
                 running.progress_reports.append(progress)
                 if progress.revision != self._request_handler.revision:
@@ -235,12 +221,10 @@ class Scheduler(Machine):
 
     def _from_anyone(self, link: Link, message: Message, payload: Payload) -> None:
         match message:
-            case m.Register() if refusal := self._refusal_of(message):
+            case m.Register() if refusal := refusal_of(message, self.log.latest, self.placement):
                 self.send(link, refusal)
             case m.Register() if message.epoch == 0:
-                probe = self.dial(message.member.address)
-                self._applicants[probe] = (link, message)
-                self.send(probe, m.Probe())
+                self._applicants.call_back(link, message)
             case m.Register():
                 self._register(link, message)
             case m.Join():
@@ -256,7 +240,9 @@ class Scheduler(Machine):
                 self.send(
                     link, m.Counted(SchedulerStatistics(0, 0, 0, 0, self.epochs, self.membership.evictions))
                 )
-            case m.Fetch(name) | m.Cancel(name) if self._may_yet_learn_of(str(name)):
+            case m.Fetch(name) | m.Cancel(name) if (
+                not self.epochs and str(name) not in self.registry.documents
+            ):
                 self.hangup(link)  # The workers may yet bring it, so the client should ask again.
             case m.Fetch():
                 self.send(link, m.Fetched(message.name), self.registry.documents.get(message.name, b""))
@@ -273,30 +259,15 @@ class Scheduler(Machine):
             case m.GiveUp():
                 self.send(link, m.Answer(self._give_up(message.worker)))
 
-    def _refusal_of(self, register: m.Register) -> m.Wait | m.Dismissed | None:
-        """Keeps out a worker of another cluster, unless its jobs are welcome because there are no others."""
-        if register.cluster in ("", self.cluster, self.placement.cluster):
-            return None
-        if register.cluster_in_file not in ("", self.cluster):
-            return m.Wait("the scheduler at this address is not the one that wrote the contact file")
-        has_ended = register.cluster in self.ended_clusters or (
-            self.begins_empty and register.cluster_in_file
-        )
-        return m.Dismissed() if has_ended or self.registry.table.revision > 0 else None
-
     def _register(self, link: Link, register: m.Register) -> None:
         if stale := self.membership.find(register.member.id):
             self.hangup(self.membership.workers.pop(stale.link).link)
-        self.membership.workers[link] = Worker(
-            link, register.member, register.leaving, registered_epoch=register.epoch
-        )
+        self.membership.workers[link] = Worker(link, register.member, register.leaving)
         self.membership.departed.discard(register.member.id)
-        if register.epoch > self._epoch:
-            self._epoch = epochs.new_term(register.epoch, epochs.mark_of(self._epoch))
-            self._begin_seal()
-        elif isinstance(self.phase, Sealing):
+        self._workers_epoch = max(self._workers_epoch, register.epoch)
+        if isinstance(self.phase, Sealing):
             self.phase.ask(self.membership.workers[link], self._epoch)
-        elif stale:
+        elif stale or isinstance(self.phase, Appending):
             self.seal()
         elif self.phase.regroup_at is None:
             self.phase.regroup_at = self.ticks + TIMEOUTS.regroup
@@ -316,7 +287,7 @@ class Scheduler(Machine):
 
     def _give_up(self, name: str | None) -> str:
         if name is None:
-            self._giving_up_until = self.ticks + self._rank_timeout_ticks + TIMEOUTS.failover
+            self._giving_up_until = self.ticks + self.leader.rank_timeout_ticks + TIMEOUTS.failover
             return "" if self.placement.run else "there is no run"
         absent = [
             member for member in self.absences.absent if name in (member.name, member.address, member.machine)
@@ -329,7 +300,11 @@ class Scheduler(Machine):
     def _direct(self, link: Link, join: m.Join) -> None:
         """Answers a rank of the present run."""
         run, placement = self.registry.run, self.placement
-        if isinstance(self.phase, Sealing) or not run or not is_rank_of(run, join):
+        if not run or not is_rank_of(run, join):
+            return
+        if isinstance(self.phase, Sealing):
+            self.phase.reaches_rank = True
+        if not isinstance(self.phase, Running):
             return
         holders = [placement.members[worker].address for worker in placement.holders(join.rank)]
         if join.unreachable == holders[0]:
@@ -338,34 +313,16 @@ class Scheduler(Machine):
             )
         self._rendezvous.direct(link, m.Directions(run.id, placement.epoch, holders))
 
-    def _watch_root(self, phase: Running, heard: Set[Link]) -> None:
-        """Accuses the root of the relay tree and seals, if it is silent or does not hear the scheduler."""
-        admission = self.registry.admission
-        phase.silent_ticks = 0 if phase.root in heard else phase.silent_ticks + 1
-        if admission.progress is None or admission.progress.serial == admission.serial:
-            phase.deaf_ticks = 0
-        phase.deaf_ticks += 1
-        if (
-            max(phase.silent_ticks - TIMEOUTS.root_beat, phase.deaf_ticks)
-            > TIMEOUTS.suspect * self.placement.timeout_factor
-        ):
-            self.membership.accuse("", [self.placement.members[self.placement.root].id])
-            self.seal()
-
-    def _watch_amendments(self, phase: Running) -> None:
-        """Seals if a change of the jobs does not arrive. It alone needs the link to every worker."""
-        is_lagging = self._request_handler.revision != self.placement.revision
-        phase.lagging_ticks = phase.lagging_ticks + 1 if is_lagging else 0
-        if phase.lagging_ticks > TIMEOUTS.stall * self.placement.timeout_factor:
-            self.seal()
-
     def _should_regroup(self, phase: Running) -> bool:
         """Whether to start a new epoch now. A planned change normally waits for a boundary between steps."""
-        is_sealed = self.phase is not phase  # The root's silence may just have caused that.
-        if is_sealed or self.membership.blocklist.has_detour_begun(self.ticks):
+        if phase.has_lost_amendment(self.placement.timeout_factor):
+            return True
+        if self.membership.blocklist.has_detour_begun(self.ticks):
             return True
         if self.registry.admission.needs_new_epoch:
             return True
+        if self.log.is_stalled:  # A seal would stop all work until the file system answers.
+            return False
         moving = self._balance.wants_move
         planned = (
             moving
@@ -397,24 +354,13 @@ class Scheduler(Machine):
             self.absences.settle(self.placement)
             if not awaited:
                 admission.declare_complete()
-        # Workers that may be cut off are no safe place for the only copies.
-        is_safe = admission.run_state.complete and not admission.run_state.is_in_doubt
-        while phase.stalled and (is_safe or not registry.run):
+        while phase.stalled and (admission.run_state.complete or not registry.run):
             self.send(phase.stalled.pop(), m.Drained(self._epoch))
         if admission.progress and admission.progress.present:
             self._is_run_forming = False
         admission.give_up_ranks(self._ranks_given_up)
-        if admission.progress and admission.progress.ranks.died:
-            phase.rank_died_at = min(phase.rank_died_at, now)
-        admission.review_doubt(
-            self.placement,
-            self.absences.absent,
-            has_rank_died=phase.rank_died_at < self.led_at,
-        )
         registry.end_jobs()
-        # A recipe would erase the jobs of a run that is only heard of, as a new run would.
-        if not (self._has_heard_of_a_run or admission.run_state.is_in_doubt):
-            self._request_handler.serve(self.placement)
+        self._request_handler.serve(self.placement)
         self._campaigns.serve(self.placement, self.ticks)
         if registry.table.revision != self.placement.revision:
             if registry.needs_new_epoch(self.placement):
@@ -441,37 +387,28 @@ class Scheduler(Machine):
                 )
 
     def _gather(self, phase: Sealing) -> None:
-        """Takes in the reports on a seal, and installs the next placement once that is safe."""
-        takeover, reports = self._takeover, self.membership.reports()
-        if reports and (
-            inherited := takeover.catch_up(reports, self.placement, self._run_state, self.cluster)
+        """Takes in the reports on a seal, and works out the next placement once that is safe."""
+        entry, takeover = self.log.latest, self._takeover
+        if self._workers_epoch > entry.epoch:  # Either the log was lost, or this append finds a successor.
+            self.log.append(entry.next(beyond_epoch=self._workers_epoch))
+            return
+        if self._epoch < entry.epoch:
+            self._ask_all(phase)
+        if (reports := self.membership.reports()) and (
+            inherited := takeover.catch_up(reports, self.placement, self._run_state, entry.cluster)
         ):
             self.placement, self._run_state = inherited
-            phase.inherit(self.placement)
+            self.absences.inherit(self.placement)
             if self._run_state.complete:  # The placement still names the holders from before it was.
                 self.absences.pairs.clear()
-        if takeover.is_fetching or self._awaits_old_workers or not phase.has_expected_reports(self.placement):
+        # Workers start in groups, and those that a new log does not name may yet bring jobs.
+        is_early = self.ticks < TIMEOUTS.report and not self.placement.documents()
+        if takeover.is_fetching or is_early or not phase.has_expected_reports(self.placement):
             return
-        phase.look_for_the_missing(self.placement, self._epoch, self._rendezvous.machines())
-        if phase.may_end(self.placement, self._ranks_given_up is not GivenUp.NONE):
-            self._install(reports)
-
-    @property
-    def _has_heard_of_a_run(self) -> bool:
-        """Whether only new workers have come, while ranks hear old ones. A new run would erase their jobs."""
-        return self.registry.run is None and any(
-            join.hears_holder for join in self._rendezvous.joins.values()
-        )
-
-    def _may_yet_learn_of(self, document: str) -> bool:
-        """Whether this scheduler lacks a document that the workers of an earlier one may still bring."""
-        return self._may_yet_learn and document not in self.registry.documents
-
-    @property
-    def _may_yet_learn(self) -> bool:
-        has_predecessor = self.predecessor is not Predecessor.NONE
-        is_early = has_predecessor and self.registry.run is None and self.ticks < TIMEOUTS.rejoin
-        return not self.epochs or is_early or self._has_heard_of_a_run
+        has_ranks = bool(self.placement.run) and not self._run_state.vacated
+        phase.look_for_the_missing(self.placement, self._rendezvous.machines(), has_ranks)
+        if phase.may_end(self.placement):
+            self._place(phase, reports)
 
     @property
     def _ranks_given_up(self) -> GivenUp:
@@ -484,22 +421,16 @@ class Scheduler(Machine):
             return GivenUp.UNREACHABLE
         return GivenUp.NONE
 
-    @property
-    def _awaits_old_workers(self) -> bool:
-        """Whether an earlier scheduler's workers may yet come. Nobody else knows of their jobs."""
-        return self.ticks < self.predecessor.value and not self.placement.documents()
-
     def _awaited(self) -> list[Member]:
         """The silent workers without which the cluster cannot safely go on."""
-        if isinstance(self.phase, Running):
-            return self.absences.awaited(self.placement)
-        return self.phase.awaited(self.placement)
+        if isinstance(self.phase, Sealing):
+            return self.phase.awaited(self.placement)
+        return self.absences.awaited(self.placement)
 
-    def _install(self, reports: dict[str, m.Report]) -> None:
-        """Ends a seal: chooses the serving workers, places ranks and pipelines, and tells every worker."""
+    def _place(self, phase: Sealing, reports: dict[str, m.Report]) -> None:
+        """Ends a seal: chooses the serving workers, places ranks and pipelines, and logs that."""
         before, registry = self._balance.apply(self.placement, self.ticks), self.registry
-        never_began = self._takeover.never_began(before)
-        self._takeover.conclude(before, reports)
+        self._takeover.conclude(before, reports, phase.may_miss_verdicts(before))
         self.absences.regroup(before, reports.keys())
         priorities = priorities_of(registry.jobs.values())
         serving, benched = self.membership.select(self.ticks, priorities, self.absences.pairs)
@@ -513,45 +444,49 @@ class Scheduler(Machine):
             members,
             reports,
             self.membership.blocklist.apply_detours(members[0], self.ticks),
-            never_began=never_began,
         )
         self.membership.shorten_terms_beside(placement, self.ticks)
-        self.placement = replace(
+        placement = replace(
             placement,
-            rank_timeout_ticks=self._rank_timeout_ticks,
+            rank_timeout_ticks=self.leader.rank_timeout_ticks,
             timeout_factor=self.membership.timeout_factor.factor(self.ticks),
             absent=self.absences.absent,
             departed=departed_workers(before, placement),
             former_holders=sorted(self.absences.pairs),
-            cluster=self.placement.cluster or self.cluster,
+            cluster=self.log.latest.cluster,
         )
-        self._run_state = registry.install(self.placement)
-        of_run = (report for report in reports.values() if report.placement.run == self.placement.run)
-        install = m.Install(
-            self.placement, self._run_state, frozenset().union(*(each.closed for each in of_run))
-        )
-        broadcast = Broadcast(self, registry.documents, install)
+        of_run = (report for report in reports.values() if report.placement.run == placement.run)
+        closed = frozenset[int]().union(*(report.closed for report in of_run))
+        install, downloads = m.Install(placement, registry.install(placement), closed), {}
         for worker in (*serving, *benched):
             new = sorted(registry.documents.keys() - set(reports[worker.member.id].documents))
-            broadcast.send(worker.link, worker.member.id, [*new, install.name])
-            worker.report = None
-        self.phase = Running(serving[placement.root].link, broadcast)
+            downloads[worker.link], worker.report = (worker.member.id, [*new, install.name]), None
+        running = Running(serving[placement.root].link, Broadcast(self, registry.documents, install))
+        self.phase = Appending(install, running, downloads)
+        self.log.append(self.log.latest.installing(placement, installed_epochs(reports)))
+
+    def _install(self, phase: Appending) -> None:
+        """Begins the epoch that the log now has."""
+        self.placement, self._run_state = phase.install.placement, phase.install.run_state
+        self.phase = phase.running
         self.epochs += 1
+        for link, (worker, names) in phase.downloads.items():
+            phase.running.broadcast.send(link, worker, names)
+        if phase.is_outdated:
+            self.seal()
+            return
         for link, join in list(self._rendezvous.joins.items()):
             self._direct(link, join)
 
-    def _knows_less(self, known: tuple[int, int]) -> bool:
+    def _knows_less(self) -> bool:
         """An earlier scheduler's reader would take an empty placement to mean that its job is gone."""
-        is_informed = epochs.have_one_maker(known[0], self._epoch) or self.placement.documents()
-        return not is_informed and self._may_yet_learn
+        return not (self.epochs or self.placement.documents())
 
     def _supersedes(self, known: tuple[int, int]) -> bool:
         """Whether a client should drop the placement of this version for the present one."""
-        placement = self.placement
-        if self._knows_less(known):
-            return False
-        is_own = epochs.have_one_maker(placement.epoch, self._epoch)
-        return placement.version != known if is_own else placement.version > known
+        if self.epochs:
+            return self.placement.version != known
+        return self.placement.version > known and not self._knows_less()
 
     def _overview(self, known: tuple[int, int] | None) -> m.Overview:
         registry, progress = self.registry, self.registry.admission.progress
@@ -565,4 +500,4 @@ class Scheduler(Machine):
         placement = self.placement if known is None or self._supersedes(known) else None
         open_run = self.placement.run if is_open else ""
         overview = m.Overview(placement, open_run, self.waiting_for, rejected, self.absences.silences())
-        return replace(overview, is_learning=self._knows_less(known) if known else not self.placement.epoch)
+        return replace(overview, is_learning=self._knows_less() if known else not self.placement.epoch)

@@ -101,8 +101,6 @@ class Pipelines:
             driver.report_losses()
 
     def commit(self) -> None:
-        if self._view.run_state.is_in_doubt:
-            return
         for coordinator in self.coordinators.values():
             coordinator.advance()
 

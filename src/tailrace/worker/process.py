@@ -38,6 +38,7 @@ from tailrace.protocol.wire.messages import (
     Died,
     Dismissed,
     Padding,
+    Probe,
     Register,
     ShardCopy,
     StateCopy,
@@ -246,6 +247,9 @@ class _StoreShell(Shell[Store]):
         elif isinstance(message, Stop) and not self.cluster_ended.done():
             logger.info("the cluster is stopped")
             self.cluster_ended.set_result(message)
+        elif isinstance(message, Probe) and self.machine.is_summoned_by(message):
+            self._locator.hear_of(message.scheduler)
+            self.follow_contact()
         if isinstance(message, Attach) and not message.bulk:
             self.connections[link].make_control_link()
             self.watch_peers_machine(link)

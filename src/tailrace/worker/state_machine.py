@@ -29,7 +29,6 @@ from tailrace.worker.cluster.scheduler_link import SchedulerLink
 from tailrace.worker.execution.helpers import HelperManager
 from tailrace.worker.execution.task_driver import Services
 from tailrace.worker.ingest.control_links import ControlLinks
-from tailrace.worker.ingest.epoch_check import EpochCheck
 from tailrace.worker.ingest.ranks import Ranks
 from tailrace.worker.ingest.timestamps import Timestamps, timestamp_of
 from tailrace.worker.pipelines import Pipelines
@@ -79,7 +78,6 @@ class Store(Machine):
         )
         self.pipelines = Pipelines(services, self._results, self.view)
         self._relay: Relay | None = None
-        self._epoch_check: EpochCheck | None = None
         self._incoming: dict[Link, blobs.Incoming] = defaultdict(blobs.Incoming)
         self._hears_ranks_until = 0
         """The tick from which it counts as hearing no rank, unless it hears one before."""
@@ -122,17 +120,22 @@ class Store(Machine):
     def leads_to_rank(self, link: Link) -> bool:
         return self._ranks.owns(link)
 
+    def is_summoned_by(self, probe: m.Probe) -> bool:
+        """Whether to take the probe's sender for the scheduler, whatever the contact file says."""
+        return probe.member == self.member.id and probe.epoch > self._sealed
+
     def leave(self) -> None:
         self.departure.is_wanted = True
         self._scheduler_link.tell_once(self._registration())
 
     def _registration(self) -> m.Register:
-        return m.Register(self.member, self._sealed, self.leaving, self.view.placement.cluster)
+        is_installed = 0 < self._sealed == self.view.epoch
+        return m.Register(self.member, self._sealed + is_installed, self.leaving, self.view.placement.cluster)
 
     def receive(self, link: Link, message: Message, payload: Payload) -> None:
         self._dirty = self._dirty or not isinstance(message, _ROUTINE)
-        if isinstance(message, m.EpochChecked) and self._epoch_check:
-            self._epoch_check.answered(link, message)
+        if isinstance(message, m.Ping) and self._ranks.owns(link):
+            self._scheduler_link.tell_once(message)
         elif link in self._reconnection.links:
             self._reconnection.answered()
         elif self._ranks.owns(link):
@@ -197,8 +200,6 @@ class Store(Machine):
         if not (self._dirty or (self._relay and self._ranks.has_news)):
             return
         self._replicas.announce_more()
-        if self._epoch_check and (checked := self._epoch_check.advance()):
-            self._scheduler_link.tell(checked)
         if self.running:
             self._helpers.advance(self._scheduler_link.link)
         self.pipelines.commit()
@@ -247,8 +248,8 @@ class Store(Machine):
             case m.Amend() if self.running and message.epoch == self.view.epoch:
                 placement = replace(self.view.placement, revision=message.revision, jobs=message.jobs)
                 self._amend(replace(placement, campaigns=message.campaigns))
-            case m.CheckEpoch() if message.epoch == self._sealed and not self.running:
-                self._epoch_check = EpochCheck(self, self._control_links, message)
+            case m.Ping():
+                self._control_links.ping()
             case m.Wait(fatal=True):
                 self.refusal = message.reason
             case m.Wait():  # It applies again on a new link.
@@ -355,7 +356,7 @@ class Store(Machine):
                 self._helpers.write(link, message)
             case m.Probe(epoch):
                 self.send(link, self._stats())
-                if epoch > self._sealed and self._scheduler_link.note_missed(epoch):
+                if self.is_summoned_by(message) and self._scheduler_link.note_missed(epoch):
                     self._drop_scheduler_link()
 
     def _drop_scheduler_link(self) -> None:
@@ -395,7 +396,7 @@ class Store(Machine):
                 self._helpers.lend(message, payload)
 
     def _seal(self, epoch: int) -> None:
-        self._sealed, self._relay, self._epoch_check = epoch, None, None
+        self._sealed, self._relay = epoch, None
         self.view.seal()
         self.pipelines.seal()
         self._scheduler_link.forget_told()
@@ -405,7 +406,6 @@ class Store(Machine):
 
     def _install(self, install: m.Install) -> None:
         placement, before, self._installed = install.placement, self.view, install
-        self._epoch_check = None
         self._open_documents(placement)
         runs = {
             name: before.runs.get(name) or documents.unpack(self._documents[name], Run)

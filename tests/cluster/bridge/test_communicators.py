@@ -9,8 +9,8 @@ import pytest
 from tailrace.protocol.wire.messages import Join
 from tailrace.protocol.wire.places import Place
 from tailrace.scheduler.membership.rendezvous import Rendezvous
-from tailrace.scheduler.state_machine import Scheduler
 from tests.system import BIN
+from tests.unit.machines import Idle
 
 SAY_JOIN = """
 import os
@@ -42,7 +42,7 @@ def test_two_simulations_of_one_launch_are_neither_split_nor_mixed(who):
     joins = [msgspec.msgpack.decode(bytes.fromhex(line), type=Join) for line in lines]
 
     def run_of(*processes):
-        rendezvous = Rendezvous(Scheduler(1, None, 50))
+        rendezvous = Rendezvous(Idle())
         for link, join in enumerate(joins):
             if int(join.instance) in processes:
                 rendezvous.enter(link, join)

@@ -1,7 +1,6 @@
 """A recorder and its job that are apart for a while."""
 
-import time
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 
 import pytest
 
@@ -97,28 +96,18 @@ def test_a_job_goes_on_without_a_recorder_that_was_stopped_on_purpose(
         assert next(results).status == "ok"
 
 
-def test_a_recorder_waits_for_workers_that_a_new_scheduler_does_not_know_of(cluster, tmp_path):
-    with recorder(cluster, tmp_path) as command:
+def test_a_recorder_waits_for_its_workers_and_no_other_job_takes_their_place(cluster, tmp_path):
+    with recorder(cluster, tmp_path) as command, ExitStack() as stack:
         with paused([each.pids[0] for each in cluster.workers]):
             cluster.restart_scheduler()
-            cluster.add_worker()
-            command.line("The cluster lacks job")
+            cluster._start_worker(None)
+            with tailrace.Client(cluster.address) as client:
+                eventually(lambda: "may hold the only copies" in client.status().waiting_for)
+            other = stack.enter_context(
+                Command("submit", cluster.address, tmp_path / "edge.py", "--name", "other")
+            )
+        assert other.wait() == 0
         eventually(lambda: run("status", cluster.address)[1].count("edge"))
         simulate(cluster.address, range(2))
         assert command.wait() == 0
     assert list(tailrace.open_results(tmp_path / "kept")["sum"].value) == [0, 1]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1728")
-def test_another_job_does_not_end_the_recorders_wait_for_its_workers(cluster, tmp_path):
-    with recorder(cluster, tmp_path) as command:
-        with paused([each.pids[0] for each in cluster.workers]):
-            cluster.restart_scheduler()
-            cluster.add_worker()
-            command.line("The cluster lacks job")
-            run("submit", cluster.address, tmp_path / "edge.py", "--name", "other")
-            time.sleep(3)
-            assert command.process.poll() is None
-        eventually(lambda: run("status", cluster.address)[1].count("edge"))
-        simulate(cluster.address, range(2))
-        assert command.wait() == 0

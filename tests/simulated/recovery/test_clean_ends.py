@@ -49,6 +49,10 @@ def test_ranks_with_nothing_pending_close_while_they_reach_only_the_scheduler(cu
         story.cut_off(node)
     world.after(cut_s, world.heal, set(world.cuts))
     close_and_exit(story)
+    world.run(0.1)
+    for end in [end for worker in story.cluster.workers for end in worker.ends.values()]:
+        if (end.other.node, end.node) in world.cuts:  # What a rank has sent into the cut dies with it.
+            world.reset(end)
     world.run(120, lambda: story.scheduler.registry.admission.run_state.has_ended)
     assert story.scheduler.registry.admission.run_state.has_ended
     assert ending_of(story.aborted) == ending

@@ -36,11 +36,13 @@ def test_a_firewall_that_resets_every_link_of_the_schedulers_machine_costs_no_st
     assert story.finish() == []
 
 
-@pytest.mark.xfail(strict=True, reason="bug 112")
 def test_a_firewall_that_resets_every_link_of_one_of_two_machines_with_the_scheduler_ends_no_run():
     story = Story()
     story.world.wall_off([story.cluster.scheduler, story.cluster.workers[0]])
     story.world.run(LONG_S)
+    story.world.heal(set(story.world.cuts))
+    assert flows(story, LONG_S)
+    assert story.finish() == []
     assert not story.aborted
 
 
@@ -249,11 +251,11 @@ def test_a_machine_that_is_cut_off_from_the_ranks_too_neither_publishes_nor_conf
     world.run(2)
     alone = [cluster.scheduler, cluster.workers[0]]
     cut_off(world, alone)
-    assert world.run(LONG_S, lambda: serving(cluster) == {"worker0"})
+    world.run(5)
     (local,), canceller = cluster.read(100, ("salted",), "local"), cluster.cancel(100)
     world.run(20)
     assert not canceller.done
-    assert "is not itself cut off" in story.scheduler.waiting_for
+    assert "not themselves cut off" in story.scheduler.waiting_for
     world.kill(world.nodes["canceller100"])
     world.kill(world.nodes["reader100local"])
     cluster.restart_scheduler()
@@ -280,7 +282,7 @@ def test_half_of_four_machines_confirm_nothing_while_they_are_cut_off_from_the_r
         (1, 0),
         (1, 2),
         (1, None),
-        pytest.param(SIZE, 0, marks=pytest.mark.xfail(strict=True, reason="bug 1088")),
+        (SIZE, 0),
     ],
 )
 def test_accepted_steps_are_published_after_one_of_two_machines_is_lost_with_a_rank(
@@ -311,8 +313,8 @@ def test_only_one_side_of_a_cut_goes_on_if_both_have_seen_a_rank_die():
     cluster.restart_scheduler()
     world.cuts |= both_ways(alone, [cluster.scheduler])
     world.run(LONG_S)
-    assert not alone[0].machine.registry.admission.run_state.is_in_doubt
-    assert "may hold the only copies" in cluster.scheduler.machine.waiting_for
+    assert not alone[1].machine.running
+    assert serving(cluster) == {"worker1"}
 
 
 @pytest.mark.xfail(strict=True, reason="bug 127")

@@ -27,11 +27,6 @@ def cut_off_amid_a_leave(story, leaving):
     return inside
 
 
-def await_placement(story):
-    assert story.world.run(20, lambda: story.scheduler.placement.benched)
-    story.world.run(0.1)
-
-
 def take_over_from(story, dying):
     for node in dying:
         story.world.kill(node)
@@ -40,23 +35,21 @@ def take_over_from(story, dying):
     story.world.run(30)
 
 
-@pytest.mark.parametrize("goes_on_s", [None, 0, 5])
-def test_the_last_placement_of_a_machine_that_is_cut_off_and_dies_forfeits_nothing(goes_on_s):
-    """Given time, that machine has both copies of everything, and might let the leaving worker go."""
+@pytest.mark.parametrize("goes_on_s", [0, 5, LONG_S])
+def test_a_machine_that_is_cut_off_amid_a_leave_and_dies_forfeits_nothing(goes_on_s):
+    """If that machine went on, it would take both copies of everything, and let the leaving worker go."""
     story = Story(workers=4, machines=2)
     dying = cut_off_amid_a_leave(story, story.cluster.workers[0])
-    if goes_on_s is not None:
-        await_placement(story)
-        story.world.run(goes_on_s)
+    story.world.run(goes_on_s)
     take_over_from(story, dying)
     assert story.finish() == []
     assert_results_kept(story)
 
 
-def test_a_paused_rank_is_awaited_to_show_that_it_never_came_to_such_a_placement():
+def test_nor_does_it_while_a_rank_is_paused():
     story = Story(workers=4, machines=2)
     dying = cut_off_amid_a_leave(story, story.cluster.workers[0])
-    await_placement(story)
+    story.world.run(3)
     rank = story.simulation.nodes[1]
     rank.paused = True
     story.world.after(25, story.world.resume, rank)
@@ -65,20 +58,20 @@ def test_a_paused_rank_is_awaited_to_show_that_it_never_came_to_such_a_placement
     assert_results_kept(story)
 
 
-def test_nothing_is_built_on_such_a_placement_if_a_rank_came_to_it():
+def test_the_state_is_forfeited_if_that_machine_reached_a_rank_and_went_on():
     story = Story(workers=4, machines=2)
     dying = cut_off_amid_a_leave(story, story.cluster.workers[0])
-    await_placement(story)
-    story.world.heal(both_ways(dying, story.simulation.nodes[:1]))
-    assert story.world.run(20, lambda: not story.scheduler.registry.admission.run_state.is_in_doubt)
+    story.world.run(3)
+    story.world.heal(both_ways(dying, [story.simulation.nodes[0], story.world.files]))
+    assert story.world.run(20, lambda: story.scheduler.placement.benched)
+    story.world.run(1)
     take_over_from(story, dying)
     assert story.cluster.scheduler.machine.placement.pipelines()[100].forfeited
 
 
-@pytest.mark.xfail(strict=True, reason="bug 1682")
-def test_such_a_placement_forfeits_nothing_although_a_rank_has_died():
+def test_such_a_machine_forfeits_nothing_although_a_rank_has_died():
     story = Story(workers=4, machines=2)
     dying = cut_off_amid_a_leave(story, story.cluster.workers[0])
-    await_placement(story)
+    story.world.run(3)
     take_over_from(story, [*dying, story.simulation.nodes[1]])
     assert not story.cluster.scheduler.machine.placement.pipelines()[100].forfeited

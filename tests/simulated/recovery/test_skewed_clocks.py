@@ -1,8 +1,7 @@
 """A successor whose clock is behind still outranks the scheduler that it replaces."""
 
-from tailrace.scheduler.recovery import epochs
 from tests.simulated.recovery.test_takeover import flows
-from tests.simulated.scenario import LONG_S, Cluster
+from tests.simulated.scenario import LONG_S
 from tests.simulated.story import Story
 from tests.simulated.world import both_ways
 
@@ -27,10 +26,3 @@ def replace_behind_a_cut():
 
 def test_no_accepted_step_is_lost_and_no_result_changes():
     assert replace_behind_a_cut() == []
-
-
-def test_the_same_story_goes_wrong_if_the_clock_gives_the_first_epoch(monkeypatch):
-    monkeypatch.setattr(Cluster, "next_first_epoch", lambda _, unix_time: round(1000 * unix_time))
-    monkeypatch.setattr(epochs, "new_term", lambda latest, mark: latest)
-    monkeypatch.setattr(epochs, "after", lambda own: own + 1)
-    assert "saved" in {violation.promise for violation in replace_behind_a_cut()}

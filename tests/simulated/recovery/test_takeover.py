@@ -25,6 +25,11 @@ def on_machine(cluster, number):
     return [node for node in cluster.workers if node.machine.member.machine == f"machine{number}"]
 
 
+def give_up(story, workers):
+    for node in workers:
+        story.world.start(f"operator of {node}", Operator(story.world, m.GiveUp(node.machine.member.name)))
+
+
 def flows(story, limit_s):
     position = story.simulation.position
     return story.world.run(limit_s, lambda: story.results[-1].step > position and story.results[-1].value)
@@ -87,11 +92,10 @@ def test_the_state_outlives_the_schedulers_machine(loss, machines, holds_gil):
 @pytest.mark.parametrize("holds_gil", [False, True])
 @pytest.mark.parametrize("machine", [0, 1])
 @pytest.mark.parametrize("workers", [2, 4])
-def test_ranks_do_not_follow_a_machine_that_went_on_alone_and_has_died_since(workers, machine, holds_gil):
+def test_a_machine_that_is_cut_off_and_then_dies_costs_nothing(workers, machine, holds_gil):
     story = Story(workers=workers, machines=2, holds_gil=holds_gil)
-    cluster, epochs = story.cluster, story.scheduler.epochs
+    cluster = story.cluster
     kill_behind_a_cut(story.world, [cluster.scheduler, *on_machine(cluster, machine)], cut_s=5)
-    assert story.scheduler.epochs > epochs
     cluster.restart_scheduler()
     assert flows(story, LONG_S)
     assert story.finish() == []
@@ -103,7 +107,7 @@ def test_ranks_that_die_before_they_answer_the_last_machines_ping_end_their_run(
     world, cluster = story.world, story.cluster
     story.simulation.pause()
     world.lose_power(cluster.workers[0])
-    assert world.run(10, lambda: cluster.workers[1].machine.view.placement.may_be_cut_off)
+    assert world.run(10, lambda: "a rank" in story.scheduler.waiting_for)
     world.run(1)
     for node in story.simulation.nodes:
         world.kill(node)
@@ -174,7 +178,7 @@ def test_a_new_worker_and_the_ranks_form_no_new_run_while_an_old_worker_has_yet_
     cluster.add_worker()
     world.cuts |= both_ways([cluster.scheduler], [survivor])
     world.run(LONG_S)
-    assert "to find this scheduler" in cluster.scheduler.machine.waiting_for
+    assert survivor.machine.member.name in cluster.scheduler.machine.waiting_for
     world.heal(set(world.cuts))
     assert flows(story, LONG_S)
     assert story.finish() == []
@@ -190,6 +194,7 @@ def test_ranks_whose_workers_all_lose_power_form_a_run_on_the_next_cluster():
     world.run(15)
     for node in cluster.workers[:2]:
         world.lose_power(node)
+    give_up(story, cluster.workers[:2])
     assert world.run(10, lambda: cluster.scheduler.machine.placement.run)
 
 
@@ -305,6 +310,7 @@ def test_old_workers_bring_their_results_back_after_new_ones_have_formed_a_run(a
     for node in old:
         node.paused = True
     world.kill(cluster.scheduler)
+    world.folder.files.clear()  # With its log, the next scheduler would wait for them.
     cluster.restart_scheduler()
     cluster.add_worker()
     following = Simulation(world, SIZE, 0.2, name="next")
@@ -332,6 +338,7 @@ def test_ranks_return_to_their_run_and_its_state_when_its_workers_come_back(wait
     for node in old:
         node.paused = True
     world.kill(cluster.scheduler)
+    world.folder.files.clear()  # With its log, the next scheduler would wait for them.
     cluster.restart_scheduler()
     cluster.add_worker()
     assert world.run(LONG_S, lambda: all(each.machine.session.run != first_run for each in simulation.nodes))
@@ -346,13 +353,14 @@ def test_ranks_return_to_their_run_and_its_state_when_its_workers_come_back(wait
     assert judge(Record(simulation.logs(), [story.reader.reading]), {}) == []
 
 
-def test_a_new_cluster_starts_in_the_end_if_the_earlier_one_stays_silent():
+def test_new_workers_start_empty_only_once_the_silent_ones_are_given_up():
     story = Story()
     world, cluster = story.world, story.cluster
     for node in [cluster.scheduler, *cluster.workers]:
         world.lose_power(node)
     cluster.restart_scheduler()
     cluster.add_worker()
-    world.run(5)
-    assert "whose machine is silent" in cluster.scheduler.machine.waiting_for
+    world.run(2 * LONG_S)
+    assert "may hold the only copies" in cluster.scheduler.machine.waiting_for
+    give_up(story, cluster.workers[:2])
     assert world.run(LONG_S, lambda: cluster.scheduler.machine.placement.run)

@@ -8,6 +8,7 @@ from tailrace.protocol.control.run_state import RunState
 from tailrace.protocol.state_machine import Ending
 from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire import messages as m
+from tailrace.scheduler.leadership.entries import Leader
 from tailrace.scheduler.membership.absent_workers import AbsentWorkers, departed_workers
 from tailrace.scheduler.membership.fault_attribution import Blame
 from tailrace.scheduler.membership.workers import Membership, Worker
@@ -124,7 +125,7 @@ class Missing(Driver):
     def __init__(self, present, lost_timeout_ticks=None):
         super().__init__(Idle())
         self.absences, self.placement = (
-            AbsentWorkers(self.machine, lost_timeout_ticks, lambda: 1),
+            AbsentWorkers(self.machine, Leader("claim", "scheduler", lost_timeout_ticks, 0), lambda: 1),
             placed(present),
         )
         self.absences.regroup(placed("abcd"), set(present))

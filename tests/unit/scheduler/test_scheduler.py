@@ -2,15 +2,22 @@
 
 import pytest
 
-from tailrace.protocol.control.placement import Ended, Watermark
+from tailrace.protocol.control.placement import Ended, Placement, Watermark
 from tailrace.protocol.control.run_state import RunState
 from tailrace.protocol.state_machine import Ending
 from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire import messages as m
-from tailrace.scheduler.recovery import epochs
-from tailrace.scheduler.recovery.takeover import Predecessor
-from tailrace.scheduler.state_machine import Running, Scheduler, Sealing
-from tests.unit.machines import BLOCKS, RANK_TIMEOUT_TICKS, RUN, DrivenScheduler, Driver, job_document, member
+from tailrace.scheduler.leadership.entries import Roster
+from tailrace.scheduler.state_machine import Running, Sealing
+from tests.unit.machines import (
+    BLOCKS,
+    RUN,
+    DrivenScheduler,
+    Driver,
+    job_document,
+    member,
+    new_scheduler,
+)
 
 
 @pytest.fixture
@@ -38,35 +45,31 @@ def test_workers_that_start_together_get_one_epoch_and_a_whole_simulation_the_ne
 
 
 def test_a_new_scheduler_does_not_deny_a_document_before_the_workers_have_come_back():
-    fresh = Driver(Scheduler(1, None, RANK_TIMEOUT_TICKS))
+    fresh = Driver(new_scheduler(1))
     fresh.hear("analyst", m.Fetch("1"))
     assert (fresh.take("analyst", m.Fetched), fresh.hung_up("analyst")) == ([], True)
 
 
-def test_a_restarted_scheduler_with_only_new_workers_does_not_at_once_take_a_job_for_cancelled():
-    cluster = DrivenScheduler()
-    cluster.machine.predecessor = Predecessor.ENDED
-    cluster.hear("analyst", m.Cancel(77))
-    assert (cluster.take("analyst", m.Answer), cluster.hung_up("analyst")) == ([], True)
-    cluster.tick(TIMEOUTS.rejoin)
-    cluster.hear("analyst again", m.Cancel(77))
-    assert cluster.take("analyst again", m.Answer) == [m.Answer()]
+def test_a_successor_with_only_new_workers_takes_no_job_for_gone_until_the_old_ones_are():
+    successor = Driver(new_scheduler(roster=Roster(99, [member("old")], standbys=[0])))
+    successor.hear("worker", m.Register(member("new"), 0, False))
+    successor.hear("new", m.Beat())
+    successor.hear("worker", m.Report(100, Placement(), RunState(), {}, [], []))
+    successor.tick(TIMEOUTS.calm)
+    successor.hear("analyst", m.Cancel(77))
+    assert (successor.take("analyst", m.Answer), successor.hung_up("analyst")) == ([], True)
+    successor.hear("reader", m.Describe((99, 1)))
+    assert [overview.placement for overview in successor.take("reader", m.Overview)] == [None]
 
-
-def test_a_restarted_scheduler_with_only_new_workers_lets_a_reader_keep_its_placement():
-    cluster = DrivenScheduler()
-    cluster.machine.predecessor = Predecessor.ENDED
-    earlier = (epochs.new_term(0, mark=7), 1)
-    cluster.hear("reader", m.Describe(earlier))
-    assert [overview.placement for overview in cluster.take("reader", m.Overview)] == [None]
-    cluster.tick(TIMEOUTS.rejoin)
-    cluster.hear("reader", m.Describe(earlier))
-    assert [overview.placement for overview in cluster.take("reader", m.Overview)] == [cluster.placement]
+    successor.lose("old", Ending.REFUSED)
+    successor.hear("analyst again", m.Cancel(77))
+    assert successor.take("analyst again", m.Answer) == [m.Answer()]
+    successor.hear("reader", m.Describe((99, 1)))
+    assert [overview.placement.epoch for overview in successor.take("reader", m.Overview)] == [100]
 
 
 def test_a_client_of_a_restarted_scheduler_sees_a_change_of_its_new_workers_at_once():
     cluster = DrivenScheduler()
-    cluster.machine.predecessor = Predecessor.ENDED
     known = cluster.placement.version
     cluster.lose("worker c", Ending.CLOSED)
     cluster.report("a", "b")
@@ -137,7 +140,7 @@ def test_no_epoch_begins_without_both_coordinators_until_they_are_known_to_be_de
 
 def test_a_new_scheduler_fetches_the_documents_and_goes_on_with_the_workers_jobs(cluster):
     placement, registry = cluster.placement, cluster.machine.registry
-    successor = Driver(Scheduler(1, None, RANK_TIMEOUT_TICKS))
+    successor = Driver(new_scheduler(1))
     for name in "abc":
         successor.hear(name, m.Register(member(name), placement.epoch, False))
     for name in "abc":

@@ -74,13 +74,9 @@ class Links:
         return self._refusing.issuperset(self.holders)
 
     @property
-    def hears_holder(self) -> bool:
-        return not self.refused and self._unheard_ticks < TIMEOUTS.failover
-
-    @property
     def lost(self) -> bool:
         """Whether only the scheduler can say where the rank should go."""
-        return not self.hears_holder or self._stale_ticks >= TIMEOUTS.stall
+        return self.refused or self._unheard_ticks >= TIMEOUTS.failover or self._stale_ticks >= TIMEOUTS.stall
 
     def follow(self, epoch: int, holders: list[str]) -> None:
         if epoch < self.epoch:
@@ -104,14 +100,6 @@ class Links:
         if link in self._control_links:
             self._control_links[link].route_due_at = 0
         self.follow(epoch, holders)
-
-    def check_epoch(self, link: Link, check: m.CheckEpoch, assigned_epoch: int) -> None:
-        """Answers a new scheduler. A rank that has stayed then stops following the earlier one's workers."""
-        if link in self._control_links:
-            stayed = assigned_epoch <= check.latest_known
-            if stayed and check.epoch > self.epoch:  # The new placement may have overtaken the question.
-                self.follow(check.epoch, [self._control_links[link].address])
-            self._machine.send(link, m.EpochChecked(check, stayed))
 
     def assigned(self, link: Link, epoch: int) -> bool:
         """Returns whether the assignment is that of the present primary."""

@@ -4,8 +4,6 @@ The link stays open until the rank has reached its primary. A living rank is the
 scheduler or to a worker, however long its thread goes without running.
 """
 
-from msgspec.structs import replace
-
 from tailrace.protocol.state_machine import SCHEDULER, Link, Machine
 from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire.messages import Join
@@ -41,12 +39,6 @@ class RunLookup:
             self.link = self._machine.dial(SCHEDULER)
         self._answered, self._asked, self._heard_at = False, join, self._machine.ticks
         self._machine.send(self.link, join)
-
-    def update(self, hears_holder: bool) -> None:
-        """Corrects a question that is still open."""
-        if self.link is not None and self._asked and self._asked.hears_holder != hears_holder:
-            self._asked = replace(self._asked, hears_holder=hears_holder)
-            self._machine.send(self.link, self._asked)
 
     def heard(self) -> None:
         self._heard_at, self._answered, self.failed = self._machine.ticks, True, False

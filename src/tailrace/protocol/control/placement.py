@@ -380,7 +380,7 @@ class Placement(Struct, frozen=True):
     departed: list[str] = []
     """As in `Status`, the earliest first."""
     cluster: str = ""
-    """The id of the cluster in which this line of placements began. Epochs order only those of one line."""
+    """The id of the cluster. Epochs order only the placements of one."""
 
     @property
     def version(self) -> tuple[int, int]:
@@ -390,12 +390,6 @@ class Placement(Struct, frozen=True):
     def root(self) -> int:
         """The root of the relay tree. It is rank 0's primary, so that timestamps travel only downwards."""
         return self.primaries[0] if self.primaries else 0
-
-    @property
-    def may_be_cut_off(self) -> bool:
-        """Whether as many machines are silent as serve, so that those which serve may be at fault."""
-        serving = {member.machine for member in self.members}
-        return 0 < len(serving) <= len({member.machine for member in self.absent})
 
     def running(self) -> list[JobEntry]:
         return [job for job in self.jobs if job.state == "running"]

@@ -32,10 +32,6 @@ class RankSummary(Struct, frozen=True, array_like=True):
     """Some of the ranks that are known to be dead, or were given up."""
     failure: str = ""
     """What a rank said as it left without a clean close."""
-    came: bool = False
-    """Some rank has taken up this epoch. It is reported only under `RunState.is_in_doubt`."""
-    died: bool = False
-    """Some rank is gone, and had not been cut off before its link closed. It is reported like `came`."""
     crashed: bool = False
     """Some rank's machine closed its link while in reach, so an end marker would have arrived."""
 
@@ -47,8 +43,6 @@ class RankSummary(Struct, frozen=True, array_like=True):
             disconnected=some_ranks(self.disconnected | other.disconnected),
             gone=some_ranks(self.gone | other.gone),
             failure=endings.graver(self.failure, other.failure),
-            came=self.came or other.came,
-            died=self.died or other.died,
             crashed=self.crashed or other.crashed,
         )
 

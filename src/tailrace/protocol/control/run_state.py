@@ -175,11 +175,6 @@ class RunState(Message):
     No lost worker can therefore have published this step or a later one.
     """
     ranks_given_up: GivenUp = GivenUp.NONE
-    is_in_doubt: bool = False
-    """At most half of the machines serve, and the ranks may yet go on with the rest and another scheduler.
-
-    Whatever they published or confirmed would then be undone, so they do neither.
-    """
     is_covered: bool = True
     """The running jobs would still fit in the workers' memory after the loss of one more worker."""
     steered_at: dict[str, int] = {}

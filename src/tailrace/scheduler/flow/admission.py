@@ -9,12 +9,12 @@ from msgspec.structs import replace
 
 from tailrace.protocol.control import endings
 from tailrace.protocol.control.jobs import FOREVER
-from tailrace.protocol.control.placement import JobEntry, Member, Pipeline, Placement
+from tailrace.protocol.control.placement import JobEntry, Pipeline, Placement
 from tailrace.protocol.control.progress_report import ProgressReport
 from tailrace.protocol.control.run_state import LATE_OFFER, GivenUp, RunState, Skip
 from tailrace.protocol.control.steering import Numbers
 from tailrace.protocol.wire.documents import LEAST_SLOTS
-from tailrace.scheduler.flow import doubt, leases, recalls, steering
+from tailrace.scheduler.flow import leases, recalls, steering
 from tailrace.scheduler.flow.credit import Cause, Credit, Grant, Refusal
 from tailrace.scheduler.flow.ledger import Ledger
 from tailrace.scheduler.flow.rate import Pace
@@ -179,7 +179,6 @@ class Admission:
             cursors={pipeline: cursor for pipeline, cursor in before.cursors.items() if pipeline in running},
             complete=False,
             rerouted=FOREVER,
-            is_in_doubt=doubt.begins(before, placement),
         )
         self._sent, self.progress, self.needs_new_epoch = self.run_state, None, False
         return self.run_state
@@ -258,11 +257,6 @@ class Admission:
     def give_up_ranks(self, ranks_given_up: GivenUp) -> None:
         if ranks_given_up != self.run_state.ranks_given_up:
             self._run_state = replace(self.run_state, ranks_given_up=ranks_given_up)
-
-    def review_doubt(self, placement: Placement, absent: Sequence[Member], *, has_rank_died: bool) -> None:
-        self._run_state = doubt.review(
-            self.run_state, self.progress, placement, absent, has_rank_died=has_rank_died
-        )
 
     def declare_complete(self) -> None:
         self._run_state = replace(self.run_state, complete=True)

@@ -413,13 +413,8 @@ class JobRegistry:
         workers: tuple[Sequence[Member], Sequence[Member]],
         reports: Mapping[str, Report],
         barred: Mapping[str, Set[int]],
-        *,
-        never_began: bool = False,
     ) -> Placement:
-        """The placement of a new epoch. `workers` has those that serve, and those on the bench.
-
-        `never_began` says that nothing was published under the placement `before`.
-        """
+        """The placement of a new epoch. `workers` has those that serve, and those on the bench."""
         serving, self._barred = len(workers[0]), barred
         everyone = assignment.with_limits([*workers[0], *workers[1]])
         placement = self._arrange(before, everyone[:serving])
@@ -429,7 +424,7 @@ class JobRegistry:
             if job.run == before.run and job.pipelines[0].draining:
                 job = drain.with_timestamps(job, reports)
             pipelines = [
-                resumption.resumed(pipeline, before, reports, run_state, verdicts_unknown, never_began)
+                resumption.resumed(pipeline, before, reports, run_state, verdicts_unknown)
                 for pipeline in job.pipelines
             ]
             pipelines = [

@@ -18,12 +18,11 @@ def resumed(
     reports: Mapping[str, Report],
     run_state: RunState,
     verdicts_unknown: bool,
-    never_began: bool,
 ) -> Pipeline:
     """Resumes after the last record that every surviving coordinator holds, as an analyst may have seen it.
 
     A record that one of them lacks was never visible. Building on it would rest on a single copy.
-    Without any coordinator the state is forfeited, unless their epoch `never_began` to publish.
+    Without any coordinator the state is forfeited.
     """
     run_state, cursor = run_state.seen_by(pipeline), run_state.cursors.get(pipeline.id)
     if pipeline.ended:
@@ -37,7 +36,7 @@ def resumed(
         if (report := reports.get(before.members[coordinator].id))
     ]
     resume = max(committed, min(held, key=_step, default=committed), key=_step)
-    if (held or never_began) and not verdicts_unknown:
+    if held and not verdicts_unknown:
         return replace(pipeline, resume=resume)
     if cursor is None:
         return pipeline

@@ -12,21 +12,22 @@ from tailrace.protocol.control.status import Silence
 from tailrace.protocol.state_machine import TICK_S, Ending, Link, Machine, Message
 from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire import messages as m
+from tailrace.scheduler.leadership.entries import Leader
 
 REMEMBERED = 64
 """Absent workers that nobody waits for are still named in the status, up to this many."""
 
 
 class AbsentWorkers:
-    def __init__(self, machine: Machine, lost_timeout_ticks: int | None, epoch: Callable[[], int]) -> None:
-        """If `lost_timeout_ticks` is set, a worker that is absent for that long is given up."""
+    def __init__(self, machine: Machine, leader: Leader, epoch: Callable[[], int]) -> None:
+        """If the leader has `lost_timeout_ticks`, a worker that is absent for that long is given up."""
         self.pairs: set[tuple[str, str]] = set()
         """The pairs of primary and standby of every epoch since all copies were last in their places."""
         self.dead: set[str] = set()
         """Members of the present placement that are known to be dead, or were given up."""
-        self.believes_refusals = True
+        self.believes_refusals = False
         """False while the refusals may come from a firewall that has cut this scheduler off."""
-        self._machine, self._lost_timeout_ticks, self._epoch = machine, lost_timeout_ticks, epoch
+        self._machine, self._leader, self._epoch = machine, leader, epoch
         self._absent: dict[str, tuple[Member, int]] = {}
         """By member id, each absent worker and the tick at which it was first missed."""
         self._probes: dict[Link, str] = {}
@@ -48,6 +49,9 @@ class AbsentWorkers:
             if member.id not in self._absent and member.id not in self.dead:
                 self._absent[member.id] = (member, self._machine.ticks)
                 self._probe(member)
+
+    def found(self, member_id: str) -> None:
+        self._absent.pop(member_id, None)
 
     def give_up(self, member_id: str) -> None:
         if self._absent.pop(member_id, None):
@@ -102,7 +106,7 @@ class AbsentWorkers:
             self.give_up(member_id)
 
     def watch(self) -> None:
-        ticks, limit = self._machine.ticks, self._lost_timeout_ticks
+        ticks, limit = self._machine.ticks, self._leader.lost_timeout_ticks
         for member, since in list(self._absent.values()):
             if limit is not None and ticks - since >= limit:
                 self.give_up(member.id)
@@ -112,9 +116,10 @@ class AbsentWorkers:
                 self._probe(member)
 
     def _probe(self, member: Member) -> None:
+        """The probe also summons the worker, which may still be linked to an earlier scheduler."""
         link = self._machine.dial(member.address)
         self._probes[link] = member.id
-        self._machine.send(link, m.Probe(self._epoch()))
+        self._machine.send(link, m.Probe(self._epoch(), member.id, self._leader.address))
 
 
 def departed_workers(before: Placement, after: Placement) -> list[str]:

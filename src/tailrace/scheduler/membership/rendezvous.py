@@ -42,10 +42,6 @@ class Rendezvous:
         """Whether one of the run's ranks is still connected, and so may be alive with no link to a worker."""
         return any(is_rank_of(run, join) for join in chain(self._directed.values(), self.joins.values()))
 
-    def epochs_of(self, run: Run | None) -> set[int]:
-        """The epochs in which those of the run's ranks that have come here were last assigned."""
-        return {join.epoch for join in self.joins.values() if run and is_rank_of(run, join)}
-
     def machines(self) -> set[str]:
         return {join.machine for link, join in self.joins.items() if link not in self._unanswered}
 

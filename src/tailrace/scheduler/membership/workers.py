@@ -5,7 +5,7 @@ blame is benched, for longer on each occasion. So is one that cannot load a runn
 A term does not end while the worker finds the serving ones out of reach.
 """
 
-from collections.abc import Iterable, Mapping, Sequence, Set
+from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass
 
 from tailrace.protocol.control.placement import JobEntry, Member, Placement
@@ -40,8 +40,6 @@ class Worker:
     member: Member
     leaving: bool
     report: Report | None = None
-    registered_epoch: int = 0
-    """The latest epoch that it had heard of when it came to this scheduler."""
     is_cut_off: bool = False
     """Whether it is benched, and its probes of a serving worker go unanswered."""
 
@@ -83,10 +81,10 @@ class Membership:
         if not accuser or accuser in self._serving:
             self._accusations.update((accuser, suspect) for suspect in suspects)
 
-    def is_any_accused(self, names: Set[str]) -> bool:
-        """Whether a worker that has reported has lost touch with one of these."""
-        reported = self.reports()
-        return any(accuser in reported and suspect in names for accuser, suspect in self._accusations)
+    def likely_to_serve(self, placement: Placement, ticks: int) -> list[Worker]:
+        """The workers that `select` would choose now, if they had no disputes."""
+        reporters = [worker for worker in self.workers.values() if worker.report]
+        return self._fit(reporters, ticks, priorities_of(placement.jobs))
 
     def note_healed(self, worker: Worker, placement: Placement, ticks: int) -> None:
         """Ends the terms on its machine, if the cluster waits for it or one other machine serves alone."""

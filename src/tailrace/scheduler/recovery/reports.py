@@ -35,12 +35,15 @@ def newest_of(reports: Mapping[str, Report], cluster: str) -> tuple[str, Placeme
     return worker, placement, max(run_states, key=lambda run_state: run_state.schedule.serial)
 
 
+def installed_epochs(reports: Mapping[str, Report]) -> dict[str, int]:
+    return {worker: report.placement.epoch for worker, report in reports.items()}
+
+
 def is_majority(placement: Placement, workers: Set[str]) -> bool:
     """Whether these workers are more than half of the placement's.
 
     Each machine counts as one, split evenly among its workers, so the loss of one machine is never a majority
-    unless it is the only one. No scheduler goes on while a majority is silent. A majority that still has a
-    placement therefore proves that there is no later one.
+    unless it is the only one.
     """
     sizes = Counter(member.machine for member in placement.members)
     here = Counter(member.machine for member in placement.members if member.id in workers)

@@ -1,7 +1,9 @@
 """The phase between two epochs, and the rule for when it has heard enough to end.
 
-A seal normally leaves out a silent worker within a second. If too few workers answer, the fault may be the
-scheduler's own. It is then out of touch, as a new scheduler is, and gives every worker time to return.
+The log lets only one side of a cut go on. Which side that should be is decided here. A side with most of the
+machines leaves out a silent worker within a second. Any other may itself be the one that is cut off, and if
+it went on, the simulation would stall with the other side. So it waits for `Timeouts.rejoin`, in which the
+others can return or take the log first, unless its workers miss them too and it reaches a rank.
 """
 
 from collections.abc import Set
@@ -9,28 +11,32 @@ from collections.abc import Set
 from msgspec.structs import replace
 
 from tailrace.protocol.control.placement import Member, Placement
-from tailrace.protocol.state_machine import Machine
+from tailrace.protocol.state_machine import Link, Machine
 from tailrace.protocol.timeouts import TIMEOUTS
-from tailrace.protocol.wire.messages import Report, Seal
+from tailrace.protocol.wire.messages import Ping, Report, Seal
+from tailrace.scheduler.leadership.log import Log
 from tailrace.scheduler.membership.absent_workers import AbsentWorkers
 from tailrace.scheduler.membership.workers import Membership, Worker
-from tailrace.scheduler.recovery.reports import is_majority, may_miss_results
-from tailrace.scheduler.recovery.takeover import Takeover
+from tailrace.scheduler.recovery.reports import installed_epochs, is_majority, may_miss_results
 
 
 class Sealing:
-    """Asks the workers for their reports. Each `placement` below is that of the epoch that is sealed."""
+    """Asks the workers for their reports. Each `placement` below is the latest that the scheduler knows."""
 
-    def __init__(
-        self, machine: Machine, membership: Membership, absences: AbsentWorkers, takeover: Takeover
-    ) -> None:
-        self._machine, self._membership = machine, membership
-        self._absences, self._takeover = absences, takeover
+    def __init__(self, machine: Machine, membership: Membership, absences: AbsentWorkers, log: Log) -> None:
+        self.reaches_rank = False
+        """Whether a rank of the run has been heard since the seal."""
+        self._machine, self._membership, self._absences, self._log = machine, membership, absences, log
         self._reported_at = machine.ticks
         """The tick of the latest report, or of the latest request for one."""
         self._placements: dict[tuple[int, int], Placement] = {}
         """By version, the placements that have been seen, which no further report needs to repeat."""
-        self._is_out_of_touch = False
+        self._pinged: set[Link] = set()
+        self._stalled_at = 0
+
+    @property
+    def awaits_rank(self) -> bool:
+        return bool(self._pinged) and not self.reaches_rank
 
     def ask_all(self, epoch: int, placement: Placement) -> None:
         """Forgets any reports so far, and seals every worker."""
@@ -48,66 +54,81 @@ class Sealing:
         placement = self._placements.setdefault(report.placement.version, report.placement)
         worker.report, self._reported_at = replace(report, placement=placement), self._machine.ticks
         worker.is_cut_off = report.is_cut_off
+        self._absences.found(worker.member.id)
         self._membership.accuse(worker.member.id, report.suspects)
-
-    def inherit(self, placement: Placement) -> None:
-        """Notes that the placement is an earlier scheduler's, so that nothing is known of its workers."""
-        self._absences.inherit(placement)
-        self._is_out_of_touch = True
 
     def has_expected_reports(self, placement: Placement) -> bool:
         """Whether every report has come that a scheduler in touch with its workers would wait for."""
         # A closing rank does not wait long for its next primary.
         grace_ticks = min(TIMEOUTS.report, TIMEOUTS.suspect_report * placement.timeout_factor)
         expected = self._membership.expects_reports(
-            placement.members, even_suspects=self._quiet_ticks < grace_ticks
+            placement.members + self._log.latest.roster.members, even_suspects=self._quiet_ticks < grace_ticks
         )
         return not expected or self._quiet_ticks >= TIMEOUTS.report * placement.timeout_factor
 
-    def look_for_the_missing(self, placement: Placement, epoch: int, rank_machines: Set[str]) -> None:
-        """Probes the workers that have not reported, and asks the ranks whether those went on alone.
+    def look_for_the_missing(self, placement: Placement, rank_machines: Set[str], has_ranks: bool) -> None:
+        """Probes the workers that have not reported, and pings the ranks if those may be with them.
 
         `rank_machines` has the machines from which ranks are connected to the scheduler.
         """
+        if not self._membership.reports():  # While nobody answers, the silence counts against none.
+            return
         self._absences.believes_refusals = not self._may_be_walled_off(placement, rank_machines)
-        if reports := self._membership.reports():  # While nobody answers, the silence counts against none.
-            self._absences.miss(self._missing(placement))
-        if not self._is_in_touch(placement, reports.keys()):
-            self._is_out_of_touch = True
-        if self._takeover.may_be_outdated(placement):
-            self._takeover.check_ranks(placement, epoch)
-        if self._is_out_of_touch:
+        self._absences.miss(self._missing(placement.members + placement.benched + self._ahead_of(placement)))
+        if self._is_out_of_touch(placement):
             # The accusations date from the same trouble. Any that still holds will be made again.
             self._membership.drop_charges()
+        side = self._membership.likely_to_serve(placement, self._machine.ticks)
+        if has_ranks and self._lacks_half(placement, side):
+            for link in sorted({worker.link for worker in side} - self._pinged):
+                self._pinged.add(link)
+                self._machine.send(link, Ping())
+        else:
+            self._pinged.clear()
 
-    def may_end(self, placement: Placement, are_ranks_given_up: bool) -> bool:
-        """Whether it is safe to go on without the workers that are still missing."""
-        if self._is_out_of_touch and self._quiet_ticks < TIMEOUTS.rejoin and self._more_may_come(placement):
-            return False
-        if self._takeover.awaits_ranks(placement) and not are_ranks_given_up:
+    def may_end(self, placement: Placement) -> bool:
+        """Whether to go on without the workers that are still missing."""
+        if self._log.is_stalled:  # The other side may be unable to take the log either.
+            self._stalled_at = self._machine.ticks
+        waited_ticks = min(self._quiet_ticks, self._machine.ticks - self._stalled_at)
+        if (self.awaits_rank or self._is_out_of_touch(placement)) and waited_ticks < TIMEOUTS.rejoin:
             return False
         return bool(self._membership.reports()) and not self.awaited(placement)
 
     def awaited(self, placement: Placement) -> list[Member]:
         """The silent workers without which the cluster cannot safely go on."""
-        reported = self._membership.reports().keys()
-        missing = {member.id for member in placement.members} - reported
-        silent = [member for member in self._absences.absent if member.id in missing]
-        if silent and (
-            (placement.documents() and is_majority(placement, {member.id for member in silent}))
-            or may_miss_results(placement, reported)
-            or self._takeover.may_be_outdated(placement)
-        ):
-            return silent
-        return []
+        if ahead := self._silent(self._ahead_of(placement)):
+            return ahead
+        silent = self._silent(placement.members)
+        are_most = placement.documents() and is_majority(placement, {member.id for member in silent})
+        return silent if are_most or may_miss_results(placement, self._membership.reports().keys()) else []
+
+    def may_miss_verdicts(self, placement: Placement) -> bool:
+        """Whether steps may have been decided that no report tells of. Only serving workers vote on each."""
+        return bool(self._ahead_of(placement)) or self._missing(placement.members) == placement.members
 
     @property
     def _quiet_ticks(self) -> int:
         return self._machine.ticks - self._reported_at
 
-    def _missing(self, placement: Placement) -> list[Member]:
+    def _missing(self, members: list[Member]) -> list[Member]:
         reports = self._membership.reports()
-        return [member for member in placement.members + placement.benched if member.id not in reports]
+        return [member for member in members if member.id not in reports]
+
+    def _silent(self, members: list[Member]) -> list[Member]:
+        absent = {member.id for member in self._absences.absent}
+        return [member for member in self._missing(members) if member.id in absent]
+
+    def _ahead_of(self, placement: Placement) -> list[Member]:
+        """The workers of a later epoch that may have begun, if the log has one that no report tells of."""
+        installed = installed_epochs(self._membership.reports())
+        roster = self._log.latest.in_force(installed)
+        return roster.members if roster.epoch > max([placement.epoch, *installed.values()]) else []
+
+    def _lacks_half(self, placement: Placement, side: list[Worker]) -> bool:
+        """Whether as many machines would be left out as go on."""
+        here = {worker.member.machine for worker in side}
+        return len({member.machine for member in self._missing(placement.members)} - here) >= len(here)
 
     def _may_be_walled_off(self, placement: Placement, rank_machines: Set[str]) -> bool:
         """Whether most machines are missing, and no link shows that any other can reach the remaining ones.
@@ -116,21 +137,18 @@ class Sealing:
         ended every link to the outside, by the time that each has carried a message.
         """
         reports = self._membership.reports()
-        here = {each.member.machine for each in self._membership.workers.values() if each.report}
+        here = {worker.member.machine for worker in self._membership.workers.values() if worker.report}
         missing = {member.id for member in placement.members if member.machine not in here}
         if not (placement.documents() and is_majority(placement, missing)):
             return False
         inside = {member.machine for member in placement.members if member.id in reports}
         return here | rank_machines <= inside or self._quiet_ticks <= TIMEOUTS.reminder + TIMEOUTS.beat
 
-    def _more_may_come(self, placement: Placement) -> bool:
-        # A later placement may have workers of which this scheduler has never heard.
-        return self._takeover.may_be_outdated(placement) or any(
-            member.id not in self._absences.dead for member in self._missing(placement)
+    def _is_out_of_touch(self, placement: Placement) -> bool:
+        """Whether the scheduler's own links may be why workers are silent, since no other has missed them."""
+        reports, silent = (
+            self._membership.reports(),
+            {member.id for member in self._silent(placement.members)},
         )
-
-    def _is_in_touch(self, placement: Placement, reported: Set[str]) -> bool:
-        """Whether those that have not reported are to blame for that, and not the scheduler's own links."""
-        silent = {member.id for member in placement.members} - reported
-        is_borne_out = is_majority(placement, reported) or self._membership.is_any_accused(silent)
-        return not silent or (is_borne_out and not self.awaited(placement))
+        is_borne_out = any(not silent.isdisjoint(report.suspects) for report in reports.values())
+        return bool(silent) and not (is_borne_out or is_majority(placement, reports.keys()))

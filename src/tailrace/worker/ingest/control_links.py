@@ -29,18 +29,14 @@ class ControlLinks:
         """By rank: its latest complaint, and the tick at which that came."""
         self._told: dict[int, m.LinkReport] = {}
         """By primary, the link report that was last sent to it."""
-        self._changed = False
+        self._changed = self._is_pinging = False
         self._moved: dict[str, int] = {}
         """By run, the latest epoch for which a rank has left this worker."""
 
     @property
-    def latest_move(self) -> int:
-        return self._moved.get(self._view.placement.run, 0)
-
-    @property
     def is_superseded(self) -> bool:
         """Whether a rank has shown that there is an epoch which this worker lacks."""
-        return self.latest_move > self._view.epoch
+        return self._moved.get(self._view.placement.run, 0) > self._view.epoch
 
     def of(self, rank: int) -> Link | None:
         return self._latest.get((self._view.placement.run, rank))
@@ -60,9 +56,11 @@ class ControlLinks:
     def was_closed_in_silence(self, rank: int) -> bool:
         return (self._view.placement.run, rank) in self._closed_in_silence
 
-    def open(self) -> dict[int, Link]:
-        """The latest control link of each rank of the present run that has one."""
-        return {rank: link for (run, rank), link in self._latest.items() if run == self._view.placement.run}
+    def ping(self) -> None:
+        """Pings every rank that has a control link here, or dials one before the next epoch."""
+        self._is_pinging = True
+        for link in self._latest.values():
+            self._machine.send(link, m.Ping())
 
     def closed_ranks(self) -> frozenset[int]:
         return frozenset(rank for run, rank in self._closed if run == self._view.placement.run)
@@ -74,7 +72,7 @@ class ControlLinks:
 
     def install(self, view: View) -> None:
         self._moved = {run: epoch for run, epoch in self._moved.items() if run == view.placement.run}
-        self._view, self._told, self._changed = view, {}, True
+        self._view, self._told, self._changed, self._is_pinging = view, {}, True, False
         self._closed = {(run, rank) for run, rank in self._closed if run == view.placement.run}
         self._closed_in_silence &= self._closed
 
@@ -87,6 +85,8 @@ class ControlLinks:
         self._latest[who], self._changed = link, True
         self._closed.discard(who)
         self._closed_in_silence.discard(who)
+        if self._is_pinging:
+            self._machine.send(link, m.Ping())
         return link
 
     def note_moved(self, link: Link, epoch: int) -> None:

@@ -129,15 +129,13 @@ def count_votes(
     missing = {rank: session for rank, session in sessions.items() if session.end_marker is None}
     disconnected = some_ranks({rank for rank, session in missing.items() if session.disconnected})
     gone = some_ranks({rank for rank, session in missing.items() if session.gone})
-    came = run_state.is_in_doubt and any(session.status for session in sessions.values())
-    died = run_state.is_in_doubt and any(each.gone and not each.was_cut_off for each in missing.values())
     crashed = any(session.disconnected and not session.was_cut_off for session in missing.values())
     return ProgressReport(
         reached=reached,
         low=low,
         votes=Votes(yes, no & offers, admitted & offers, released, withdrawal),
         contracts=ContractSummary(answered, adopted, since),
-        ranks=RankSummary(putting, active, left, disconnected, gone, failure, came, died, crashed),
+        ranks=RankSummary(putting, active, left, disconnected, gone, failure, crashed),
         stall_s=stall_s,
         in_slots=in_slots,
     )

@@ -60,12 +60,7 @@ class Ranks:
             self.note(item.copy)
         self._delivered = self.delivered_steps()
         for link in list(self._control_links.attached):
-            # What is sent into a cut may arrive after this machine's processes have died. A rank that then
-            # followed this epoch would leave the surviving workers, and drop pieces that they still need.
-            if view.placement.may_be_cut_off:
-                self._machine.send(link, m.Ping())
-            else:
-                self._route(link)
+            self._route(link)
         self._find_disconnected()
 
     def delivered_steps(self) -> frozenset[int]:
@@ -107,8 +102,6 @@ class Ranks:
                 self._detach_session(link, attach.rank)
             case m.Unanswered(is_unanswered):
                 self._control_links.note_unanswered(link, is_unanswered)
-            case m.Ping() if not (attach.bulk or self._view.is_sealed):
-                self._route(link)
             case m.Complaint() if not attach.bulk and attach.run == self._view.placement.run:
                 self._control_links.complain(link, message)
                 self._machine.send(link, m.Beat(stale and self._control_links.is_envoy(attach.rank, message)))
@@ -275,7 +268,7 @@ class Ranks:
 
     def _detach_session(self, link: Link, rank: int) -> bool:
         session = self._sessions.get(rank)
-        if session is None or session.link not in (link, None):  # It has none until it answers a ping.
+        if session is None or session.link not in (link, None):
             return False
         session.link = None
         self._find_disconnected()

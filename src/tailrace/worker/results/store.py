@@ -160,7 +160,7 @@ class ResultStore:
 
     def _visible_from(self, pipeline: Pipeline, step: int) -> Iterator[tuple[m.Record, Payload]]:
         log = self._logs[pipeline.id]
-        if pipeline.coordinators[0] != self._view.me or self._view.run_state.is_in_doubt:
+        if pipeline.coordinators[0] != self._view.me:
             committed = self._committed(pipeline)
             return takewhile(lambda found: found[0].watermark.step <= committed, log.read(step))
         if self._view.run_state.complete and (gap := log.gap_at(step, pipeline.resume.step)):

@@ -27,12 +27,8 @@ class Join(Message):
     first_step: Step = 0
     unreachable: str = ""
     """The address of a primary that the rank has not heard for a long time."""
-    hears_holder: bool = False
-    """A worker of its latest run still answers it, though that worker may have lost its scheduler."""
     simulation: str = ""
     """Only ranks with the same name form a run together."""
-    epoch: int = 0
-    """The epoch of its latest assignment in that run."""
     place: Place = Place()
     is_named: bool = False
     """Whether `simulation` is the user's own name, which may outlast the launch."""

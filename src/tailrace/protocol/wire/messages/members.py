@@ -13,6 +13,7 @@ class Register(Message):
 
     member: Member
     epoch: int
+    """The least epoch that it can be sealed with, or 0 if it has never been sealed."""
     leaving: bool
     cluster: str = ""
     """The cluster of its placement, if it has had one."""
@@ -54,37 +55,6 @@ class Report(Message):
     """Whether it has sent `CutOff`, to this scheduler or an earlier one, and no `Healed` since."""
     hears_ranks: bool = False
     """Whether it has lately heard from any rank."""
-
-
-class CheckEpoch(Message):
-    """From a new scheduler, by way of the sealed workers: has the rank worked under a later placement?
-
-    A rank that has not promises to follow no epoch before this one, so its answer stays true.
-    """
-
-    epoch: int
-    latest_known: int
-    """The epoch of the latest placement that the scheduler knows of."""
-
-
-class EpochChecked(Message):
-    """A rank's answer to `CheckEpoch`."""
-
-    check: CheckEpoch
-    stayed: bool
-
-
-class CheckedRanks(Message):
-    """A worker's answer to `CheckEpoch`. It leaves out the ranks that have never dialled it."""
-
-    check: CheckEpoch
-    stayed: frozenset[int]
-    closed: frozenset[int]
-    """The ranks that ended while they still had a control link to this worker."""
-    silent: frozenset[int]
-    """The ranks that have a control link to this worker, and have yet to answer."""
-    moved_on: bool
-    """Whether some rank has said that it has worked under a later placement."""
 
 
 class Install(Message):
@@ -192,9 +162,6 @@ AboutMembers: TypeAlias = (
     | Dismissed
     | Seal
     | Report
-    | CheckEpoch
-    | EpochChecked
-    | CheckedRanks
     | Install
     | Redirect
     | Pull

@@ -34,7 +34,7 @@ class Detach(Message):
 
 
 class Ping(Message):
-    """From a worker that tells the rank of a new epoch only once the rank has sent this back."""
+    """From the scheduler, by way of a sealed worker: is any rank in reach? The first to answer is echoed."""
 
 
 class Route(Message):

@@ -84,7 +84,9 @@ class Probe(Message):
     """Asks a worker for its `WorkerStats`. Any answer also shows that the worker can be reached."""
 
     epoch: int = 0
-    """From a scheduler that misses the worker: its epoch."""
+    member: str = ""
+    scheduler: str = ""
+    """From a scheduler that misses a worker: its epoch, that worker's id, and its own address."""
 
 
 class WorkerStats(Message):

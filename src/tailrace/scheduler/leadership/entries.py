@@ -1,0 +1,83 @@
+"""The entries of the leadership log. Each says who leads and who serves, and none holds any data.
+
+A scheduler leads from the entry in which it claims the cluster, until another appends one. It appends each
+epoch's workers before it installs that epoch. A claim therefore stops every earlier scheduler from beginning
+an epoch, and the latest entry names the only workers that can have anything newer. This is Vertical Paxos,
+with the shared file system as its master. `tests/model/leadership.py` checks it.
+"""
+
+from collections.abc import Mapping
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from tailrace.protocol.control.placement import Member, Placement
+
+
+class Leader(Struct, frozen=True):
+    """A scheduler, and the options that it was started with."""
+
+    id: str
+    """Names one claim, so that no two schedulers ever append equal entries."""
+    address: str
+    lost_timeout_ticks: int | None
+    rank_timeout_ticks: int
+
+
+class Roster(Struct, frozen=True):
+    """The workers of one epoch. `Placement` explains the fields."""
+
+    epoch: int = 0
+    members: list[Member] = []
+    benched: list[Member] = []
+    standbys: list[int] = []
+
+    def never_began(self, installed: Mapping[str, int]) -> bool:
+        """Whether the epoch cannot have published or confirmed anything, now or later.
+
+        `installed` has the epoch of each sealed worker's placement. Both holders of something must have
+        taken up an epoch for it to become safe there, and a sealed worker takes up no earlier epoch.
+        """
+        behind = [installed.get(member.id, self.epoch) < self.epoch for member in self.members]
+        pairs = enumerate(self.standbys)
+        return bool(behind) and all(behind[worker] or behind[standby] for worker, standby in pairs)
+
+
+class Entry(Struct, frozen=True):
+    number: int
+    cluster: str
+    leader: Leader
+    epoch: int
+    """The next epoch, with which this entry's leader may seal the workers. Every entry raises it."""
+    roster: Roster = Roster()
+    """The latest epoch, which its scheduler may not have lived to install."""
+    base: Roster = Roster()
+    """The latest earlier epoch that may have begun."""
+    has_ended_another: bool = False
+    """Whether this cluster took the place of an earlier one in the same log, which is then over for good."""
+
+    def follows(self, known: "Entry") -> bool:
+        """Whether this is news to a reader of the known entry. A stale read or an old copy is none."""
+        return self.epoch > known.epoch or self.cluster != known.cluster
+
+    def in_force(self, installed: Mapping[str, int]) -> Roster:
+        """The epoch that the next must build on. `installed` is as in `Roster.never_began`."""
+        return self.base if self.roster.never_began(installed) else self.roster
+
+    def next(self, beyond_epoch: int = 0) -> "Entry":
+        return replace(self, number=self.number + 1, epoch=max(self.epoch, beyond_epoch) + 1)
+
+    def claimed_by(self, leader: Leader) -> "Entry":
+        return replace(self.next(), leader=leader)
+
+    def emptied_by(self, leader: Leader, cluster: str) -> "Entry":
+        """The first entry of a new cluster, which builds on nothing."""
+        return Entry(self.number + 1, cluster, leader, self.epoch + 1, has_ended_another=True)
+
+    def installing(self, placement: Placement, installed: Mapping[str, int]) -> "Entry":
+        roster = Roster(placement.epoch, placement.members, placement.benched, placement.standbys)
+        return replace(self.next(), roster=roster, base=self.in_force(installed))
+
+    def stopping(self) -> "Entry":
+        """An operator has stopped the workers, so no later scheduler is to wait for them."""
+        return replace(self.next(), roster=Roster(), base=Roster())

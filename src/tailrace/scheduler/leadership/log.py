@@ -1,0 +1,58 @@
+"""A state machine's view of the leadership log. It leaves the file operations to a shell, one at a time."""
+
+from typing import NamedTuple
+
+from tailrace.errors import ClusterError
+from tailrace.protocol.state_machine import Machine
+from tailrace.protocol.timeouts import TIMEOUTS
+from tailrace.scheduler.leadership.entries import Entry
+from tailrace.scheduler.leadership.folder import LogFolder
+
+
+class Operation(NamedTuple):
+    """An append, or else a read."""
+
+    known: Entry
+    entry: Entry | None
+
+    def run(self, folder: LogFolder) -> Entry | str:
+        """Returns the latest entry, or what went wrong. It blocks."""
+        try:
+            return folder.append(self.known, self.entry) if self.entry else folder.catch_up(self.known)
+        except ClusterError as error:
+            return str(error)
+
+
+class Log:
+    def __init__(self, machine: Machine, latest: Entry) -> None:
+        self.latest = latest
+        self.pending: Entry | None = None
+        """The entry that is being appended. It is tried again until the log shows whether it has won."""
+        self.error = ""
+        """Why the last operation failed, if it did."""
+        self._machine = machine
+        self._running: Operation | None = None
+        self._began_at = 0
+
+    @property
+    def is_stalled(self) -> bool:
+        is_slow = self._running is not None and self._machine.ticks - self._began_at > TIMEOUTS.uneasy
+        return is_slow or bool(self.error)
+
+    def append(self, entry: Entry) -> None:
+        assert self.pending is None
+        self.pending = entry
+
+    def take_operation(self) -> Operation | None:
+        """For the shell, after each flush. It runs the operation, and gives the outcome to `finish`."""
+        retry_ticks = TIMEOUTS.retry if self.error else 0
+        pause_ticks = retry_ticks if self.pending else TIMEOUTS.log_read
+        if self._running or self._machine.ticks - self._began_at < pause_ticks:
+            return None
+        self._running, self._began_at = Operation(self.latest, self.pending), self._machine.ticks
+        return self._running
+
+    def finish(self, outcome: Entry | str) -> None:
+        self._running, self.error = None, outcome if isinstance(outcome, str) else ""
+        if isinstance(outcome, Entry) and outcome != self.latest:
+            self.latest, self.pending = outcome, None

@@ -1,0 +1,57 @@
+"""The scheduler's phases, apart from `recovery.sealing.Sealing`."""
+
+from collections.abc import Set
+from dataclasses import dataclass, field
+
+from tailrace.protocol.control.progress_report import ProgressReport
+from tailrace.protocol.state_machine import Link
+from tailrace.protocol.timeouts import TIMEOUTS
+from tailrace.protocol.wire.messages import Install
+from tailrace.scheduler.broadcast import Broadcast
+from tailrace.scheduler.flow.admission import Admission
+
+
+@dataclass
+class Running:
+    root: Link
+    broadcast: Broadcast
+    silent_ticks: int = 0
+    """The ticks since the root last sent anything."""
+    deaf_ticks: int = 0
+    """The ticks since the root last showed that it hears the scheduler."""
+    lagging_ticks: int = 0
+    """The ticks for which some worker has lacked a change of the jobs, and the workers have taken up none."""
+    progress_reports: list[ProgressReport] = field(default_factory=list)
+    regroup_at: int | None = None
+    """The tick at which newcomers get work. Workers come in groups, and one epoch serves them all."""
+    stalled: set[Link] = field(default_factory=set)
+    """The leaving workers whose handover has stalled. They may go once all copies are in their places."""
+
+    def watch(self, heard: Set[Link], admission: Admission, *, is_lagging: bool) -> None:
+        self.silent_ticks = 0 if self.root in heard else self.silent_ticks + 1
+        if admission.progress is None or admission.progress.serial == admission.serial:
+            self.deaf_ticks = 0
+        self.deaf_ticks += 1
+        self.lagging_ticks = self.lagging_ticks + 1 if is_lagging else 0
+
+    def has_lost_root(self, timeout_factor: int) -> bool:
+        """Whether the root of the relay tree is silent, or does not hear the scheduler."""
+        return (
+            max(self.silent_ticks - TIMEOUTS.root_beat, self.deaf_ticks) > TIMEOUTS.suspect * timeout_factor
+        )
+
+    def has_lost_amendment(self, timeout_factor: int) -> bool:
+        """Whether a change of the jobs does not arrive. It alone needs the link to every worker."""
+        return self.lagging_ticks > TIMEOUTS.stall * timeout_factor
+
+
+@dataclass
+class Appending:
+    """The next placement is ready, and nobody hears of it until its workers are in the log."""
+
+    install: Install
+    running: Running
+    downloads: dict[Link, tuple[str, list[str]]]
+    """For each worker: its id, and the names of what it has to be sent."""
+    is_outdated: bool = False
+    """Whether the workers have changed meanwhile, so that another epoch must follow at once."""

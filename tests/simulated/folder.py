@@ -1,0 +1,29 @@
+"""The leadership log's files in memory, with the habits of NFS."""
+
+import random
+from pathlib import Path
+
+from tailrace.scheduler.leadership.folder import LogFolder
+
+
+class MemoryFolder(LogFolder):
+    """Listings may lack the latest names, and a link that has worked may report that its name exists."""
+
+    def __init__(self):
+        super().__init__(Path("contact.json"))
+        self.files = {}
+        self._rng = random.Random(0)
+
+    def list_numbers(self):
+        return sorted(self.files)[: self._rng.choice([None, None, -1, -3])] or list(self.files)
+
+    def read_file(self, number):
+        return self.files.get(number)
+
+    def link_file(self, number, content):
+        if self.files.setdefault(number, content) is not content or self._rng.random() < 0.3:
+            raise FileExistsError
+
+    def empty_file(self, number):
+        if number in self.files:
+            self.files[number] = b""
