@@ -92,7 +92,8 @@ def test_a_replacement_counts_the_steps_that_waited_for_the_recorder(monkeypatch
     other = jobs.admission.run_state.cursors[new.by_name()["total"].id]
     assert other.watermark.state_version >= run.position - 2
     confirm(campaign, campaign.placement.pipelines().values())
-    world.run(3)
+    confirmed_at, results = run.position, readers[-1].reading.results
+    assert world.run(20, lambda: any(got.status == "ok" and got.step > confirmed_at for got in results))
     run.end(killed=False)
     assert world.run(20, lambda: all(each.done for each in readers))
     used = [got for each in readers for got in each.reading.results if got.status == "ok"]
