@@ -21,15 +21,18 @@ RECIPE_FOLDER = Path(__file__).resolve().parents[1] / "unit/samples/own-code-rec
 RESTART = 3
 
 
-def batch_job(folder, kept, steps):
-    """Runs the folder's recipe on a new cluster that starts there. The last step is a checkpoint."""
+def batch_job(folder, steps, workers=1, **variables):
+    """Runs the folder's recipe on a new cluster that starts there. The last step is a checkpoint.
+
+    It returns each analysis' rows for those steps.
+    """
     arrays = {"u": tailrace.Block((4,), (0,), (4,), "float64")}
     with (
         chdir(folder),
-        mock.patch.dict(os.environ, SAMPLE_GAIN="6"),
-        tailrace.LocalCluster(1, memory_limit="16GB") as cluster,
+        mock.patch.dict(os.environ, SAMPLE_GAIN="6", **variables),
+        tailrace.LocalCluster(workers, memory_limit="16GB") as cluster,
     ):
-        command = [sys.executable, "-m", "tailrace", "submit", cluster.address, "edge.py", "--keep", kept]
+        command = [sys.executable, "-m", "tailrace", "submit", cluster.address, "edge.py", "--keep", "kept"]
         with subprocess.Popen(command) as recorder:
             try:
                 with tailrace.Bridge(
@@ -43,9 +46,12 @@ def batch_job(folder, kept, steps):
                 assert recorder.wait(120) == 0
             finally:
                 recorder.kill()
+        return {
+            name: rows.sel(step=list(steps)).load() for name, rows in tailrace.open_results("kept").items()
+        }
 
 
 if __name__ == "__main__":
     with tempfile.TemporaryDirectory() as scratch:
-        batch_job(shutil.copytree(RECIPE_FOLDER, Path(scratch, "recipe")), "kept", range(RESTART))
+        batch_job(shutil.copytree(RECIPE_FOLDER, Path(scratch, "recipe")), range(RESTART))
         shutil.make_archive(os.path.abspath(sys.argv[1]), "xztar", Path(scratch, "recipe/kept"))

@@ -21,6 +21,8 @@ from tailrace.protocol.state import formats, snapshots
 from tailrace.protocol.state.snapshots import Clock, History, Moment, Segment, Signature, Snapshot, Times
 
 FORMAT = 4
+_NO_INPUTS = "2e38e77b22c314a449e91fafed92a438"
+"""The `inputs` that format 3 gives a state whose scans name no file and no environment variable."""
 _MOST_PIPELINES = 1 << 20
 """The ids of a job's pipelines count up from its own, which is a random number of 60 bits."""
 
@@ -68,6 +70,9 @@ class _Identity(Struct):
     kept: tuple[str, ...] = ()
     uses: tuple[int, ...] = ()
     lags: tuple[str, ...] = ()
+    marks: tuple[str, ...] = ()
+    text: str = ""
+    reads: bytes = b""
 
 
 _SIGNATURE_FIELDS = [name for name in _Identity.__struct_fields__ if name in Signature.__struct_fields__]
@@ -233,7 +238,8 @@ def _signature(stored: _Identity) -> Signature:
     from tailrace.analyses.pca.upgrade import present_shapes
 
     signature = Signature(**{name: getattr(stored, name) for name in _SIGNATURE_FIELDS})
-    return replace(signature, shapes=present_shapes(stored.shapes))
+    inputs = "" if stored.inputs == _NO_INPUTS else stored.inputs
+    return replace(signature, shapes=present_shapes(stored.shapes), inputs=inputs)
 
 
 def _from_format_1(history: History) -> History:

@@ -5,10 +5,8 @@ import sys
 from contextlib import suppress
 
 from tailrace.campaign.helper_tasks import HelperTask
+from tailrace.campaign.identity.digests import RECURSION_LIMIT
 from tailrace.executor.process import Inbox, send_frame, set_up_after_fork
-
-RECURSION_LIMIT = 50_000
-"""Digests recurse through all of an analyst's code that a function can reach, which can go this deep."""
 
 
 def main(store: socket.socket, arena_fd: int, activity_fd: int) -> None:

@@ -286,10 +286,6 @@ def submit(
     timeout: float,
 ) -> None:
     """Submit the analyses that FILE's function analyses(arrays) returns, for this and every later run."""
-    from tailrace.executor import hash_seeds
-
-    # What the recipe makes from a set must be the same in every batch job, or its definitions would change.
-    hash_seeds.restart_with_fixed()
     _interrupt_once()
     log_as("submit")
     from tailrace.cli.recipe_file import load_recipe
@@ -306,7 +302,7 @@ def submit(
     if keep is None and keep_states is not None:
         raise click.UsageError("--keep-states needs --keep, which names the directory")
     try:
-        wanted = Submission(load_recipe(file), name or file.stem, priority, replace)
+        wanted = Submission(load_recipe(file, keep), name or file.stem, priority, replace)
     except ValueError as error:
         wanted, goes_on = Submission(None, name or file.stem, priority, replace), False
         if keep and has_campaign(keep):

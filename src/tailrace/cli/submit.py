@@ -1,12 +1,14 @@
 """`tailrace submit` and `tailrace cancel`."""
 
 import logging
+from dataclasses import replace
 from importlib.util import find_spec
 from pathlib import Path
-from typing import NamedTuple
+from typing import TYPE_CHECKING, NamedTuple
 
 from tailrace import storage
 from tailrace.campaign import files
+from tailrace.campaign.loading import texts
 from tailrace.cli.recipe_file import RecipeFile
 from tailrace.cli.text import note, say, say_if_possible
 from tailrace.client import Client, saving
@@ -19,7 +21,10 @@ from tailrace.protocol.control.placement import Campaign
 from tailrace.protocol.state import lineage
 from tailrace.protocol.state.snapshots import History
 from tailrace.recording import Until as Until
-from tailrace.recording.manifest import LOCK, STATES, Contents
+from tailrace.recording.manifest import LOCK, RECIPES, STATES, Contents
+
+if TYPE_CHECKING:
+    from tailrace.recording.recorder import Recorder
 
 logger = logging.getLogger("tailrace")
 
@@ -75,7 +80,7 @@ def submit_and_keep(client: Client, wanted: Submission, keep: Keep) -> None:
     # This waits for a failing disk, so it comes first: `resolve` would take a link there for a folder.
     was_killed = _has_lost_recorder(keep.directory.expanduser())
     keep = keep._replace(directory=keep.directory.expanduser().resolve())
-    digest, states = wanted.file.digest if wanted.file else "", (keep.directory / STATES).resolve()
+    digest, states = wanted.file.text.digest if wanted.file else "", (keep.directory / STATES).resolve()
     with Recorder(keep.directory) as recorder:
         storage.despite_disk_faults(lambda: saving.take_directory(states).release(), f"{states} is not ready")
         recorder.note_runs(segments := files.await_history(states).segments)
@@ -109,7 +114,7 @@ def submit_and_keep(client: Client, wanted: Submission, keep: Keep) -> None:
         else:
             recorder.note(job=wanted.name)
             try:
-                job = submit(client, wanted, states)
+                job = submit(client, _for_recording(wanted, recorder), states)
             except JobRefused:  # The recipe stays for the next run, and this one has to be noted too.
                 refused = _jobs_of_recording(client, recorder.manifest, states)[-1:]
                 if not refused or refused[0].id in [each.id for each in earlier]:
@@ -124,6 +129,15 @@ def submit_and_keep(client: Client, wanted: Submission, keep: Keep) -> None:
             replaced_id=earlier[0].id if earlier else 0,
         )
         Keeper(recorder, [*earlier, job], over, keep.until, keep.states_bytes, keep.captures_bytes).run()
+
+
+def _for_recording(wanted: Submission, recorder: "Recorder") -> Submission:
+    """Keeps the recipe's text, to judge a later edit by, and tells it the definitions of the rows so far."""
+    if (file := wanted.file) is None:
+        return wanted
+    folder = recorder.directory / RECIPES
+    storage.despite_disk_faults(lambda: texts.write(folder, file.text), f"{folder} is not ready")
+    return wanted._replace(file=file._replace(recipe=replace(file.recipe, recorded=recorder.definitions())))
 
 
 def has_campaign(directory: Path) -> bool:

@@ -44,7 +44,7 @@ class OwnModules(MetaPathFinder):
         self.texts = texts
 
     def __reduce__(self) -> tuple[Any, ...]:
-        return _installed, (self.texts,)
+        return install, (self.texts,)
 
     def find_spec(self, fullname: str, path: object, target: object = None) -> ModuleSpec | None:
         if (text := self.texts.get(fullname)) is None:
@@ -83,7 +83,7 @@ def decoded(source: bytes) -> str:
         return decode_source(source.decode(errors="replace").encode())
 
 
-def _installed(texts: Mapping[str, Text]) -> OwnModules:
+def install(texts: Mapping[str, Text]) -> OwnModules:
     for text in texts.values():
         # Tracebacks and digests read the text from this cache, which keeps an entry that has no date.
         lines = decoded(text.source).splitlines(keepends=True)

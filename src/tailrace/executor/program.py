@@ -8,7 +8,7 @@ turn refer to a call's copy of the analyst's code, and that to its tables, which
 import hashlib
 import io
 import pickle
-from collections.abc import Callable, Iterable, Iterator, Mapping
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
 from contextlib import contextmanager
 from enum import Enum
 from functools import cache
@@ -73,6 +73,18 @@ def evaluate(formula: Formula, *inputs: Any) -> Any:
     if not keywords:
         return function(*values)
     return function(*values, **{name: evaluate(arg, *inputs) for name, arg in keywords.items()})
+
+
+def as_bits(numbers: Collection[int]) -> bytes:
+    """A set of tasks' numbers, for `has_bit`."""
+    bits = bytearray(max(numbers, default=-1) // 8 + 1)
+    for number in numbers:
+        bits[number // 8] |= 1 << number % 8
+    return bytes(bits)
+
+
+def has_bit(bits: bytes, number: int) -> bool:
+    return number // 8 < len(bits) and bool(bits[number // 8] >> number % 8 & 1)
 
 
 def too_large(nbytes: int) -> str:

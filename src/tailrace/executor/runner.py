@@ -10,7 +10,7 @@ from collections import Counter, defaultdict
 from collections.abc import Callable
 from copy import deepcopy
 from dataclasses import dataclass, field
-from typing import Any, Protocol, TypeAlias
+from typing import Any, Literal, Protocol, TypeAlias
 
 import numpy as np
 
@@ -29,6 +29,7 @@ from tailrace.executor.program import (
     STEPS,
     TIMESTAMP,
 )
+from tailrace.executor.reads.watcher import TaskReads
 from tailrace.protocol.control import steering
 from tailrace.protocol.control.jobs import COORDINATOR, Part, Timestamp
 from tailrace.protocol.state_machine import Payload
@@ -64,6 +65,8 @@ EARLIER_TIMES = 16
 
 SPENT = -1
 """Among the values for another worker, in the place of a task's number: the step's `spent_ticks`."""
+READS = -2
+"""Likewise: what the observed tasks have read so far. So it all comes to the executor that publishes."""
 LEAST_SPENT_TICKS = 0.1
 """Less is not worth sending."""
 
@@ -91,6 +94,7 @@ class _Task:
     """The estimated size of its value, and of the pieces that it reads."""
     leaves_partition: bool
     workers: set[int]
+    is_observed: bool
 
 
 @dataclass(slots=True)
@@ -118,7 +122,7 @@ class _Step:
 
 class Runner:
     def __init__(self, stopwatch: Stopwatch | None = None) -> None:
-        self._stopwatch = stopwatch
+        self._stopwatch, self._reads = stopwatch, TaskReads()
         self._emitted: Emitted = []
         self._times: dict[int, float] = {}
         """By step. Unlike the arrivals, they outlast an epoch and go back beyond the lease."""
@@ -149,7 +153,7 @@ class Runner:
             case Retain(first, lagged):
                 self._retain(first, lagged)
             case Load():
-                self._install(message, payload)
+                self._reads.observe(bool(message.observed_tasks), self._install, message, payload)
 
     def take(self) -> Emitted:
         emitted, self._emitted = self._emitted, []
@@ -235,8 +239,9 @@ class Runner:
                 workers = {primaries[target] for target in targets} - {load.worker}
                 if kind == PIECE:
                     details = pieces.reader(*details[:-1]), details[-1]
+                is_observed = program.has_bit(load.observed_tasks, number)
                 tasks[number] = _Task(
-                    number, partition, kind, details, inputs, nbytes, bool(targets), workers
+                    number, partition, kind, details, inputs, nbytes, bool(targets), workers, is_observed
                 )
         except (Exception, SystemExit) as error:
             self._emit(Loaded(load.epoch, failures.explain(error)))
@@ -351,6 +356,8 @@ class Runner:
             for number, value in packing.unpack(step.inbox.pop()).items():
                 if number == SPENT:
                     step.spent_ticks = max(step.spent_ticks, value)
+                elif number == READS:
+                    self._reads.add(value)
                 elif number not in step.received:
                     step.received.add(number)
                     self._provide(step, number, value)
@@ -359,7 +366,7 @@ class Runner:
         tasks = nbytes = 0
         while step.ready and tasks < BATCH_TASKS and nbytes < BATCH_BYTES:
             task = step.ready.pop()
-            self._run(step, task)
+            self._reads.observe(task.is_observed, self._run, step, task)
             tasks += 1
             nbytes += task.nbytes
             if out_of_time():
@@ -370,6 +377,8 @@ class Runner:
             for worker in list(step.outbox):
                 if step.spent_ticks >= LEAST_SPENT_TICKS:
                     step.outbox[worker][SPENT] = step.spent_ticks
+                if self._reads.packed:
+                    step.outbox[worker][READS] = self._reads.packed
                 values = packing.pack(step.outbox.pop(worker), "a value that goes to another worker")
                 self._emit(Value(self._load.epoch, step.number, worker), values)
                 self._charge(step, len(values) - step.estimates.pop(worker))
@@ -416,9 +425,7 @@ class Runner:
                 has_shards = shards > 0 and all(each is not ABSENT for each in inputs[-shards:])
                 # Any numbers on a warm-up say that the step belongs in a capture.
                 numbers = steering.encode(False) if has_shards else None
-                return self._emit(
-                    Outcome(self._load.epoch, step.number, "warmup", step.remark, numbers=numbers)
-                )
+                return self._emit(self._outcome(step, "warmup", step.remark, numbers))
             return self._publish(step, inputs[0], as_numbers)
         if task.kind == SHARD:
             return ABSENT if absent else self._shard(step, task, *inputs)
@@ -479,7 +486,12 @@ class Runner:
         payload = outcomes.pickled(value)
         self._charge(step, len(payload) - self._load.result_bytes)
         numbers = steering.encode(value) if as_numbers else None
-        self._emit(Outcome(self._load.epoch, step.number, "ok", numbers=numbers), payload)
+        self._emit(self._outcome(step, "ok", "", numbers), payload)
+
+    def _outcome(
+        self, step: _Step, status: Literal["ok", "warmup"], reason: str, numbers: steering.Numbers | None
+    ) -> Outcome:
+        return Outcome(self._load.epoch, step.number, status, reason, numbers, reads=self._reads.packed)
 
 
 def _count_down(step: _Step, task: _Task) -> None:

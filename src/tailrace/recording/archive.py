@@ -234,7 +234,7 @@ class Archive:
         }
         for row, result in enumerate(results):
             remarks = [result.reason]
-            if result.status == "ok" and self._last_definition() != definition:
+            if result.status == "ok" and self.last_definition() != definition:
                 if self._definition and definition:
                     remarks.insert(0, REDEFINED)
                 self._definition = definition
@@ -262,7 +262,7 @@ class Archive:
                 array.attrs[LARGE] = True
         return cells
 
-    def _last_definition(self) -> str:
+    def last_definition(self) -> str:
         if self._definition is None:
             with_value = self._read(DEFINITION)[~self._read(SUPERSEDED) & (self._read("status") == "ok")]
             self._definition = str(with_value[-1]) if len(with_value) else ""

@@ -274,6 +274,7 @@ class Keeper:
         def record() -> None:
             self._note()
             asked: Steps = job.spec.by_name()[analysis].steps
+            self._recorder.note_definitions(job)
             self._recorder.record(job, analysis, asked, follower.reading)
 
         follower.task = _Task(lambda: self._persist(job, record))

@@ -14,6 +14,8 @@ from tailrace.protocol.state.snapshots import Segment
 FORMAT = 3
 FILE_NAME = "recording.json"
 LOCK = "recording.lease"
+RECIPES = "recipes"
+"""The folder with the text of each recipe that has been recorded."""
 STATES = "states"
 """The folder that has the analyses' states."""
 ROW = "row"
@@ -61,6 +63,8 @@ class Contents(formats.Versioned, frozen=True):
     """A job before that one whose results may not all be recorded yet."""
     states: str = ""
     """Where the states lay when the job was last recorded. That tells a renamed directory from a copy."""
+    definitions: dict[str, snapshots.Named] = {}
+    """By analysis: the definition that was last recorded, with its marks."""
 
 
 def older_rows(attributes: Mapping[Any, Any], rows: int) -> int:

@@ -23,7 +23,7 @@ from tailrace.client.streams import with_gaps
 from tailrace.errors import ResultsMissed
 from tailrace.protocol.control.jobs import Steps
 from tailrace.protocol.state.formats import DamagedError
-from tailrace.protocol.state.snapshots import Segment
+from tailrace.protocol.state.snapshots import Named, Segment
 from tailrace.recording import manifest, schemas, stores
 from tailrace.recording.archive import Archive
 from tailrace.recording.manifest import LOCK, MISSED, Contents
@@ -108,6 +108,25 @@ class Recorder:
 
     def has_runs(self, runs: Iterable[str]) -> bool:
         return {each.id for each in self.manifest.runs}.issuperset(runs)
+
+    def definitions(self) -> dict[str, Named]:
+        """By analysis: the definition of its latest rows. Earlier releases have left no marks with it."""
+
+        def read(lock: storage.WriterLock) -> dict[str, Named]:
+            known, archives = self.manifest.definitions, self._open_archives(lock)
+            return {name: known.get(name) or Named(archives[name].last_definition()) for name in archives}
+
+        return self._persist(read)
+
+    def note_definitions(self, job: Job) -> None:
+        """Keeps the marks by which a later batch job knows the definitions of this job's rows again."""
+        named = {name: Named(job.definition(name), marks) for name, marks in job.spec.marks.items()}
+
+        def write(lock: storage.WriterLock) -> None:
+            if (definitions := self.manifest.definitions | named) != self.manifest.definitions:
+                self._write_manifest(lock, replace(self.manifest, definitions=definitions))
+
+        self._persist(write)
 
     def record(self, job: Job, analysis: str, asked: Steps, reading: Reading) -> None:
         """Adds what is not yet recorded of the analysis, and returns once its results end.

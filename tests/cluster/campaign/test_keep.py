@@ -10,7 +10,7 @@ import xarray as xr
 import tailrace
 from tailrace.campaign import files
 from tailrace.cli import submit as command_line
-from tailrace.cli.recipe_file import RecipeFile
+from tailrace.cli.recipe_file import load_recipe
 from tests.cluster.commands import Command, one_rank, run
 from tests.system import eventually
 
@@ -139,10 +139,8 @@ def test_a_run_that_is_over_as_soon_as_the_job_is_submitted_ends_the_command(
         return job
 
     monkeypatch.setattr(command_line, "submit", submit_and_run)
-    file = recipe_file(tmp_path, "{}")
-    wanted = command_line.Submission(
-        RecipeFile(file, lambda arrays: {"x": arrays["phi"].sum(axis=(1, 2))}, "digest"), "edge", 0, False
-    )
+    file = recipe_file(tmp_path, "{'x': phi.sum(axis=(1, 2))}")
+    wanted = command_line.Submission(load_recipe(file), "edge", 0, False)
     command_line.submit_and_keep(client, wanted, command_line.Keep(tmp_path / "kept", "closed", None, 0))
     assert list(rows(tmp_path / "kept", "x").value.values) == [4]
 

@@ -13,13 +13,18 @@ def test_the_states_of_an_analysts_own_code_go_on_after_an_upgrade(tmp_path, rel
     folder = shutil.copytree(RECIPE_FOLDER, tmp_path / "recipe")
     sample = RECIPE_FOLDER.with_name(f"own-code-{release}.tar.xz")
     shutil.unpack_archive(sample, folder / "kept", filter="data")
-    batch_job(folder, "kept", range(RESTART, RESTART + 1))
-    rows = {name: table.sel(step=RESTART) for name, table in tailrace.open_results(folder / "kept").items()}
+    tables = batch_job(folder, [RESTART])
+    rows = {name: table.sel(step=RESTART) for name, table in tables.items()}
     assert len(rows) == 29
     expected = dict.fromkeys(rows, ("ok", 0))
     if release == "0.5.0":  # It ignored this setting, so its state is that of another function.
         expected["subfolder_setting"] = ("ok", RESTART)
     assert {name: (row.status.item(), row.since.item()) for name, row in rows.items()} == expected
+    recorded = tailrace.open_results(folder / "kept")
+    redefined = {name for name, table in recorded.items() if len(set(table.definition.values)) > 1}
+    assert redefined == {name for name, (_, since) in expected.items() if since}
+    assert ("taken to be unchanged" in rows["file_beside"].reason.item()) == (release == "0.6.0")
+    assert not rows["counter"].reason.item()
     assert (rows["sum"].value, rows["versioned"].value, rows["lagged"].value) == (14, 14, 36)
     mean = 19 / 6
     assert rows["file_beside"].value.item() == pytest.approx(3 * mean)

@@ -68,7 +68,9 @@ class Chain:
     def as_saved_by(self, release):
         """Takes out of the latest state what that release did not know."""
         *others, state = self._history.snapshots
-        old = replace(state.signature, wiring="", order=(), inputs="", blocks="", kept=(), uses=(), lags=())
+        old = replace(
+            state.signature, wiring="", order=(), inputs="", blocks="", kept=(), uses=(), lags=(), marks=()
+        )
         parts = json.loads((path := Path(state.folder, files.PARTS)).read_text())
         stored, fields = parts["map"], 5 if release == "0.4.0" else 8
         stored |= {key: [chunk[:fields] for chunk in stored[key]] for key in ("slots", "history")}

@@ -3,7 +3,6 @@
 import dataclasses
 import inspect
 import linecache
-import os
 import runpy
 import sys
 from functools import partial
@@ -16,10 +15,12 @@ import pytest
 from msgspec.structs import replace
 
 import tailrace
-from tailrace.campaign import digests, earlier_lags, outside, recipes, sources
-from tailrace.executor.copies import ownership, rebuilding
+from tailrace.campaign import earlier_lags, recipes
+from tailrace.campaign.identity import digests, packages, sources
+from tailrace.executor.copies import ownership
 from tailrace.protocol.arrays.declaration import assemble
 from tailrace.protocol.control.jobs import NO_ROLE
+from tailrace.protocol.restarts import reads
 from tailrace.protocol.state.snapshots import History, Segment, Snapshot
 from tailrace.protocol.wire import campaign_messages
 from tailrace.protocol.wire.documents import Run
@@ -153,18 +154,6 @@ def test_a_constant_counts_as_it_was_at_the_call():
     assert not restart(with_first_gain(1), with_first_gain(2)).origin
 
 
-def test_an_environment_variable_that_a_function_names_counts(monkeypatch):
-    def with_gain(gain, other):
-        monkeypatch.setenv("GAIN", gain)
-        monkeypatch.setenv("OTHER", other)
-        return compiled(
-            lambda x: tailrace.time_average(x.map(lambda x: x * int(os.environ["GAIN"])))
-        ).analyses[0]
-
-    assert restart(with_gain("1", "a"), with_gain("1", "b")).origin
-    assert not restart(with_gain("1", "a"), with_gain("2", "a")).origin
-
-
 def test_a_distribution_counts_by_its_parameters_and_not_by_numpys_global_generator():
     stats = pytest.importorskip("scipy.stats")
 
@@ -198,13 +187,13 @@ def test_a_function_without_source_goes_on_until_it_changes():
 def test_a_file_that_was_edited_after_it_ran_is_no_source_and_a_notebooks_cell_is(tmp_path, monkeypatch):
     (path := tmp_path / "mine.py").write_text("def f(x): return 1 * x")
     code = runpy.run_path(str(path))["f"].__code__
-    assert sources.SourceFile(str(path)).digest_of(code)
+    assert sources.SourceFile(str(path)).text_of(code)
     path.write_text("def f(x): return 10 * x")
-    assert sources.SourceFile(str(path)).digest_of(code) is None
+    assert sources.SourceFile(str(path)).text_of(code) is None
     lines = ["import math\n", "def f(x): return math.sin(x)\n"]
     monkeypatch.setitem(linecache.cache, "cell-1", (0, None, lines, "cell-1"))
     (alone,) = compile("\n" + lines[1], "cell-1", "exec").co_consts[:1]
-    assert sources.SourceFile("cell-1").digest_of(alone)
+    assert sources.SourceFile("cell-1").text_of(alone)
 
 
 def test_a_package_is_a_library_wherever_it_is_installed(tmp_path):
@@ -304,31 +293,6 @@ def test_every_public_way_to_a_virtual_array_is_marked():
     assert set(unmarked) <= internal
 
 
-READING = {
-    "through a function": "def get(name): return os.environ[name]\ndef f(x): return get('TEST_GAIN')",
-    "by a joined name": "def get(n): return os.getenv(f'TEST_{n.upper()}')\ndef f(x): return get('gain')",
-    "by two parts": "def f(x, kind='TEST', name='GAIN'): return os.environ[f'{kind}_{name}']",
-    "from a list": "NAMES = ['TEST_GAIN']\ndef f(x): return sum(float(os.environ[n]) for n in NAMES)",
-    "a file": "PATH = FOLDER + '/gain.txt'\ndef f(x): return float(open(PATH).read())",
-    "a file in a folder": "def f(x): return np.loadtxt(os.path.join(FOLDER, 'gain.txt'))",
-    "a parsed file": "import configparser as c\ndef f(x): return c.ConfigParser().read(FOLDER + '/gain.txt')",
-}
-
-
-@pytest.mark.parametrize("way", READING)
-def test_what_a_function_reads_from_outside_counts(tmp_path, monkeypatch, way):
-    def version(name, gain):
-        monkeypatch.setenv("TEST_GAIN", gain)
-        monkeypatch.setenv("TEST_OTHER", name)
-        monkeypatch.setenv("_", name)
-        (tmp_path / "gain.txt").write_text(gain)
-        return submitted(tmp_path / name, f"import os\nFOLDER = {str(tmp_path)!r}\n{READING[way]}")
-
-    old = version("old", "1")
-    assert restart(old, version("same", "1")).origin
-    assert "that it reads has changed" in restart(old, version("new", "2")).note
-
-
 def test_a_class_that_is_used_only_while_the_recipe_is_traced_need_not_pickle():
     def analyses(arrays):
         import functools
@@ -356,14 +320,6 @@ def test_the_body_of_a_local_class_finds_the_recipes_imports():
     assert analysis_of(recipes.pack(FunctionType(analyses.__code__, {"__name__": "__main__", "np": np})))
 
 
-def test_a_log_that_a_function_appends_to_does_not_count(tmp_path):
-    head = f"def f(x): print(x, file=open({str(tmp_path / 'log')!r}, 'a'))"
-    (tmp_path / "log").write_text("1")
-    old = submitted(tmp_path / "old", head)
-    (tmp_path / "log").write_text("1 2")
-    assert restart(old, submitted(tmp_path / "new", head)).origin
-
-
 @pytest.mark.parametrize("head", ["from lab import f", "def f(x):\n    import lab\n    return lab.f(x)"])
 def test_an_installed_helper_counts_by_its_text_until_its_version_changes(tmp_path, monkeypatch, head):
     def installed(gain, version):
@@ -373,7 +329,7 @@ def test_an_installed_helper_counts_by_its_text_until_its_version_changes(tmp_pa
         (info / "METADATA").write_text(f"Name: lab\nVersion: {version}\n")
         (info / "RECORD").write_text("lab.py,,\n")
         (info.parent / "lab.py").write_text(f"def f(x): return {gain} * x.sum()")
-        outside._distributions.cache_clear()
+        packages._distributions.cache_clear()
         with monkeypatch.context() as patches, mock.patch.dict(sys.modules):
             patches.syspath_prepend(info.parent)
             return submitted(info.parent.parent / "recipe", head)
@@ -439,59 +395,6 @@ def test_a_tree_counts_by_its_points():
     assert first == same != other
 
 
-def test_a_state_of_0_5_0_goes_on_though_its_digest_is_made_in_another_way_now(monkeypatch):
-    monkeypatch.setattr(ownership, "IMPORTED_ON_WORKERS", {__name__})
-    monkeypatch.setattr(rebuilding, "IMPORTED_ON_WORKERS", set())
-    settings, blocks = Settings(), [{"phi": tailrace.Block((4,), (0,), (4,), "float64")}]
-    packed = recipes.pack(lambda a: {"x": tailrace.time_average(a["phi"].map(lambda x: settings.gain * x))})
-    run = Run("run", assemble(blocks), [""], [None], 0.2, first_step=5)
-    order = campaign_messages.Compile(1, "job", run.id, None, "", 1 << 30, 1)
-    job = recipes.compile_recipe(packed, run, order)
-    as_before = recipes._compile_signed(*recipes._traced(packed, run, order, as_before=True), order)
-    saved = history_of(replace(as_before.analyses[0].states.signature, inputs=""))
-    assert not restore_sources.restore_source_of(2, job.analyses[0], saved, None, 5).origin
-    saved = History(saved.segments, recipes.with_present_digests(saved.snapshots, job, packed, run, order))
-    assert restore_sources.restore_source_of(2, job.analyses[0], saved, None, 5).origin
-
-
-def test_a_file_counts_though_its_function_also_writes_a_log(tmp_path):
-    gain, log = str(tmp_path / "gain"), str(tmp_path / "log")
-    head = f"def f(x): return open({log!r}, 'a').write('') + float(open({gain!r}).read())"
-    (tmp_path / "gain").write_text("1")
-    old = submitted(tmp_path / "old", head)
-    (tmp_path / "gain").write_text("2")
-    assert not restart(old, submitted(tmp_path / "new", head)).origin
-
-
-@pytest.mark.parametrize(
-    "head",
-    [
-        "import os\ndef f(x): return np.load(os.path.dirname(__file__) + '/gain.npy')",
-        "import types\nC = types.SimpleNamespace(load_factor=2, log=LOG)\ndef f(x): return C.load_factor",
-    ],
-)
-def test_a_file_that_is_named_but_is_no_input_does_not_count(tmp_path, head):
-    def version(comment):
-        (log := tmp_path / "log").write_text(comment)
-        (path := tmp_path / "recipe.py").write_text(RECIPE.format(f"LOG = {str(log)!r}\n{head}") + comment)
-        return analysis_of(recipes.pack(runpy.run_path(str(path))["analyses"]))
-
-    assert restart(version("# One."), version("# Another.")).origin
-
-
-def test_a_large_file_counts_by_its_content_and_not_by_its_date(tmp_path, monkeypatch):
-    monkeypatch.setattr(outside, "HASHED_BYTES", 2)
-
-    def version(name, text):
-        (path := tmp_path / "gains").write_text(text)
-        os.utime(path, (len(name), len(name)))
-        return submitted(tmp_path / name, f"def f(x): return len(open({str(path)!r}).read())")
-
-    old = version("old", "12345")
-    assert restart(old, version("same", "12345")).origin
-    assert not restart(old, version("new", "54321")).origin
-
-
 @pytest.mark.parametrize(
     ("one", "other"),
     [
@@ -504,71 +407,6 @@ def test_a_large_file_counts_by_its_content_and_not_by_its_date(tmp_path, monkey
 def test_a_function_without_source_counts_by_its_bytecode(one, other):
     assert restart(typed_in(one, 1), typed_in(f"\n\n{one}", 2)).origin
     assert not restart(typed_in(one, 1), typed_in(other, 2)).origin
-
-
-@pytest.mark.parametrize(
-    "body",
-    [
-        "np.loadtxt(Path(__file__).parent / 'gain.txt')",
-        "np.loadtxt(Path(__file__).parent / 'tables' / 'inner.txt')",
-        "sum(np.loadtxt(each) for each in Path(__file__).parent.joinpath('tables').glob('*.txt'))",
-        "sum(np.loadtxt(each) for each in glob.glob(f'{FOLDER}/tables/*.txt'))",
-        "sum(np.loadtxt(each) for each in glob.glob(FOLDER + '/gain.*'))",
-        "print(np.loadtxt(f'{FOLDER}/gain.txt'), file=open(f'{FOLDER}/log.txt', 'a'))",
-    ],
-)
-def test_a_file_counts_whose_path_is_worked_out(tmp_path, body):
-    (tmp_path / "tables").mkdir()
-    head = f"import glob\nfrom pathlib import Path\nFOLDER = {str(tmp_path)!r}\ndef f(x): return {body}"
-    (path := tmp_path / "recipe.py").write_text(RECIPE.format(head))
-
-    def version(gain, log):
-        for name, text in ("gain.txt", gain), ("tables/inner.txt", gain), ("log.txt", log):
-            (tmp_path / name).write_text(text)
-        return analysis_of(recipes.pack(runpy.run_path(str(path))["analyses"]))
-
-    old = version("1", "one")
-    assert restart(old, version("1", "another")).origin
-    assert not restart(old, version("2", "one")).origin
-
-
-@pytest.mark.parametrize(
-    "body",
-    [
-        "np.save(CACHE, np.load(CACHE) + x)",
-        "path = CACHE; np.save(path, x); return np.load(CACHE)",
-        "return np.load(made(CACHE))\ndef made(path): np.save(path, 1); return path",
-        "with open(CACHE, 'a') as file: file.write('1')",
-        "mode = 'a'; file = open(CACHE, mode); file.write('1')",
-        "file = open(CACHE, 'ab+'); file.write(b'1')",
-        "table = np.memmap(CACHE, mode='r+'); table[0] = 1; np.save('other', x)",
-    ],
-)
-def test_a_file_that_a_function_writes_does_not_count_though_it_opens_it(tmp_path, body):
-    def version(name):
-        (tmp_path / "cache").write_text(name)
-        return submitted(tmp_path / name, f"CACHE = {str(tmp_path / 'cache')!r}\ndef f(x):\n    {body}")
-
-    assert restart(version("old"), version("new")).origin
-
-
-@pytest.mark.xfail(strict=True, reason="bug 318")
-def test_a_file_counts_that_is_found_by_listing_its_folder(tmp_path):
-    (folder := tmp_path / "tables").mkdir()
-    head = f"import os\ndef f(x): return sum(np.loadtxt(each) for each in os.scandir({str(folder)!r}))"
-    (folder / "gain").write_text("1")
-    old = submitted(tmp_path / "old", head)
-    (folder / "gain").write_text("2")
-    assert not restart(old, submitted(tmp_path / "new", head)).origin
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 318")
-def test_a_file_counts_whose_name_depends_on_the_step(tmp_path):
-    head = f"def f(x): return np.loadtxt({str(tmp_path)!r} + f'/table_{{len(x) > 0}}')"
-    (tmp_path / "table_True").write_text("1")
-    old = submitted(tmp_path / "old", head)
-    (tmp_path / "table_True").write_text("2")
-    assert not restart(old, submitted(tmp_path / "new", head)).origin
 
 
 def two_scans(gains, factor, arrays):
@@ -636,8 +474,25 @@ def test_scans_of_one_version_that_can_be_told_apart_may_be_used_in_another_orde
     assert restart(old, new).origin
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1646")
-def test_scans_of_one_version_that_0_5_0_saved_never_exchange_their_states():
-    old, new = (analysis_of(recipes.pack(partial(two_scans, gains, 1))) for gains in [(1, 2), (2, 1)])
-    history = history_of(replace(old.states.signature, order=(), uses=(), wiring=""))
-    assert not restore_sources.restore_source_of(2, new, history, None, 5).origin
+def test_scans_of_one_version_that_0_5_0_saved_say_that_they_go_by_their_order():
+    new = analysis_of(recipes.pack(partial(two_scans, (1, 2), 1)))
+    history = history_of(replace(new.states.signature, order=(), uses=(), wiring="", marks=()))
+    past = restore_sources.restore_source_of(2, new, history, None, 5)
+    assert past.origin and "did not record the order of its scans" in past.remark
+
+
+def test_a_changed_file_does_not_bring_back_an_older_releases_state_of_the_same_line():
+    analysis, gain = compiled(tailrace.time_average).analyses[0], reads.Subject("file", "gain.txt")
+    signature = analysis.states.signature
+    history = History(
+        [Segment("a", 0, 5), Segment("b", 5, 10, "a"), Segment("c", 10, 10, "b")],
+        [
+            Snapshot("x", replace(signature, marks=()), 1, "a", 1, 1, 4, 5, True, since=0),
+            Snapshot(
+                "x", replace(signature, reads=reads.pack({gain: "1"})), 1, "b", 2, 2, 9, 10, True, since=0
+            ),
+        ],
+    )
+    states = replace(analysis.states, signature=replace(signature, changed_reads=reads.pack({gain: "2"})))
+    past = restore_sources.restore_source_of(3, replace(analysis, states=states), history, None, 10)
+    assert past.note == "starts afresh, since it reads the file 'gain.txt', which has changed"

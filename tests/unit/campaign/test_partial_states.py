@@ -185,18 +185,6 @@ def test_two_lags_under_a_version_never_exchange_their_pasts(chain, edit):
     check(chain, lambda u: analysis(u, edit), (2,))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1646")
-def test_two_lags_do_not_exchange_their_pasts_when_both_are_edited_too(chain):
-    def change(u, function, factor):
-        x = u.map(lambda step: factor * function(step)).sum(axis=1)
-        return x - x.lag(1)
-
-    chain.run(lambda u: total(change(u, np.sin, 1) - change(u, np.cos, 1), version=1), (2,))
-    assert_leaves_out_steps(
-        chain, lambda u: total(-change(u, np.cos, 2) + change(u, np.sin, 2), version=1), (2,)
-    )
-
-
 def test_two_like_lags_go_on_when_a_factor_changes_under_a_version(chain):
     def analysis(u, factor=1.0):
         one, other = (derivative(u.map(f))[:, 1, 0] for f in (np.sin, np.cos))

@@ -67,7 +67,8 @@ def compile_job(
         resumed = {n for n, x in reactions.items() if is_recipe and resumable.has_past_to_keep(x.expressions)}
         pipelines = sharing.pipelines(reactions, alone=resumed) if share else [[label] for label in reactions]
         specs = [
-            _compile({n: reactions[n] for n in names}, names[0] in resumed, Draws()) for names in pipelines
+            _compile({n: reactions[n] for n in names}, is_recipe, names[0] in resumed, Draws())
+            for names in pipelines
         ]
     order = list(analyses) if len(specs) < len(analyses) else []
     return JobSpec(name, run, deadline_s, specs, bytes_read(specs, layouts), order)
@@ -84,7 +85,9 @@ def bytes_read(specs: Sequence[AnalysisSpec], layouts: Mapping[str, Layout]) -> 
 
 
 @without_collecting()
-def _compile(analyses: Mapping[str, Reaction], is_resumable: bool, draws: Draws) -> AnalysisSpec:
+def _compile(
+    analyses: Mapping[str, Reaction], is_recipe: bool, is_resumable: bool, draws: Draws
+) -> AnalysisSpec:
     """Compiles one pipeline."""
     (name, reaction), is_shared = next(iter(analyses.items())), len(analyses) > 1
     array, arrays = reaction.array, {label: each.array for label, each in analyses.items()}
@@ -103,7 +106,7 @@ def _compile(analyses: Mapping[str, Reaction], is_resumable: bool, draws: Draws)
         gates = [] if is_shared else history.gates(graph, warmup)
         saved = graph.narrow(elementwise.nothing, _save_state(graph), 0)
     if draws.has_grown:
-        return _compile(analyses, is_resumable, draws)
+        return _compile(analyses, is_recipe, is_resumable, draws)
     graph.end_trees_at_coordinator()
     shard_plan, shards_made = sharding.finish() if sharding else (None, [])
     tasks = graph.needed_by(
@@ -119,6 +122,8 @@ def _compile(analyses: Mapping[str, Reaction], is_resumable: bool, draws: Draws)
     )
     state_bytes, renewed_bytes = turnover.state_sizes(tasks)
     states = resumable.with_blocks(scans.map_state(graph, expressions), expressions)
+    if is_recipe and state_bytes:
+        states = resumable.with_observed_tasks(states, graph, tasks)
     reads = _reads(tasks)
     listed = sorted(documents.lists_of(read for own in reads.values() for read in own))
     return AnalysisSpec(

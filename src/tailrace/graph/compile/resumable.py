@@ -13,7 +13,7 @@ from numbers import Number
 from msgspec.structs import replace
 
 from tailrace.executor.kernels import histories
-from tailrace.executor.program import PIECE, RECALL, TIMESTAMP
+from tailrace.executor.program import ALWAYS, CALL, PIECE, RECALL, TIMESTAMP, as_bits
 from tailrace.graph.dask.scans import describe, scans_behind
 from tailrace.graph.ir.expressions import Elementwise, Expression, Field, in_order
 from tailrace.graph.ir.fields import TIME, Derived, Drawn, Source
@@ -60,6 +60,24 @@ def with_blocks(states: StateMap, expressions: Sequence[Expression]) -> StateMap
         return states
     sources = [field for field in fields_behind(expressions) if isinstance(field, Source)]
     return replace(states, blocks={source.layout.name: [*map(list, source.edges)] for source in sources})
+
+
+def with_observed_tasks(states: StateMap, graph: Graph, tasks: Sequence[Task]) -> StateMap:
+    """Marks the tasks whose reads belong to the state's definition: all but those that only follow its scans.
+
+    A task beside the scans counts too, since a library may keep what that has read, for the others.
+    """
+    slots = [graph.slots[slot.number] for slot in states.slots]
+    after, before = {slot.recall for slot in slots}, {slot.find_update() for slot in slots}
+    for task in tasks:
+        if not after.isdisjoint(task.inputs):
+            after.add(task)
+    for task in reversed(tasks):
+        if task in before:
+            before.update(task.inputs)
+    calls = (task for task in tasks if task.kind in (CALL, ALWAYS, RECALL))
+    observed = [task.number for task in calls if task in before or task not in after]
+    return replace(states, observed_tasks=as_bits(observed))
 
 
 def with_history(

@@ -169,6 +169,8 @@ class StateMap(Struct, frozen=True):
     """The chunks of its lags and windows, if those go with a checkpoint."""
     lags_feed_scans: bool = False
     """Whether a scan's input has lags or windows, without whose earlier steps the scan misses a step."""
+    observed_tasks: bytes = b""
+    """A bit for each task's number. It is set if what the task reads is part of the state's definition."""
     signature: Signature | None = None
     """Only a recipe's analyses have one."""
     optional: str = ""
@@ -249,6 +251,8 @@ class JobSpec(Struct, frozen=True):
     """The bytes that ranks send on one step for all the analyses, with each element counted once."""
     order: list[str] = []
     """The analyses' names as they were submitted, if some share a pipeline."""
+    marks: dict[str, tuple[str, ...]] = {}
+    """For a recorded recipe, by analysis: as `Signature.marks`, for its `definition`."""
 
     def by_name(self) -> dict[str, AnalysisSpec]:
         """Each analysis' pipeline, with the analysis' own name and labels."""

@@ -57,6 +57,7 @@ class Checkpoint(NamedTuple):
     since: int | None
     remark: str
     times: Times
+    reads: bytes = b""
 
 
 class NewClock(NamedTuple):
@@ -95,6 +96,8 @@ class Watermark(Struct, frozen=True, array_like=True):
     """Those of its scans' state, as far as they are known."""
     turns: tuple[Turn, ...] = ()
     """Those that led to a step which it still lags to. By them a new executor knows a stray time."""
+    reads: bytes = b""
+    """As `Signature.reads`, for its state."""
 
     def after_value(self, reason: str) -> tuple["Watermark", str]:
         """The watermark once a value has been published, and that value's reason with the remark."""

@@ -5,8 +5,8 @@ from collections.abc import Sequence
 from msgspec.structs import replace
 
 from tailrace.protocol.control.jobs import only_widens
-from tailrace.protocol.restarts import kept_elements
-from tailrace.protocol.state.snapshots import REVISED, UNKNOWN_CHUNKS, Signature
+from tailrace.protocol.restarts import kept_elements, reads
+from tailrace.protocol.state.snapshots import REVISED, UNKNOWN_CHUNKS, RestoreSource, Signature
 
 LACKS_ELEMENTS = "only a part of its state was kept, and it now needs other parts"
 
@@ -23,8 +23,8 @@ def why_unfit(old: Signature, new: Signature) -> str:
         return "its definition has changed"
     if _have_changed_places(old.order, new.order) or _have_changed_uses(old, new):
         return "its scans of one version= have changed places, so their states cannot be told apart"
-    if old.inputs not in ("", new.inputs):
-        return "a file or an environment variable that it reads has changed"
+    if changed := reads.first_changed(old.reads, new.changed_reads):
+        return f"it reads {changed}, which has changed"
     texts = {(name, version): text for name, version, text in old.packages}
     if edited := [name for name, version, text in new.packages if texts.get((name, version), text) != text]:
         return f"the code of the installed package {edited[0]!r} has changed, though its version has not"
@@ -52,6 +52,12 @@ def holds_all(old: Signature, new: Signature) -> bool:
 def going_on_from(old: Signature, new: Signature) -> Signature:
     """What the new signature becomes once it has taken up the old state, and with it any padding."""
     return new if holds_all(old, new) else replace(new, kept=(*new.kept, UNKNOWN_CHUNKS))
+
+
+def signature_so_far(past: RestoreSource, own_reads: bytes) -> Signature:
+    """That of a running pipeline, with all that it has read. `own_reads` are those of its watermark."""
+    inherited = past.origin.signature.reads if past.origin else b""
+    return replace(past.signature, reads=own_reads or reads.merged(inherited, past.signature.reads))
 
 
 def _have_changed_places(old: Sequence[tuple[str, ...]], new: Sequence[tuple[str, ...]]) -> bool:

@@ -26,6 +26,8 @@ class Load(Message):
     """How much of each step's result the plan of memory has made room for."""
     spare_bytes: int = 0
     """This executor's part of the workers' memory for results. Steps may emit that much beyond the plan."""
+    observed_tasks: bytes = b""
+    """As in `StateMap`."""
 
 
 class Begin(Message):
@@ -119,6 +121,8 @@ class Outcome(Message):
     """The value once more, for a store that has to act on it."""
     state_time: float | None = None
     """The latest time that the carried state has taken in, if the step failed because its own is earlier."""
+    reads: bytes = b""
+    """What the observed tasks of all partitions have read so far, packed as in `restarts.reads`."""
 
 
 class Finished(Message):

@@ -621,7 +621,7 @@ class Campaigns:
         """Where each pipeline of the campaign's new job takes its state from."""
         admission, segment = self._registry.admission, history.segments[-1]
         replaced = {  # A pipeline that is stuck is not waited for, so its present state has to do.
-            pipeline.name: pipeline
+            pipeline.name: restore_sources.with_reads(pipeline, self._watermark(pipeline))
             for job, pipeline in self._live_pipelines(campaign)
             if job.state == "running"
             and self._registry.has_started(job)

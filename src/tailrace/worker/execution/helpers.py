@@ -13,6 +13,8 @@ from msgspec.structs import replace
 from tailrace.protocol.control import memory
 from tailrace.protocol.control.jobs import FOREVER
 from tailrace.protocol.control.placement import RESUMED, Campaign, JobEntry
+from tailrace.protocol.control.run_state import RunState
+from tailrace.protocol.restarts import changes
 from tailrace.protocol.state.snapshots import RestoreSource, Snapshot
 from tailrace.protocol.state_machine import Link, Machine, Message, Payload
 from tailrace.protocol.timeouts import TIMEOUTS
@@ -303,7 +305,8 @@ class HelperManager:
                 room_bytes = int(CHECKPOINT_SHARE * sum(memory.divide(limit).data_bytes for limit in limits))
                 details = (campaign.name, placement.run, campaign.deadline_s, campaign.saved, room_bytes)
                 jobs = [job for job in placement.jobs if job.name == campaign.name and job.holds_states]
-                earlier = [*campaign.history.snapshots, *(each for job in jobs for each in _live_states(job))]
+                live = [state for job in jobs for state in _live_states(job, run_state)]
+                earlier = [*campaign.history.snapshots, *live]
                 order = cm.Compile(campaign.id, *details, campaign.cluster, earlier, campaign.saved_run)
                 yield (campaign.document, placement.run), order
 
@@ -369,10 +372,11 @@ def _key(ask: cm.AskState) -> m.Key:
     return m.Key(m.Kind.STATE, ask.state_version, ask.partition, ask.pipeline)
 
 
-def _live_states(job: JobEntry) -> Iterator[Snapshot]:
+def _live_states(job: JobEntry, run_state: RunState) -> Iterator[Snapshot]:
     """A stand-in snapshot for each running pipeline, whose last state could be that of any step."""
     for pipeline in job.pipelines:
         if past := pipeline.past:
+            signature = changes.signature_so_far(past, run_state.watermark_of(pipeline).reads)
             yield Snapshot(
-                pipeline.name, past.signature, past.line, job.run, job.id, pipeline.id, 0, FOREVER, False
+                pipeline.name, signature, past.line, job.run, job.id, pipeline.id, 0, FOREVER, False
             )

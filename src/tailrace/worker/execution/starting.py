@@ -13,6 +13,8 @@ from typing import Any
 
 import psutil
 
+from tailrace.preload import environment
+
 SPARE_FILES = 64
 """The file descriptors that executors leave to the store, which needs them to get over a failover."""
 OWN_FILES = "/proc/self/fd/"
@@ -21,10 +23,7 @@ context = multiprocessing.get_context("forkserver")
 
 
 def preload(modules: Sequence[str]) -> None:
-    # The fork server is started as `python -c`, which would else import from the current folder.
-    os.environ["PYTHONSAFEPATH"] = "1"
-    # A set of names then has one order in every executor and every run, so a recipe compiles alike in all.
-    os.environ["PYTHONHASHSEED"] = "0"
+    os.environ.update(environment())
     context.set_forkserver_preload(["tailrace.worker.execution.forkserver", *modules])
 
 

@@ -202,6 +202,7 @@ class TaskDriver:
                     payload,
                     message.numbers,
                     message.state_time,
+                    message.reads,
                 )
             case tasks.Finished():
                 self._finished.add(message.step)
@@ -305,7 +306,13 @@ class TaskDriver:
             shares = memory.divide(view.workers[primaries[COORDINATOR]].memory_limit_bytes)
             spare_bytes = shares.result_bytes // (len(view.placement.members) * max(1, len(view.analyses)))
             load = tasks.Load(
-                view.epoch, view.me, primaries, analysis.static_step, analysis.spec.result_bytes, spare_bytes
+                view.epoch,
+                view.me,
+                primaries,
+                analysis.static_step,
+                analysis.spec.result_bytes,
+                spare_bytes,
+                analysis.spec.states.observed_tasks,
             )
             self._machine.send(self.link, load, program)
         for step, values in self._values.items():
@@ -397,10 +404,13 @@ class TaskDriver:
         payload: Payload = b"",
         numbers: Numbers | None = None,
         state_time: float | None = None,
+        reads: bytes = b"",
     ) -> None:
         if status == "failed":
             self._finished.add(step)
-        ended = m.Ended(self._pipeline.id, step, status, reason, numbers=numbers, state_time=state_time)
+        ended = m.Ended(
+            self._pipeline.id, step, status, reason, numbers=numbers, state_time=state_time, reads=reads
+        )
         self._tell(self._pipeline.coordinators[0], ended, payload)
 
 

@@ -17,6 +17,7 @@ from tailrace.protocol.control.jobs import COORDINATOR, ResultStatus
 from tailrace.protocol.control.placement import FORFEIT, RESUMED, Checkpoint, Turn, Watermark
 from tailrace.protocol.control.run_state import Cursor, RunState
 from tailrace.protocol.control.steering import Numbers, Setting
+from tailrace.protocol.restarts import reads
 from tailrace.protocol.state.captures import CaptureIndex, explain_drops
 from tailrace.protocol.state.snapshots import RestoreSource, Times
 from tailrace.protocol.state_machine import Payload
@@ -31,6 +32,14 @@ from tailrace.worker.view import Analysis, View
 AFTER_LOSS = "starts afresh, since no copy was left of its state"
 MOST_TURNS = 16
 """A watermark lists no more than these, since every record carries it."""
+
+
+def _with_reads(watermark: Watermark, past: RestoreSource, step_reads: bytes) -> Watermark:
+    """Adds what the executors have read to the state's reads, with a remark on any that have become data."""
+    before = watermark.reads or (past.origin.signature.reads if past.origin else b"")
+    after = reads.merged(reads.merged(before, past.signature.reads), step_reads)
+    remark = ". It also ".join(filter(None, [watermark.remark, reads.remark(before, after)]))
+    return replace(watermark, reads=after, remark=remark)
 
 
 class Coordinator:
@@ -194,6 +203,8 @@ class Coordinator:
                 capture_index, reason = self._index_capture(ended)
         else:
             watermark = self._with_state_version(watermark, state_version, time)
+        if self._past and state_version == step:
+            watermark = _with_reads(watermark, self._past, ended.reads)
         if ended.status == "ok":
             watermark, reason = watermark.after_value(reason)
         watermark = replace(
@@ -291,7 +302,9 @@ class Coordinator:
         first = max(state_version, noted[-1].step if noted else 0)
         named = self._timestamps[step].checkpoints if step in self._timestamps else ()
         marked = [
-            Checkpoint(each + 1, state_version, watermark.since, watermark.remark, watermark.times)
+            Checkpoint(
+                each + 1, state_version, watermark.since, watermark.remark, watermark.times, watermark.reads
+            )
             for each in named
             if first <= each < watermark.step
         ]

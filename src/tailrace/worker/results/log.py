@@ -185,5 +185,6 @@ def _size_bytes(item: Item) -> int:
         ITEM_BYTES
         + len(item.payload)
         + len(record.reason)
+        + len(record.watermark.reads) * (1 + len(record.watermark.checkpoints))
         + len(record.numbers.data if record.numbers else b"")
     )

@@ -74,7 +74,8 @@ class Ended(Message):
     """The carried state is lost too."""
     numbers: Numbers | None = None
     state_time: float | None = None
-    """These two are as in `tasks.Outcome`."""
+    reads: bytes = b""
+    """These three are as in `tasks.Outcome`."""
 
 
 class NextState(Message):

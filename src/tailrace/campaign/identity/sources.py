@@ -13,18 +13,29 @@ from importlib.machinery import ModuleSpec, PathFinder
 from importlib.util import find_spec, resolve_name
 from pathlib import Path
 from types import CodeType
-from typing import Any
+from typing import Any, NamedTuple
 
+from tailrace.campaign.identity import unread_in_0_6
+from tailrace.executor import own_modules
 from tailrace.executor.copies.ownership import is_library
 from tailrace.executor.namespaces import nested_code
-from tailrace.executor.own_modules import OwnModules, Text
+from tailrace.executor.own_modules import OwnModules
 
 _DOCUMENTED = (ast.Module, ast.ClassDef, ast.FunctionDef, ast.AsyncFunctionDef)
 
 
-def own_texts(names: Iterable[str]) -> dict[str, Text]:
+class Text(NamedTuple):
+    """What is kept of the source of a function or a module."""
+
+    digest: str
+    digest_in_0_5: str
+    unread_in_0_6: dict[str, unread_in_0_6.Use]
+    """These two serve `earlier_releases`."""
+
+
+def own_texts(names: Iterable[str]) -> dict[str, own_modules.Text]:
     """Those of the modules that are the analyst's own, with all such that they may import. None is run."""
-    found: dict[str, Text] = {}
+    found: dict[str, own_modules.Text] = {}
     waiting, seen = [*names], {"", "__main__"}
     while waiting:
         if (name := waiting.pop()) in seen:
@@ -51,17 +62,17 @@ def imported_by(source: bytes, package: str) -> list[str]:
     return names
 
 
-def _own_text(name: str) -> Text | None:
+def _own_text(name: str) -> own_modules.Text | None:
     if (spec := _spec_of(name)) is None:
         return None
-    if isinstance(spec.loader, Text):
+    if isinstance(spec.loader, own_modules.Text):
         return spec.loader
     if spec.origin is None and spec.submodule_search_locations:
-        text = Text(str(Path(next(iter(spec.submodule_search_locations)), "__init__.py")), b"")
+        text = own_modules.Text(str(Path(next(iter(spec.submodule_search_locations)), "__init__.py")), b"")
         return None if any(map(is_library, spec.submodule_search_locations)) else text
     if spec.origin and spec.origin.endswith(".py") and not is_library(spec.origin):
         with suppress(OSError):
-            return Text(spec.origin, Path(spec.origin).read_bytes())
+            return own_modules.Text(spec.origin, Path(spec.origin).read_bytes())
     return None
 
 
@@ -80,12 +91,9 @@ def _spec_of(name: str) -> ModuleSpec | None:
 class SourceFile:
     """A file or a notebook's cell as it is now, which may not be how it was when Python ran it."""
 
-    def __init__(self, name: str, as_before: bool = False) -> None:
-        """`as_before` is as in `Digests`."""
-        self._unset = set() if as_before else {("is_lazy", 0)}
+    def __init__(self, name: str) -> None:
         linecache.checkcache(name)
         self._name, self._text = name, "".join(linecache.getlines(name))
-        self._nodes: dict[CodeType, ast.AST | None] = {}
 
     @cached_property
     def _tree(self) -> ast.Module | None:
@@ -94,18 +102,13 @@ class SourceFile:
         except (SyntaxError, ValueError):
             return None
 
-    def digest(self) -> str | None:
+    def text(self) -> Text | None:
         """None if it has no statement, since Pythons differ on whether an empty file has a line."""
-        return _digest(self._tree, self._unset) if self._tree and self._tree.body else None
+        return _text(self._tree, {}) if self._tree and self._tree.body else None
 
-    def digest_of(self, code: CodeType) -> str | None:
-        return _digest(node, self._unset) if (node := self.node_of(code)) else None
-
-    def node_of(self, code: CodeType) -> ast.AST | None:
+    def text_of(self, code: CodeType) -> Text | None:
         """A function's text. None if this file does not compile to that very function."""
-        if code not in self._nodes:
-            self._nodes[code] = self._find(code)
-        return self._nodes[code]
+        return _text(node, unread_in_0_6.uses_in(node, code)) if (node := self._find(code)) else None
 
     def _find(self, code: CodeType) -> ast.AST | None:
         if self._tree is None or not any(code in each for each in self._compilations(code)):
@@ -135,6 +138,10 @@ def _may_be(node: ast.AST, code: CodeType) -> bool:
         for line, end_line, column, end_column in code.co_positions()
         if end_column
     )
+
+
+def _text(node: ast.AST, unread: dict[str, unread_in_0_6.Use]) -> Text:
+    return Text(_digest(node, {("is_lazy", 0)}), _digest(node, set()), unread)
 
 
 def _digest(node: ast.AST, unset: set[tuple[str, int]]) -> str:

@@ -2,17 +2,16 @@
 
 Data counts by value, and a library's function by its name. An analyst's own function counts by its source
 text, and by the values of the variables that it uses. Saved states hold these digests, so whoever changes how
-one is made must keep the earlier way too, as `as_before` does.
+one is made must keep the earlier way too, as `earlier_releases` does.
 """
 
 import copyreg
 import dis
 import hashlib
-import os
+import re
 import sys
-from collections.abc import Iterable, Iterator
-from contextlib import contextmanager, suppress
-from contextvars import ContextVar
+from collections.abc import Callable, Iterable
+from contextlib import suppress
 from dataclasses import MISSING, fields, is_dataclass
 from enum import Enum
 from functools import cache, cached_property, partial
@@ -29,16 +28,19 @@ import dask.array as da
 import numpy as np
 from dask.delayed import Delayed
 
-from tailrace.campaign import leftovers
-from tailrace.campaign.outside import Words, strings_in
-from tailrace.campaign.sources import SourceFile
-from tailrace.executor.copies import caches
-from tailrace.executor.copies.ownership import is_library
+from tailrace.campaign.identity.sources import SourceFile, Text
+from tailrace.executor.copies import caches, compiled
+from tailrace.executor.copies.ownership import is_compiled, is_library
 from tailrace.executor.copies.pickler import LOCKS
 from tailrace.executor.namespaces import closure_of, nested_code
+from tailrace.executor.reads.fingerprints import Fingerprints
+from tailrace.graph import VirtualArray
 from tailrace.protocol import pythons
 from tailrace.protocol.arrays.labels import Labels
+from tailrace.protocol.restarts.reads import Subject
 
+RECURSION_LIMIT = 50_000
+"""Digests recurse through all of an analyst's code that a function can reach, which can go this deep."""
 COMPUTED_BYTES = 256 << 20
 """A larger Dask array counts by Dask's own name for it, which is a digest of how it was made."""
 _ADDED = {"_abc_impl", "_make", "_replace", "_asdict"}
@@ -48,14 +50,7 @@ _ANNOTATIONS = {"__annotate__", "__annotate_func__"}
 _HEAP_TYPE = 1 << 9
 """The flag of a class that was made while Python ran."""
 _LITERALS = (type(None), bool, int, float, complex, str, bytes, range, type(...))
-
-_COUNTS_LEFTOVERS = ContextVar("counts_leftovers", default=False)
-
-
-class Text(NamedTuple):
-    digest: str
-    reads: leftovers.Reads
-
+_RANDOM_ID = re.compile(r"[0-9a-f]{8}-?[0-9a-f]{4}-?[14][0-9a-f]{3}-?[89ab][0-9a-f]{3}-?[0-9a-f]{12}")
 
 Texts: TypeAlias = dict[CodeType | str, Text]
 """What source texts tell: by code for a function, and by name for a module."""
@@ -73,19 +68,9 @@ def digest(*parts: object) -> str:
     return hashlib.sha256(repr(parts).encode()).hexdigest()[:32]
 
 
-@contextmanager
-def counting_leftovers() -> Iterator[None]:
-    """The digests of this block count all of each variable that a function writes, as they once did."""
-    token = _COUNTS_LEFTOVERS.set(True)
-    try:
-        yield
-    finally:
-        _COUNTS_LEFTOVERS.reset(token)
-
-
-def texts_behind(recipe: object, as_before: bool = False) -> Texts:
+def texts_behind(recipe: object) -> Texts:
     """The source texts that a recipe can reach. They travel with it, as the workers may lack the files."""
-    digests = Digests({}, as_before)
+    digests = Digests({})
     with suppress(RecursionError):  # The workers may find the rest, or else know that they lack it.
         digests.of(recipe)
     return digests.texts
@@ -94,21 +79,20 @@ def texts_behind(recipe: object, as_before: bool = False) -> Texts:
 class Digests:
     """It remembers each object by its `id`, so it serves only while none of them changes."""
 
-    def __init__(self, texts: Texts, as_before: bool = False) -> None:
-        """With `as_before` it gives the digests of Tailrace 0.5.0, which vary with NumPy and Python."""
-        self.texts, self._as_before = texts, as_before
-        self.words = Words()
+    def __init__(self, texts: Texts, of_virtual: Callable[[VirtualArray], str] | None = None) -> None:
+        """`of_virtual` gives the digest of each virtual array that is met."""
+        self.texts, self._of_virtual = texts, of_virtual
         self.doubt = ""
         """Why the digests so far may have missed a change."""
-        self.shared: list[Any] = []
-        """The classes and functions that it has met and that a call does not copy, so they may change."""
+        self.modules: set[str] = set()
+        """The modules of all functions and classes that it has met, and those that are used as such."""
+        self.classes: list[type] = []
+        self._variables: list[tuple[str, Any]] = []
         self._known: dict[object, tuple[Any, str]] = {}
         """Each object beside its digest, so that it stays alive and no other takes its id."""
-        self._file = cache(partial(SourceFile, as_before=as_before))
+        self._file = cache(SourceFile)
 
     def of(self, value: Any) -> str:
-        if type(value) is str:
-            self.words.strings.add(value)
         if type(value) in _LITERALS:
             return repr(value)
         key = value if isinstance(value, _Used) else id(value)
@@ -117,8 +101,14 @@ class Digests:
             self._known[key] = (value, digest(*[self.of(part) for part in self.parts(value)]))
         return self._known[key][1]
 
+    def variables(self) -> frozenset[tuple[str, str]]:
+        """The name and the digest of each variable with data that the functions so far have used."""
+        return frozenset((name, self.of(value)) for name, value in self._variables)
+
     def parts(self, value: Any) -> Iterable[Any]:
         match value:
+            case VirtualArray() if self._of_virtual:
+                return "virtual", self._of_virtual(value)
             case np.ndarray() | np.generic():
                 return _parts_of_array(value)
             case np.dtype():
@@ -129,7 +119,7 @@ class Digests:
                 return "dask", self._computed(value)
             case _ if _package(type(value)) == "xarray" and hasattr(value, "variable"):  # A DataArray.
                 coords = sorted((str(name), each.dims, each.values) for name, each in value.coords.items())
-                return "labelled", value.values, value.dims, coords, _meaningful(value.attrs)
+                return "labelled", value.values, value.dims, coords, self._attributes(value.attrs)
             case Labels():
                 return "labels", value.dims, sorted(value.coords.items()), value.units, value.coord_units
             case _ if type(value) in (tuple, list):
@@ -152,10 +142,12 @@ class Digests:
             return lazy.__dask_keys__()
 
     def _parts_of_code(self, value: Any) -> Iterable[Any]:
-        if not self._as_before and (name := _steady_name(value)):
+        if name := self._steady_name(value):
             return "library", name
+        if parts := self._parts_of_compiled(value):
+            return parts
         if isinstance(value, FunctionType | type):
-            self.words.modules.add(str(value.__module__))
+            self.modules.add(str(value.__module__))
         if _is_named_in_library(value):
             return "library", _public_name(value)
         match value:
@@ -172,13 +164,24 @@ class Digests:
             case FunctionType():
                 return self._parts_of_function(value)
             case type():
-                self.shared.append(value)
+                self.classes.append(value)
                 return _parts_of_class(value)
             case ModuleType():
                 return self._parts_of_module(value, [name for name in vars(value) if name[0] != "_"])
             case _Used(module, names):
                 return self._parts_of_module(module, names)
         return self._parts_of_object(value)
+
+    def _parts_of_compiled(self, value: Any) -> Iterable[Any] | None:
+        """A module of f2py, or one of its routines, counts by its name and by its Fortran variables."""
+        module, name = value.module if isinstance(value, _Used) else value, ""
+        if compiled.is_fortran(value) and (place := compiled.fortran_name(value)):
+            module, name = place
+        variables = compiled.fortran_variables(module) if is_compiled(module) else {}
+        if not (name or variables):
+            return None
+        self.modules.add(module.__name__)
+        return "fortran", module.__name__, name, variables
 
     def _parts_of_function(self, function: FunctionType) -> Iterable[Any]:
         code, variables = function.__code__, closure_of(function)
@@ -191,10 +194,7 @@ class Digests:
         variables |= {name: function.__globals__[name] for name in read if name in function.__globals__}
         variables |= _imported(function, instructions)
         names = frozenset(name for inner in codes for name in inner.co_names)
-        self.words.names |= names
-        self.words.note_uses(codes, variables)
-        self.words.constants |= {each for inner in codes for each in strings_in(inner.co_consts)}
-        self.words.modules |= _import_names(function, instructions)
+        self.modules |= _import_names(function, instructions)
         # What a function does with a module that it hands on, rather than looks a name up in, cannot be told.
         handed_on = {
             each.argval
@@ -205,42 +205,39 @@ class Digests:
         used = {
             name: value if name in handed_on else _within(value, names) for name, value in variables.items()
         }
-        if names & {"environ", "getenv"}:
-            strings = [*variables.values(), *(each for inner in codes for each in inner.co_consts)]
-            # The shell sets `_` to the program that it starts, and an f-string often has that character.
-            strings = [each for each in strings if type(each) is str and (each != "_" or self._as_before)]
-            used |= {f"${name}": os.environ[name] for name in sorted(os.environ.keys() & set(strings))}
-        text = self._text_of(code)
-        if code in self.texts and not (self._as_before or _COUNTS_LEFTOVERS.get()):
-            for name, part in leftovers.needed(
-                self.texts[code].reads, variables, function.__globals__
-            ).items():
-                self.of(used[name])  # Its strings may still name files.
-                used[name] = part
+        text, used = self._text_of(code), self._counted(code, used)
         for inner in codes[1:]:  # The function may make and return these, when its file is out of reach.
             self._look_up(inner)
+        self._variables += [item for item in used.items() if not isinstance(item[1], FunctionType | _Used)]
         return "function", text, function.__defaults__, function.__kwdefaults__, used, vars(function)
+
+    def _counted(self, code: CodeType, variables: dict[str, Any]) -> dict[str, Any]:
+        """What counts of a function's variables, which is all of them."""
+        return variables
+
+    def _digest_of(self, text: Text) -> str:
+        return text.digest
 
     def _text_of(self, code: CodeType) -> Any:
         if text := self._look_up(code):
-            return text.digest
+            return self._digest_of(text)
         return pythons.VERSION, [*map(_parts_of_bytecode, nested_code(code))]
 
     def _look_up(self, code: CodeType) -> Text | None:
-        if code not in self.texts and (text := (file := self._file(code.co_filename)).digest_of(code)):
-            self.texts[code] = Text(text, leftovers.reads_in(file.node_of(code), code))
+        if code not in self.texts and (text := self._file(code.co_filename).text_of(code)):
+            self.texts[code] = text
         return self.texts.get(code)
 
     def _parts_of_module(self, module: ModuleType, names: Iterable[str]) -> Iterable[Any]:
-        self.words.modules.add(module.__name__)
+        self.modules.add(module.__name__)
         if _is_installed(module):
             return "library", module.__name__
         name, file, names = module.__name__, vars(module).get("__file__"), frozenset(names)
         # A module that was imported here has its text here. A copy of the analyst's came with its text.
-        if file and sys.modules.get(name) is module and (text := self._file(file).digest()):
-            self.texts[name] = Text(text, {})
+        if file and sys.modules.get(name) is module and (text := self._file(file).text()):
+            self.texts[name] = text
         values = {name: _within(vars(module)[name], names) for name in sorted(names & vars(module).keys())}
-        return "module", self.texts[name].digest if name in self.texts else None, values
+        return "module", self._digest_of(self.texts[name]) if name in self.texts else None, values
 
     def _parts_of_object(self, value: Any) -> Iterable[Any]:
         package = _package(type(value))
@@ -248,10 +245,8 @@ class Digests:
             return "marked", *(getattr(value, each.name) for each in fields(value))
         if package == "numba" and hasattr(value, "__wrapped__"):  # Its pickle differs in every process.
             return "numba", value.__wrapped__
-        if type(value) in LOCKS:
-            return ("lock",)
-        if type(value) is caches.CACHE and (entries := caches.entries_of(value)):
-            return "cache", value.__wrapped__, [*map(tuple, entries)]
+        if parts := self._parts_of_transient(value):
+            return parts
         if isinstance(value, Enum):
             return "member", type(value), value.name, value.value
         if isinstance(value, np.ufunc):
@@ -272,7 +267,46 @@ class Digests:
             # A distribution holds NumPy's global generator, which each process seeds anew.
             own = {key: item for key, item in state.items() if not isinstance(item, np.random.RandomState)}
             return "distribution", type(value), own
-        return "object", *reduced[:3], *(list(items or ()) for items in reduced[3:5])
+        states = [self._without_random_ids(value, state) for state in reduced[2:3]]
+        return "object", *reduced[:2], *states, *(list(items or ()) for items in reduced[3:5])
+
+    def _parts_of_transient(self, value: Any) -> Iterable[Any] | None:
+        """What an object stands for that belongs to one process, such as a lock or an open file."""
+        if type(value) in LOCKS:
+            return ("lock",)
+        if type(value) is caches.CACHE and (entries := caches.entries_of(value)):
+            return "cache", value.__wrapped__, [*map(tuple, entries)]
+        if _package(type(value)) == "xarray" and type(value).__name__ == "CachingFileManager":
+            _, arguments, _, options, *_ = value.__getstate__()
+            return "open file", Fingerprints().of(Subject("file", str(arguments[0]))), arguments, options
+        return None
+
+    def _without_random_ids(self, value: Any, state: Any) -> Any:
+        """A library may tell its objects apart by a UUID, which says nothing about what they hold."""
+
+        def plain(item: Any) -> Any:
+            return "id" if type(item) is str and _RANDOM_ID.fullmatch(item) else item
+
+        if is_own_class(type(value)) or _package(type(value)) in sys.stdlib_module_names:
+            return state
+        if type(state) is dict:
+            return {name: plain(item) for name, item in state.items()}
+        return tuple(map(plain, state)) if type(state) is tuple else plain(state)
+
+    def _attributes(self, attributes: dict[Any, Any]) -> dict[Any, Any]:
+        """A DataArray's units and numbers. Its other text is a description, and often has a date in it."""
+        return {
+            key: item
+            for key, item in attributes.items()
+            if key == "units" or isinstance(item, Number | np.ndarray)
+        }
+
+    def _steady_name(self, item: Any) -> str:
+        """The name of one of the objects that differ between versions of NumPy or Python, or else nothing."""
+        if item is MISSING:
+            return "dataclasses.MISSING"
+        is_numpys = isinstance(item, np.ufunc) and item is vars(np).get(item.__name__)
+        return f"numpy.{item.__name__}" if is_numpys else ""
 
 
 def _parts_of_bytecode(code: CodeType) -> Iterable[Any]:
@@ -292,29 +326,12 @@ def _parts_of_array(value: Any) -> Iterable[Any]:
     return "array", value.shape, value.dtype, content, mask, getattr(value, "dims", None)
 
 
-def _meaningful(attributes: dict[Any, Any]) -> dict[Any, Any]:
-    """A DataArray's units and numbers. Its other text is a description, and often has a date in it."""
-    return {
-        key: item
-        for key, item in attributes.items()
-        if key == "units" or isinstance(item, Number | np.ndarray)
-    }
-
-
 def _parts_of_class(kind: type) -> Iterable[Any]:
     if not kind.__flags__ & _HEAP_TYPE:
         return "library", _public_name(kind)
     written = sorted((name, item) for name, item in vars(kind).items() if _is_written(kind, name, item))
     defaults = [(f.name, f.default, f.default_factory) for f in fields(kind)] if is_dataclass(kind) else []
     return "class", kind.__name__, kind.__bases__, written, defaults
-
-
-def _steady_name(item: Any) -> str:
-    """The name of one of the objects that differ between versions of NumPy or Python, or else nothing."""
-    if item is MISSING:
-        return "dataclasses.MISSING"
-    is_numpys = isinstance(item, np.ufunc) and item is vars(np).get(item.__name__)
-    return f"numpy.{item.__name__}" if is_numpys else ""
 
 
 def _is_named_in_library(item: Any) -> bool:

@@ -6,12 +6,13 @@ on to change a variable that an argument uses.
 """
 
 from collections import Counter
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field, replace
 from inspect import BoundArguments, Parameter
-from typing import Any
+from operator import attrgetter
+from typing import Any, NamedTuple
 
-from tailrace.campaign.digests import Digests, Texts, digest
+from tailrace.campaign.identity.digests import Digests, Texts, digest
 from tailrace.graph import VirtualArray
 from tailrace.graph.api.reactions import Reaction
 from tailrace.protocol.arrays.declaration import Layout
@@ -32,12 +33,13 @@ class Definition:
     states: Mapping[int, "Definition"] = field(default_factory=dict)
     """The definitions of the states behind the value, by numbers that rise in the order of their calls."""
     is_versioned: bool = False
-    shared: Mapping[int, tuple[Any, str]] = field(default_factory=dict)
-    """By `id`: the objects behind it that its calls did not copy, each with its digest at the first call."""
-    inputs: frozenset[str] = frozenset()
-    """As `Words.inputs`, for all the calls that `declared` stands for."""
-    packages: frozenset[tuple[str, str, str]] = frozenset()
-    """As `Words.packages`, for the same calls."""
+    classes: tuple[type, ...] = ()
+    """The classes behind it, other than those of libraries."""
+    reads: frozenset[bytes] = frozenset()
+    """What was read while the calls were made that `declared` stands for, packed for each call."""
+    modules: frozenset[str] = frozenset()
+    variables: frozenset[tuple[str, str]] = frozenset()
+    """These two are as in `Digests`, for the same calls."""
     fed_by: str = ""
     """The exact digest of the virtual arrays that its call was given."""
     order: Mapping[int, tuple[str, ...]] = field(default_factory=dict)
@@ -60,32 +62,33 @@ class Definition:
         return digest([use for use in uses if alike[use[0]] > 1])
 
 
-class _Arguments(Digests):
-    """Digests in which each virtual array counts by one of its two digests."""
-
-    def __init__(
-        self, texts: Texts, as_before: bool, find: Callable[[Any], Definition], is_exact: bool
-    ) -> None:
-        super().__init__(texts, as_before)
-        self._find, self._is_exact = find, is_exact
-        self.inputs: list[Definition] = []
-
-    def parts(self, value: Any) -> Iterable[Any]:
-        if not isinstance(value, VirtualArray):
-            return super().parts(value)
-        self.inputs.append(found := self._find(value))
-        self.doubt = self.doubt or found.doubt
-        return "virtual", found.exact if self._is_exact else found.declared
+class _Call(NamedTuple):
+    digest: str
+    arguments: Digests
+    """It has met all of the arguments."""
+    inputs: list[Definition]
+    """Those of the virtual arrays among them."""
+    doubt: str
 
 
 class Definitions:
     """Observes a recipe's public calls."""
 
-    def __init__(self, texts: Texts, cluster: int, submission: int, as_before: bool = False) -> None:
-        """What cannot be compared for certain is tied to the `cluster`, or else to this `submission`."""
-        self._texts, self._cluster, self._as_before = texts, cluster, as_before
+    def __init__(
+        self,
+        digests: type[Digests],
+        texts: Texts,
+        cluster: int,
+        submission: int,
+        take_reads: Callable[[], bytes],
+    ) -> None:
+        """What cannot be compared for certain is tied to the `cluster`, or else to this `submission`.
+
+        `take_reads` gives what has been read since it was last called.
+        """
+        self._digests, self._texts, self._cluster, self._take_reads = digests, texts, cluster, take_reads
         self.modules: set[str] = set()
-        """As `Words.modules`, for all calls."""
+        """As in `Digests`, for all calls."""
         self._made: dict[int, tuple[Any, Definition]] = {}
         """By `id`: each result, which is kept alive so that no other takes its id, and its definition."""
         unknown = digest("unknown", submission)
@@ -93,47 +96,29 @@ class Definitions:
         self._unknown = Definition(unknown, unknown, doubt, {-1: Definition(unknown, unknown, doubt)})
 
     def of(self, x: VirtualArray | Reaction) -> Definition:
-        """Its definition once the recipe has returned."""
-        made = self._at_call(x)
-        states = {number: self._with_later_changes(each) for number, each in made.states.items()}
-        return replace(self._with_later_changes(made), states=states)
-
-    def _at_call(self, x: VirtualArray | Reaction) -> Definition:
         return self._made[id(x)][1] if id(x) in self._made else self._unknown
 
-    def _with_later_changes(self, made: Definition) -> Definition:
-        """A function may use a variable that was set only after the call, and a class may be changed."""
-        digests = Digests(self._texts, self._as_before)
-        changes = [now for item, before in made.shared.values() if (now := digests.of(item)) != before]
-        if not changes:
-            return made
-        if made.is_versioned:
-            return replace(made, exact=digest(made.exact, changes))
-        declared = digest(made.declared, changes, self._cluster if digests.doubt else None)
-        return replace(
-            made, exact=digest(made.exact, changes), declared=declared, doubt=made.doubt or digests.doubt
-        )
-
-    def add_source(self, x: VirtualArray, layout: Layout) -> None:
+    def add_source(self, x: VirtualArray, layout: Layout) -> str:
         facts = layout.name, layout.shape, x.dtype, layout.static, layout.every, layout.labels
         own = Digests({}).of(facts)
         self._made[id(x)] = x, Definition(own, own)
+        return own
 
     def __call__(self, name: str, arguments: BoundArguments, call: Callable[[], Any]) -> Any:
         given = _given(name, arguments)
         version = given.pop("version", None) if name in WITH_STATE else None
         made = self._define(name, given, version)
-        states, order = dict(made.states), dict(made.order)
+        state, states, order = None, dict(made.states), dict(made.order)
         if name in WITH_STATE:
             own = {key: value for key, value in given.items() if key not in WITH_STATE[name]}
-            states[len(self._made)] = made if len(own) == len(given) else self._define(name, own, version)
-            unfed = _Arguments(self._texts, self._as_before, lambda _: Definition("", ""), is_exact=True)
-            order[len(self._made)] = (
-                states[len(self._made)].exact,
-                made.fed_by,
-                self._digest(unfed, name, own),
-            )
+            state = made if len(own) == len(given) else self._define(name, own, version)
+            order[len(self._made)] = state.exact, made.fed_by, self._digest(name, own, lambda _: "").digest
+        # The call may run the analyst's function, as `map` does. What that reads is in none of its arguments.
+        self._take_reads()
         result = call()
+        reads = {self._take_reads()} - {b""} if version is None else set()
+        if state:
+            states[len(self._made)] = replace(state, reads=state.reads | reads)
         for number, x in enumerate(result if isinstance(result, tuple | list) else [result]):
             if isinstance(x, VirtualArray | Reaction):
                 exact = digest(made.exact, number)
@@ -145,51 +130,52 @@ class Definitions:
                     order=order,
                     uses=(made,),
                     is_versioned=False,
+                    reads=made.reads | reads,
                 )
                 self._made.setdefault(id(x), (x, definition))
         return result
 
     def _define(self, name: str, given: Mapping[Any, Any], version: object) -> Definition:
-        exact = declared = _Arguments(self._texts, self._as_before, self._at_call, is_exact=True)
-        exact_digest = declared_digest = self._digest(exact, name, given)
-        self.modules |= exact.words.modules
-        shared = {id(each): (each, Digests(self._texts, self._as_before).of(each)) for each in exact.shared}
-        shared |= {key: item for each in exact.inputs for key, item in each.shared.items()}
-        fed_by = digest(*(each.exact for each in exact.inputs))
-        order = {number: call for each in exact.inputs for number, call in each.order.items()}
-        lags = [each for x in exact.inputs for each in x.lags] + [exact_digest] * (name in LOOKING_BACK)
-        if version is not None:
-            return Definition(
-                exact_digest,
-                digest("version", version),
-                is_versioned=True,
-                shared=shared,
-                fed_by=fed_by,
-                order=order,
-                uses=tuple(exact.inputs),
-                lags=tuple(dict.fromkeys(lags)),
-            )
-        if any(each.exact != each.declared for each in exact.inputs):
-            declared = _Arguments(self._texts, self._as_before, self._at_call, is_exact=False)
-            declared_digest = self._digest(declared, name, given)
-        states = {number: state for each in exact.inputs for number, state in each.states.items()}
-        return Definition(
-            exact_digest,
-            declared_digest,
-            declared.doubt,
-            states,
-            shared=shared,
-            inputs=exact.words.inputs().union(*(each.inputs for each in exact.inputs)),
-            packages=exact.words.packages().union(*(each.packages for each in exact.inputs)),
-            fed_by=fed_by,
-            order=order,
-            uses=tuple(exact.inputs),
+        exact = declared = self._digest(name, given, attrgetter("exact"))
+        inputs, met = exact.inputs, exact.arguments
+        self.modules |= met.modules
+        lags = [lag for x in inputs for lag in x.lags] + [exact.digest] * (name in LOOKING_BACK)
+        versioned = Definition(
+            exact.digest,
+            digest("version", version),
+            is_versioned=True,
+            classes=tuple(dict.fromkeys([*met.classes, *(kind for x in inputs for kind in x.classes)])),
+            fed_by=digest(*(x.exact for x in inputs)),
+            order={number: call for x in inputs for number, call in x.order.items()},
+            uses=tuple(inputs),
             lags=tuple(dict.fromkeys(lags)),
         )
+        if version is not None:
+            return versioned
+        if any(x.exact != x.declared for x in inputs):
+            declared = self._digest(name, given, attrgetter("declared"))
+        return replace(
+            versioned,
+            declared=declared.digest,
+            doubt=declared.doubt,
+            states={number: state for x in inputs for number, state in x.states.items()},
+            is_versioned=False,
+            reads=frozenset().union(*(x.reads for x in inputs)),
+            modules=frozenset(met.modules).union(*(x.modules for x in inputs)),
+            variables=met.variables().union(*(x.variables for x in inputs)),
+        )
 
-    def _digest(self, digests: _Arguments, name: str, given: Mapping[Any, Any]) -> str:
-        arguments = digests.of(dict(given))
-        return digest(name, arguments, self._cluster if digests.doubt else None)
+    def _digest(self, name: str, given: Mapping[Any, Any], of_input: Callable[[Definition], str]) -> _Call:
+        """`of_input` says by which of its digests a virtual array counts, if by any."""
+        inputs: list[Definition] = []
+
+        def of_virtual(x: VirtualArray) -> str:
+            inputs.append(self.of(x))
+            return of_input(inputs[-1])
+
+        found = (arguments := self._digests(self._texts, of_virtual)).of(dict(given))
+        doubt = arguments.doubt or next((x.doubt for x in inputs if x.doubt and of_input(x)), "")
+        return _Call(digest(name, found, self._cluster if doubt else None), arguments, inputs, doubt)
 
 
 def _given(name: str, arguments: BoundArguments) -> dict[Any, Any]:

@@ -1,0 +1,44 @@
+"""The installed packages that may be an analyst's own work, and so may change under one version."""
+
+import hashlib
+import sys
+from collections.abc import Iterable, Iterator
+from contextlib import suppress
+from functools import cache
+from importlib.metadata import distribution, packages_distributions
+from importlib.util import find_spec
+
+from tailrace.campaign.identity.digests import digest
+from tailrace.campaign.identity.sources import SourceFile
+from tailrace.executor.copies.ownership import files_of_small_package, is_library
+
+_distributions = cache(packages_distributions)
+
+
+def describe(modules: Iterable[str]) -> tuple[tuple[str, str, str], ...]:
+    """The name, the version and a digest of the code of each small package that those modules lie in."""
+    tops = {name.partition(".")[0] for name in modules} - {"tailrace"} - sys.stdlib_module_names
+    return tuple(entry for name in sorted(tops) for entry in _entries(name))
+
+
+def _entries(name: str) -> Iterator[tuple[str, str, str]]:
+    spec = None
+    with suppress(ImportError, ValueError):  # A function may import it only when it runs.
+        spec = find_spec(name)
+    if spec and spec.has_location and spec.origin and is_library(spec.origin):
+        yield from _entries_at(name, spec.origin)
+
+
+@cache
+def _entries_at(name: str, origin: str) -> list[tuple[str, str, str]]:
+    if (files := files_of_small_package(origin)) is None:  # A library changes only with its version.
+        return []
+    texts = [text and text.digest for text in (SourceFile(str(file)).text() for file in files)]
+    installed = [*map(distribution, _distributions().get(name, ()))]
+    version = " ".join(sorted(package.version for package in installed))
+    entries = [(name, version, hashlib.sha256(repr(texts).encode()).hexdigest()[:32])]
+    # An index may hold several builds of one version, so machine code counts only if it came from elsewhere.
+    own_files = (file for own in installed if own.read_text("direct_url.json") for file in own.files or ())
+    if compiled := [file.hash.value for file in own_files if file.suffix == ".so" and file.hash]:
+        entries.append((name, f"{version} compiled", digest(*sorted(compiled))))
+    return entries

@@ -1,0 +1,186 @@
+"""The rule by which a definition is known again: it has changed only if an input has, and its digest too.
+
+A digest alone would be too strict. A table of `tanh` has other last bits on another processor, and an object
+of a library has other insides after an upgrade. So a definition keeps its first digest as its name, and each
+run leaves two marks beside that name: its own digest, and that of its inputs. A later run takes the name over
+if it has one of those marks, or if it gets its digest from the earlier text too, whose inputs are unchanged.
+
+Equal inputs prove nothing about a recipe that draws random numbers. So that mark is left only once two runs
+of the recipe have agreed.
+"""
+
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import suppress
+from functools import cached_property, partial
+from typing import TypeAlias
+
+from msgspec.structs import replace
+
+from tailrace import storage
+from tailrace.campaign.identity.definitions import Definition
+from tailrace.campaign.identity.digests import Digests, digest
+from tailrace.campaign.identity.earlier_releases import DigestsOf050, DigestsOf060
+from tailrace.campaign.identity.tracing import RecipeCopy, Submitted, Trace, Tracer
+from tailrace.graph.api.reactions import Reaction
+from tailrace.protocol.restarts import reads
+from tailrace.protocol.state.snapshots import Named, Signature
+from tailrace.protocol.wire.campaign_messages import Compile
+from tailrace.protocol.wire.documents import Run
+
+READ_PATIENCE_S = 20.0
+"""A file counts as unreadable once the disk has failed for this long. Its job waits meanwhile."""
+
+_Measure: TypeAlias = Callable[[Trace], str]
+"""Gives one of the digests of one analysis."""
+
+
+def definition_in(trace: Trace, analysis: str) -> Definition:
+    return trace.definitions.of(trace.analyses[analysis])
+
+
+def behind_state(whole: Definition, has_scans: bool) -> list[Definition]:
+    """Without a scan, all that an analysis does decides what its lags and windows hold."""
+    return [whole.states[number] for number in sorted(whole.states)] if has_scans else [whole]
+
+
+def _scans(analysis: str, has_scans: bool, trace: Trace) -> str:
+    own = behind_state(definition_in(trace, analysis), has_scans)
+    # The steps of an analysis are also those of its scans, and can be narrowed after them.
+    written = trace.analyses[analysis]
+    steps = (written.array if isinstance(written, Reaction) else written).timeline.steps
+    is_versioned = all(scan.is_versioned for scan in own)
+    return digest(*(scan.declared for scan in own), None if is_versioned else (steps.start, steps.stride))
+
+
+def _whole(analysis: str, trace: Trace) -> str:
+    return definition_in(trace, analysis).exact
+
+
+def _wiring(analysis: str, trace: Trace) -> str:
+    return definition_in(trace, analysis).wiring()
+
+
+class Recognition:
+    """Traces a submitted recipe for one run, and its other copies only when they can tell something."""
+
+    def __init__(self, submitted: Submitted, run: Run, order: Compile) -> None:
+        self._submitted, self._run, self._order = submitted, run, order
+        self._tracer = Tracer(order)
+        self.present = self.traced_for(run)
+
+    def traced_for(self, run: Run) -> Trace:
+        return self._tracer.trace(self._submitted.present, run)
+
+    def signed(self, analysis: str, signature: Signature, has_scans: bool) -> Signature:
+        """Fills in the names and marks, and what has changed of the earlier states' reads."""
+        states = [state for state in reversed(self._order.earlier) if state.analysis == analysis]
+        earlier = [*dict.fromkeys(state.signature for state in states)]
+        measures: dict[str, _Measure] = {
+            "scans": partial(_scans, analysis, has_scans),
+            "whole": partial(_whole, analysis),
+            "wiring": partial(_wiring, analysis),
+        }
+        named = {
+            part: self._named(analysis, part, measure, [Named(getattr(x, part), x.marks) for x in earlier])
+            for part, measure in measures.items()
+        }
+        if all(old.scans != named["scans"].name for old in earlier) and self._varies(
+            analysis, measures["scans"]
+        ):
+            doubt = self._what_varies(analysis, has_scans)
+            if has_scans and not earlier:
+                raise ValueError(
+                    f"analysis {analysis!r} could not go on after a restart, since {doubt}. Seed its random "
+                    "numbers, keep timings and uninitialised arrays out of it, or give its state a version="
+                )
+            signature = replace(signature, doubt=doubt)
+        return replace(
+            signature,
+            **{part: name for part, (name, _) in named.items()},
+            marks=tuple(mark for _, marks in named.values() for mark in marks),
+            text=self._submitted.text,
+            changed_reads=storage.despite_disk_faults(
+                partial(self._changed_reads, earlier), "A file cannot be read", READ_PATIENCE_S
+            ),
+        )
+
+    def for_rows(self, analysis: str, signature: Signature | None) -> Named:
+        """The definition that the analysis' results carry."""
+        if (recorded := self._submitted.recorded) is None:
+            return Named(signature.whole if signature else _whole(analysis, self.present))
+        earlier = [recorded[analysis]] if analysis in recorded else []
+        return self._named(analysis, "whole", partial(_whole, analysis), earlier)
+
+    def _named(self, analysis: str, part: str, measure: _Measure, earlier: Iterable[Named]) -> Named:
+        """The name and the marks for one digest. `earlier` has the latest first."""
+
+        def marks(*digests: str) -> tuple[str, ...]:
+            return tuple(digest(part, found)[:16] for found in digests if found)
+
+        def having_it(traces: Iterable[Trace]) -> Iterator[Trace]:
+            return (trace for trace in traces if analysis in trace.analyses)
+
+        def is_untouched_by_edit(old: Named) -> bool:
+            alike = (trace for trace in having_it(self._before_edit) if measure(trace) == own)
+            is_sure = not definition_in(self.present, analysis).doubt
+            return is_sure and any(mark in old.marks for trace in alike for mark in marks(trace.inputs))
+
+        own = name = measure(self.present)
+        both = marks(own, self.present.inputs)
+        for old in (old for old in earlier if old.name):
+            if any(mark in old.marks for mark in marks(self.present.inputs)):
+                return Named(old.name, both)
+            if old.name == own or both[0] in old.marks or (old.marks and is_untouched_by_edit(old)):
+                name = old.name
+                break
+            if not old.marks and old.name in map(measure, having_it(self._as_earlier_releases)):
+                return Named(old.name, both)
+        is_repeatable = [*map(measure, having_it(self._repeated))] == [own]
+        return Named(name, both if is_repeatable else marks(own))
+
+    def _varies(self, analysis: str, measure: _Measure) -> bool:
+        others = (measure(trace) for trace in self._repeated if analysis in trace.analyses)
+        return any(other != measure(self.present) for other in others)
+
+    def _what_varies(self, analysis: str, has_scans: bool) -> str:
+        first, second = (
+            {
+                pair
+                for scan in behind_state(definition_in(trace, analysis), has_scans)
+                for pair in scan.variables
+            }
+            for trace in (self.present, *self._repeated)
+        )
+        names = sorted({name for name, _ in first - second})
+        culprit = f"the variable {names[0]!r}" if names else "a value that leads to its state"
+        return f"{culprit} differs each time the recipe is run"
+
+    def _changed_reads(self, earlier: Iterable[Signature]) -> bytes:
+        before = {entry for old in earlier for entry in reads.unpack(old.reads).items()}
+        compared = [
+            (subject, fingerprint) for subject, fingerprint in before if reads.is_compared(fingerprint)
+        ]
+        now = {subject: self._tracer.fingerprints.of(subject) for subject, _ in compared}
+        return reads.pack({subject: now[subject] for subject, old in compared if now[subject] != old})
+
+    @cached_property
+    def _repeated(self) -> list[Trace]:
+        return self._tried(self._submitted.repeated or self._submitted.present)
+
+    @cached_property
+    def _before_edit(self) -> list[Trace]:
+        """An earlier text must not overwrite what the present one has written."""
+        return [trace for copy in self._submitted.before_edit for trace in self._tried(copy, may_write=False)]
+
+    @cached_property
+    def _as_earlier_releases(self) -> list[Trace]:
+        copy = self._submitted.with_relative_path or self._submitted.present
+        return [*self._tried(copy, DigestsOf060), *self._tried(copy, DigestsOf050)]
+
+    def _tried(
+        self, copy: RecipeCopy, digests: type[Digests] = Digests, may_write: bool = True
+    ) -> list[Trace]:
+        """Its trace, or none if it raises. It then proves nothing, and harms nothing."""
+        with suppress(Exception, SystemExit):
+            return [self._tracer.trace(copy, self._run, digests, may_write=may_write)]
+        return []

@@ -1,0 +1,117 @@
+"""Running a recipe's function on a run's virtual arrays, while its calls and its reads are observed."""
+
+from collections.abc import Callable, Iterable, Mapping
+from contextlib import ExitStack
+from dataclasses import dataclass
+from types import ModuleType
+from typing import Any, NamedTuple, TypeAlias
+
+from tailrace.campaign.identity.definitions import Definitions
+from tailrace.campaign.identity.digests import Digests, Texts, digest, texts_behind
+from tailrace.campaign.identity.inputs import Inputs
+from tailrace.campaign.recipe_modules import OpenRecipe, pack_recipe
+from tailrace.executor.reads.events import read_only
+from tailrace.graph import Analysis, VirtualArray, source
+from tailrace.protocol.state.public_calls import observed_by
+from tailrace.protocol.state.snapshots import Named
+from tailrace.protocol.wire.campaign_messages import Compile
+from tailrace.protocol.wire.documents import Run
+
+Recipe: TypeAlias = Callable[[Mapping[str, VirtualArray]], Mapping[str, Analysis]]
+
+
+class RecipeCopy(NamedTuple):
+    """A recipe's function with its variables, as one run of its file or its program has left them."""
+
+    pickled: bytes
+    texts: Texts
+    inputs: str = ""
+    """A digest of the file's text and of all that it has read. Empty if those are not known."""
+
+    @classmethod
+    def of(cls, recipe: Recipe) -> "RecipeCopy":
+        return cls(pack_recipe(recipe), texts_behind(recipe))
+
+
+@dataclass(frozen=True)
+class Submitted:
+    """What travels to the workers. Only `present` is ever compiled, and the rest helps to know it again."""
+
+    present: RecipeCopy
+    text: str = ""
+    """The digest of its file, if it came from one."""
+    repeated: RecipeCopy | None = None
+    """What a second run of the file gave, if that was something else."""
+    before_edit: tuple[RecipeCopy, ...] = ()
+    """What the earlier texts of the file give here and now."""
+    with_relative_path: RecipeCopy | None = None
+    """What the file gives if `__file__` is relative, as it was up to version 0.6.0."""
+    recorded: Mapping[str, Named] | None = None
+    """If it is recorded: the definition in the latest row of each analysis."""
+
+    def __call__(self, arrays: Mapping[str, VirtualArray]) -> Mapping[str, Analysis]:
+        """So it serves wherever a recipe does."""
+        analyses: Mapping[str, Analysis] = OpenRecipe(self.present.pickled).run(arrays)
+        return analyses
+
+
+class Trace(NamedTuple):
+    analyses: Mapping[str, Analysis]
+    definitions: Definitions
+    inputs: str
+    """A digest of all that went into it. It is empty if some of that cannot be observed."""
+
+
+class _Arrays(dict[str, VirtualArray]):
+    def __missing__(self, name: str) -> VirtualArray:
+        raise KeyError(f"the simulation has no array {name!r}; it has {list(self)}")
+
+
+class CapturedValues(Digests):
+    """Digests of a whole recipe, which may do anything with what a call's digest leaves out."""
+
+    def _attributes(self, attributes: dict[Any, Any]) -> dict[Any, Any]:
+        return attributes
+
+    def _parts_of_module(self, module: ModuleType, names: Iterable[str]) -> Iterable[Any]:
+        return super()._parts_of_module(module, [name for name in vars(module) if not name.startswith("__")])
+
+
+class Tracer:
+    """Traces the copies of one recipe.
+
+    Each trace's inputs include what the earlier ones have read, since libraries do not read everything again.
+    """
+
+    def __init__(self, order: Compile) -> None:
+        self._order, self._inputs = order, Inputs()
+        self.fingerprints = self._inputs.watcher.fingerprints
+
+    def trace(
+        self, copy: RecipeCopy, run: Run, digests: type[Digests] = Digests, *, may_write: bool = True
+    ) -> Trace:
+        definitions = Definitions(
+            digests, copy.texts, self._order.cluster, self._order.campaign, self._take_reads
+        )
+        arrays = _Arrays({name: source(run.id, layout) for name, layout in run.layouts.items()})
+        sources = [definitions.add_source(arrays[name], run.layouts[name]) for name in arrays]
+        with ExitStack() as stack:
+            if not may_write:
+                stack.enter_context(read_only())
+            stack.enter_context(self._inputs.watcher)
+            recipe = OpenRecipe(copy.pickled)
+            given = copy.inputs or _captured(recipe, copy.texts)
+            with observed_by(definitions):
+                analyses = recipe.run(arrays)
+        read = self._inputs.digest()
+        return Trace(analyses, definitions, given and read and digest(given, read, sources))
+
+    def _take_reads(self) -> bytes:
+        return self._inputs.watcher.packed(self._inputs.take())
+
+
+def _captured(recipe: OpenRecipe, texts: Texts) -> str:
+    """Where nobody has seen how a recipe's variables were made, their values are its inputs."""
+    with recipe.opened.entered():
+        found = (digests := CapturedValues(texts)).of(recipe.opened.values)
+    return "" if digests.doubt else found

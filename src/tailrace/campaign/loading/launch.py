@@ -1,0 +1,30 @@
+"""Starts the process that runs a recipe's file. It is started as executors are, so it sees what they see."""
+
+import os
+import pickle
+import subprocess
+import sys
+
+from tailrace import preload
+from tailrace.campaign.loading.runs import Loaded, Request
+
+_PROGRAM = "from tailrace.campaign.loading.runs import main; main()"
+
+
+def load(request: Request) -> Loaded:
+    """Raises a ValueError that names the place, if the file does not give a recipe."""
+    environment = os.environ | preload.environment()
+    if (seed := os.environ.get("PYTHONHASHSEED", "")).isdigit():
+        environment["PYTHONHASHSEED"] = seed
+    with open(os.memfd_create("tailrace-recipe"), "w+b") as exchange:
+        pickle.dump((request, sys.path, sys.argv), exchange)
+        exchange.seek(0)
+        command = [sys.executable, "-c", _PROGRAM, str(exchange.fileno())]
+        status = subprocess.call(command, env=environment, pass_fds=[exchange.fileno()])
+        if status:
+            raise ValueError(f"{request.path}: the process that ran it ended with status {status}")
+        with open(f"/proc/self/fd/{exchange.fileno()}", "rb") as answer:
+            outcome: Loaded | ValueError = pickle.load(answer)
+    if isinstance(outcome, ValueError):
+        raise outcome
+    return outcome

@@ -1,0 +1,201 @@
+"""Runs a recipe's file, and then whatever else helps the workers to know its states again.
+
+Each run has a forked process of its own, so none sees what another has imported or changed.
+"""
+
+import ctypes
+import os
+import pickle
+import signal
+import sys
+import time
+import traceback
+from collections.abc import Callable, Iterator, Mapping
+from contextlib import contextmanager, suppress
+from functools import partial
+from pathlib import Path
+from types import ModuleType
+from typing import NamedTuple
+
+import numpy as np
+from msgspec.structs import replace
+
+from tailrace import preload
+from tailrace.campaign.identity import sources
+from tailrace.campaign.identity.digests import RECURSION_LIMIT, digest
+from tailrace.campaign.identity.inputs import Inputs
+from tailrace.campaign.identity.tracing import CapturedValues, Recipe, RecipeCopy, Submitted
+from tailrace.campaign.loading.texts import RecipeText
+from tailrace.executor import bytecode, own_modules
+from tailrace.executor.own_modules import OwnModules, Text
+from tailrace.executor.reads.events import read_only
+
+MODULE_NAME = "<run_path>"
+"""The file's `__name__`. Saved states know its classes by this."""
+PATIENCE_S = 30
+"""A further run may wait for what is gone, so it gets only this long beyond twice the time of the first."""
+_PR_SET_PDEATHSIG = 1
+
+
+class Request(NamedTuple):
+    path: Path
+    """As it was typed."""
+    earlier: tuple[RecipeText, ...] = ()
+    """The texts that made the latest states and rows."""
+    follows_0_6: bool = False
+    """Whether some of those may come from a release in which `__file__` was relative."""
+
+
+class Loaded(NamedTuple):
+    submitted: Submitted
+    text: RecipeText
+
+
+class _Outcome(NamedTuple):
+    copy: RecipeCopy
+    text: RecipeText
+    values: str
+    """A digest of the recipe's function and variables."""
+
+
+def main() -> None:
+    """The request and the answer pass through the file whose descriptor is the only argument."""
+    preload.clean_environment()
+    _end_with_parent()
+    signal.signal(signal.SIGINT, signal.SIG_DFL)
+    exchange = Path(f"/proc/self/fd/{sys.argv[1]}")
+    request, sys.path[:], sys.argv[:] = pickle.loads(exchange.read_bytes())
+    try:
+        exchange.write_bytes(bytecode.dumps(_load(request)))
+    except ValueError as error:
+        exchange.write_bytes(pickle.dumps(error))
+
+
+def _load(request: Request) -> Loaded:
+    path, began = request.path, time.monotonic()
+    run = partial(_run, path, str(path.absolute()))
+    present = _in_fork(run)
+    patience_s = PATIENCE_S + 2 * round(time.monotonic() - began)
+
+    def tried(work: Callable[[], _Outcome]) -> _Outcome | None:
+        with suppress(ValueError):
+            return _in_fork(partial(_quietly, work, patience_s))
+        return None
+
+    def if_different(other: _Outcome | None) -> RecipeCopy | None:
+        return other.copy if other and other.values != present.values else None
+
+    copy, text, repeated = present.copy, present.text, None
+    if not copy.inputs or all(old.repeatable_inputs != copy.inputs for old in request.earlier):
+        time.sleep(1 - time.time() % 1)  # A seed such as `int(time.time())` must differ too.
+        second = tried(run)
+        # The second run reads any cache that the first has made, as all later ones will.
+        copy = copy._replace(inputs=second.copy.inputs if second else "")
+        repeated = if_different(second)
+    edited = [old for old in request.earlier if old.digest != text.digest]
+    replays = [tried(partial(_without_writing, partial(run, old))) for old in edited]
+    is_relative = request.follows_0_6 and not path.is_absolute()
+    submitted = Submitted(
+        present=copy,
+        text=text.digest,
+        repeated=repeated,
+        before_edit=tuple(replay.copy for replay in replays if replay),
+        with_relative_path=if_different(tried(partial(_run, path, str(path)))) if is_relative else None,
+    )
+    return Loaded(submitted, replace(text, repeatable_inputs="" if repeated else copy.inputs))
+
+
+def _run(path: Path, file: str, stored: RecipeText | None = None) -> _Outcome:
+    """Runs the file, or a stored text in its place. Its imports find its neighbours, as a script's do."""
+    folder, inputs = path.resolve().parent, Inputs()
+    sys.path.insert(0, str(folder))
+    if stored:
+        texts = {name: Text(*module) for name, module in stored.modules.items()}
+        own_modules.install(texts | {MODULE_NAME: Text(file, stored.source)})
+    with _blaming(path, file):
+        source = stored.source if stored else path.read_bytes()
+        with inputs.watcher:
+            recipe: Recipe | None = _execute(source, file).get("analyses")
+    if not callable(recipe):
+        raise ValueError(f"{path} must define a function `analyses(arrays)` that returns a dict of analyses")
+    own = sources.own_texts([*sources.imported_by(source, ""), *inputs.imported()])
+    # The texts of the neighbours go along for a worker that has to import one.
+    if neighbours := {name: text for name, text in own.items() if _is_found_in(folder, name, text.file)}:
+        recipe = partial(own_modules.with_modules, OwnModules(neighbours), recipe)
+    sys.setrecursionlimit(RECURSION_LIMIT)
+    with inputs.watcher:  # Copying runs the imports inside its functions.
+        copy = RecipeCopy.of(recipe)
+    text = RecipeText(source, {name: (module.file, module.source) for name, module in own.items()})
+    read = inputs.digest()
+    copy = copy._replace(inputs=read and digest(text.digest, file, read))
+    return _Outcome(copy, text, CapturedValues(copy.texts).of(recipe))
+
+
+def _execute(source: bytes, file: str) -> Mapping[str, Recipe]:
+    module = sys.modules[MODULE_NAME] = ModuleType(MODULE_NAME)
+    module.__file__ = sys.argv[0] = file
+    module.__package__ = ""
+    exec(compile(source, file, "exec", dont_inherit=True), vars(module))
+    return vars(sys.modules.pop(MODULE_NAME))
+
+
+def _is_found_in(folder: Path, name: str, file: str) -> bool:
+    place = folder.joinpath(*name.split("."))
+    return Path(file) in (place.with_name(f"{place.name}.py"), place / "__init__.py")
+
+
+@contextmanager
+def _blaming(path: Path, file: str) -> Iterator[None]:
+    """Turns an error in the analyst's file into one line that says where it was."""
+    try:
+        yield
+    except (Exception, SystemExit) as error:
+        lines = [
+            frame.lineno for frame in traceback.extract_tb(error.__traceback__) if frame.filename == file
+        ]
+        place = f"{path}, line {lines[-1]}" if lines else path
+        raise ValueError(f"{place}: {type(error).__name__}: {error}") from None
+
+
+def _without_writing(work: Callable[[], _Outcome]) -> _Outcome:
+    """An earlier text must not overwrite what the present one has written."""
+    with read_only():
+        return work()
+
+
+def _quietly(work: Callable[[], _Outcome], patience_s: int) -> _Outcome:
+    nowhere = os.open(os.devnull, os.O_RDWR)
+    for stream in range(3):
+        os.dup2(nowhere, stream)
+    signal.alarm(patience_s)
+    return work()
+
+
+def _in_fork(work: Callable[[], _Outcome]) -> _Outcome:
+    """Raises a ValueError if the work fails in any way."""
+    exchange = Path(f"/proc/self/fd/{os.memfd_create('tailrace-recipe')}")
+    if child := os.fork():
+        status = os.waitstatus_to_exitcode(os.waitpid(child, 0)[1])
+        answer = exchange.read_bytes()
+        outcome: _Outcome | str = (
+            f"the recipe's file ended its process with status {status}"
+            if status or not answer
+            else pickle.loads(answer)
+        )
+        if isinstance(outcome, str):
+            raise ValueError(outcome)
+        return outcome
+    try:
+        _end_with_parent()
+        np.random.seed()  # Forked from one process, all runs would draw the same numbers.
+        exchange.write_bytes(bytecode.dumps(work()))
+    except Exception as error:
+        exchange.write_bytes(pickle.dumps(str(error)))
+    finally:
+        with suppress(Exception):
+            sys.stdout.flush()
+        os._exit(0)
+
+
+def _end_with_parent() -> None:
+    ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)

@@ -1,0 +1,181 @@
+"""The log of what this process asks its surroundings for.
+
+Most events come from `preload/observer.c`. Python's hooks add what only they can see: its own copy of the
+environment, the pattern of a `glob`, and who is asking. An event is a letter for its kind, a context and a
+name, each of the last two ending with a zero byte. Threads and forked children write to the same log.
+"""
+
+import ctypes
+import fcntl
+import glob
+import os
+import sys
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+from enum import StrEnum
+from functools import cache
+from traceback import walk_stack
+from types import FrameType
+from typing import Any, NamedTuple
+
+from tailrace.executor.copies.ownership import is_library
+
+
+class Kind(StrEnum):
+    """The context of a path is the folder that it starts from, if it is relative."""
+
+    READ = "r"
+    WRITE = "w"
+    EXISTS = "e"
+    LIST = "l"
+    GLOB = "g"
+    HOUSEKEEPING = "h"
+    """One READ or LIST of this path is Python's own, for an import, a traceback or a GLOB."""
+    VARIABLE = "v"
+    """Its context is the file of the code that asks."""
+    VARIABLE_AT_IMPORT = "i"
+    """The same, while a library is being imported."""
+    VARIABLE_IN_C = "c"
+    """Its context is the address of the code that asks."""
+    EXTERNAL = "x"
+    """The process has asked what is not observed: another program, a server, or the name of its host."""
+
+
+class Event(NamedTuple):
+    kind: Kind
+    context: str
+    name: str
+
+
+_HOUSEKEEPERS = {"importlib", "importlib_metadata", "pkgutil", "tokenize", "zipimport"}
+_GLOBBERS = {"glob", "pathlib"}
+_VARIABLE_GETTERS = {"os", "posixpath", "collections"}
+_STARTS_A_PROGRAM = {"subprocess.Popen", "os.system", "os.posix_spawn"}
+_HAS_EFFECTS = {*_STARTS_A_PROGRAM, "os.remove", "os.rename", "os.rmdir", "os.symlink", "socket.connect"}
+_AUDITED = {
+    *("open", "os.listdir", "os.scandir", "glob.glob/2", "pathlib.Path.glob", "pathlib.Path.rglob"),
+    *("import", "ctypes.dlopen", "socket.gethostname", *_HAS_EFFECTS),
+}
+
+
+class EventLog:
+    """A process has one, which `event_log` makes."""
+
+    def __init__(self, switch: ctypes.c_int, is_read_only: ctypes.c_int) -> None:
+        """The arguments are the observer's two variables."""
+        self.is_read_only = is_read_only
+        self._switch, self._file = switch, os.memfd_create("tailrace-events")
+        fcntl.fcntl(self._file, fcntl.F_SETFL, os.O_APPEND)
+        environ, log = type(os.environ), self
+
+        class ObservedEnviron(environ):  # type: ignore[misc, valid-type]
+            def __getitem__(self, name: str) -> Any:
+                if switch.value >= 0:
+                    log._note_variable(name)
+                return super().__getitem__(name)
+
+        def audit(event: str, arguments: tuple[Any, ...]) -> None:
+            if event in _AUDITED and switch.value >= 0:
+                if is_read_only.value and event in _HAS_EFFECTS:
+                    self._refuse(event, sys._getframe(1))
+                # The call may be on a descriptor, or have a bad argument that Python is about to report.
+                with suppress(OSError, TypeError, ValueError):
+                    self._note_call(event, arguments, sys._getframe(1))
+
+        os.environ.__class__ = ObservedEnviron
+        sys.addaudithook(audit)
+
+    def turn(self, *, on: bool) -> None:
+        self._switch.value = self._file if on else -1
+
+    @contextmanager
+    def turned(self, *, on: bool) -> Iterator[None]:
+        was_on = self._switch.value >= 0
+        self.turn(on=on)
+        try:
+            yield
+        finally:
+            self.turn(on=was_on)
+
+    def _refuse(self, event: str, caller: FrameType) -> None:
+        if not self._is_importing_a_library(caller):
+            raise PermissionError(f"{event} is not allowed here")
+
+    def take(self) -> list[Event]:
+        """Empties the log."""
+        if not (size_bytes := os.lseek(self._file, 0, os.SEEK_END)):
+            return []
+        fields = os.fsdecode(os.pread(self._file, size_bytes, 0)).split("\0")
+        os.ftruncate(self._file, 0)
+        pairs = zip(fields[::2], fields[1::2], strict=False)
+        return [Event(Kind(head[0]), head[1:], name) for head, name in pairs]
+
+    def _note(self, kind: Kind, context: str, name: str) -> None:
+        if "\0" not in name:
+            os.write(self._file, os.fsencode(f"{kind}{context}\0{name}\0"))
+
+    def _note_path(self, kind: Kind, path: Any) -> None:
+        self._note(kind, "" if os.path.isabs(path) else os.getcwd(), os.fsdecode(path))
+
+    def _note_call(self, event: str, arguments: tuple[Any, ...], caller: FrameType) -> None:
+        package = _package_of(caller)
+        match event, *arguments:
+            case "open", path, *_ if package in _HOUSEKEEPERS and str(path).endswith((".py", ".pyc")):
+                self._note_path(Kind.HOUSEKEEPING, path)
+            case (("os.listdir" | "os.scandir"), path):
+                is_for_pattern = package in _GLOBBERS and caller.f_code.co_name not in ("iterdir", "walk")
+                if package in _HOUSEKEEPERS or is_for_pattern:
+                    self._note_path(Kind.HOUSEKEEPING, path or ".")
+            case "glob.glob/2", pattern, _, folder, _:
+                self._note_path(Kind.GLOB, os.path.join(glob.escape(folder or ""), os.fsdecode(pattern)))
+            case "pathlib.Path.glob", folder, pattern:
+                self._note_path(Kind.GLOB, os.path.join(glob.escape(folder), pattern))
+            case "pathlib.Path.rglob", folder, pattern:
+                self._note_path(Kind.GLOB, os.path.join(glob.escape(folder), "**", pattern))
+            # The dynamic loader opens compiled code without the C library.
+            case ("import", _, path, *_) | ("ctypes.dlopen", path) if path and "/" in os.fsdecode(path):
+                self._note_path(Kind.READ, path)
+            case _ if event in (*_STARTS_A_PROGRAM, "socket.gethostname"):
+                if not self._is_importing_a_library(caller):
+                    self._note(Kind.EXTERNAL, "", "")
+
+    def _note_variable(self, name: str) -> None:
+        frames = (frame for frame, _ in walk_stack(sys._getframe(2)))
+        if caller := next((frame for frame in frames if _package_of(frame) not in _VARIABLE_GETTERS), None):
+            kind = Kind.VARIABLE_AT_IMPORT if self._is_importing_a_library(caller) else Kind.VARIABLE
+            self._note(kind, caller.f_code.co_filename, str(name))
+
+    def _is_importing_a_library(self, caller: FrameType) -> bool:
+        """Whether an import lies between that frame and the nearest code of the analyst's."""
+        with self.turned(on=False):
+            for frame, _ in walk_stack(caller):
+                if not is_library(frame.f_code.co_filename):
+                    break
+                if _package_of(frame) == "importlib":
+                    return True
+        return False
+
+
+def _package_of(frame: FrameType) -> str:
+    return str(frame.f_globals.get("__name__")).partition(".")[0]
+
+
+@cache
+def event_log() -> EventLog | None:
+    """None in a process that was started without the observer."""
+    process, names = ctypes.CDLL(None), ("tailrace_event_log", "tailrace_is_read_only")
+    if not hasattr(process, names[0]):
+        return None
+    return EventLog(*(ctypes.c_int.in_dll(process, name) for name in names))
+
+
+@contextmanager
+def read_only() -> Iterator[None]:
+    """In this block, observed code fails if it tries to change a file or to reach another program."""
+    if (log := event_log()) is None:
+        raise RuntimeError("this process was started without the observer")
+    log.is_read_only.value = True
+    try:
+        yield
+    finally:
+        log.is_read_only.value = False

@@ -1,0 +1,159 @@
+"""Picks the analyst's reads from a log of events, and leaves out what libraries do for themselves."""
+
+import ctypes
+import glob
+import os
+import sys
+from collections import Counter
+from collections.abc import Iterable, Iterator
+from dataclasses import dataclass, field
+from functools import cache, lru_cache
+from pathlib import Path
+
+from tailrace.executor.copies.ownership import files_of_small_package, is_library
+from tailrace.executor.reads.events import Event, Kind
+from tailrace.executor.reads.fingerprints import FROM_START
+from tailrace.protocol.restarts import reads
+from tailrace.protocol.restarts.reads import Subject
+
+_MACHINE_FOLDERS = "/proc/", "/sys/", "/etc/", "/dev/"
+_SYSTEM_FOLDERS = (
+    *_MACHINE_FOLDERS,
+    *("/lib/", "/lib64/", "/var/cache/"),
+    *(
+        os.path.join(prefix, part, "")
+        for prefix in ("/usr", sys.prefix, sys.base_prefix)
+        for part in ("bin", "etc", "lib", "lib64", "share")
+    ),
+    *(os.path.expanduser(f"~/{part}/") for part in (".cache", ".config/dask", ".config/matplotlib")),
+)
+_FORTRAN_RUNTIMES = "libgfortran", "libifcore", "libflang"
+"""These ask for an environment variable in the name of the code that calls them."""
+_FORTRAN_SETTINGS = "GFORTRAN_", "FOR_", "FORT", "TMPDIR"
+"""So begin the names of the variables that they need for themselves."""
+
+
+@dataclass
+class Observed:
+    subjects: set[Subject] = field(default_factory=set)
+    written: set[Subject] = field(default_factory=set)
+    """Those of the files that were also opened for writing."""
+    incidental: set[Subject] = field(default_factory=set)
+    """What may matter too, but seldom does: variables that libraries ask for, and installed data files."""
+    is_complete: bool = True
+    """False if the code has asked another program, whose reads are not seen."""
+
+
+class Picker:
+    def __init__(self) -> None:
+        self._start = os.getcwd()
+        self._used: set[Path] = set()
+        """The files that have been read so far, and their folders."""
+
+    def pick(self, events: Iterable[Event]) -> Observed:
+        observed, counts = Observed(), Counter(events)
+        by_kind: dict[Kind, dict[Path, Event]] = {kind: {} for kind in Kind}
+        for event, count in counts.items():
+            if event.kind is Kind.EXTERNAL:
+                observed.is_complete = False
+            elif event.kind in (Kind.VARIABLE, Kind.VARIABLE_AT_IMPORT, Kind.VARIABLE_IN_C):
+                _add_variable(observed, event)
+            elif count > counts[event._replace(kind=Kind.HOUSEKEEPING)]:
+                if path := _analysts_path(event):
+                    by_kind[event.kind][path] = event
+                elif event.kind is Kind.READ and _may_be_data(event.name):
+                    observed.incidental.add(self._subject("file", event))
+        for path, event in by_kind[Kind.READ].items():
+            observed.subjects.add(subject := self._subject("file", event))
+            if path in by_kind[Kind.WRITE]:
+                observed.written.add(subject)
+            if path not in self._used and len(self._used) < 10 * reads.MOST_COMPARED:
+                self._used |= {path, *path.parents}
+        listings = [*by_kind[Kind.GLOB].values(), *map(_as_pattern, by_kind[Kind.LIST].values())]
+        observed.subjects |= {
+            self._subject("listing", x) for event in listings for x in self._narrowed(event)
+        }
+        observed.incidental |= {self._subject("listing", event) for event in listings}
+        for path in by_kind[Kind.EXISTS].keys() - by_kind[Kind.READ].keys() - by_kind[Kind.WRITE].keys():
+            # Python looks for modules and their sources, and any code for folders on its way to a file.
+            if not (path.suffix == ".py" or path.name.startswith("<") or os.path.isdir(path)):
+                observed.subjects.add(self._subject("presence", by_kind[Kind.EXISTS][path]))
+        return observed
+
+    def _subject(self, kind: reads.Kind, event: Event) -> Subject:
+        """A relative path stays relative, since the next run's workers may start in another folder."""
+        start, folder = (glob.escape(x) if kind == "listing" else x for x in (self._start, event.context))
+        path = Path(folder, event.name)
+        if not path.is_relative_to(start):
+            return Subject(kind, str(path))
+        return Subject(kind, f"{'' if folder == start else start + FROM_START}{path.relative_to(start)}")
+
+    def _narrowed(self, listing: Event) -> Iterator[Event]:
+        """Code that lists all names, and opens only those with some endings, depends on those alone.
+
+        So a log that appears among its tables is no change.
+        """
+        pattern = os.path.join(glob.escape(listing.context), listing.name)
+        entries = [*map(Path, glob.glob(pattern, recursive=True))] if Path(pattern).name == "*" else []
+        endings = {entry.suffix for entry in entries if entry in self._used}
+        is_choosy = endings and any(entry.suffix not in endings for entry in entries)
+        for ending in endings if is_choosy else [""]:
+            yield listing._replace(name=listing.name + glob.escape(ending))
+
+
+def _as_pattern(listing: Event) -> Event:
+    return listing._replace(name=os.path.join(glob.escape(listing.name), "*"))
+
+
+@lru_cache(4 * reads.MOST_COMPARED)
+def _analysts_path(event: Event) -> Path | None:
+    """None if it belongs to the system, to Python or to an installed package."""
+    path = Path(event.context, event.name)
+    is_systems = f"{path}/".startswith(_SYSTEM_FOLDERS) and not path.is_relative_to("/dev/shm")
+    is_installed = path.name and is_library(str(path))
+    is_pythons = "__pycache__" in path.parts or (event.kind is not Kind.LIST and event.name in sys.path)
+    return None if is_systems or is_installed or is_pythons else path
+
+
+def _may_be_data(path: str) -> bool:
+    """Whether a file of the system or of a package is neither code nor a description of this machine."""
+    is_code = "__pycache__" in path or not {".py", ".so"}.isdisjoint(Path(path).suffixes)
+    return not (is_code or ".dist-info/" in path or path.startswith(_MACHINE_FOLDERS))
+
+
+def _add_variable(observed: Observed, event: Event) -> None:
+    subject = Subject("variable", event.name)
+    if event.kind is Kind.VARIABLE_IN_C:
+        if not event.name.startswith(_FORTRAN_SETTINGS) and _is_own_machine_code(event.context):
+            observed.subjects.add(subject)
+    elif event.kind is Kind.VARIABLE:
+        (observed.subjects if may_be_analysts(event.context) else observed.incidental).add(subject)
+    elif may_be_analysts(event.context):
+        observed.incidental.add(subject)
+
+
+@cache
+def may_be_analysts(file: str) -> bool:
+    """Whether a module is the analyst's, or in an installed package that is small enough to be."""
+    if not is_library(file):
+        return True
+    path = Path(file)
+    inits = [folder / "__init__.py" for folder in path.parents]
+    first = next((init for init in reversed(inits) if init.exists()), path)
+    name = first.parent.name if first.name == "__init__.py" else first.name.partition(".")[0]
+    return path.is_absolute() and name not in sys.stdlib_module_names and _is_small(str(first))
+
+
+@cache
+def _is_small(package: str) -> bool:
+    return files_of_small_package(package) is not None
+
+
+@cache
+def _is_own_machine_code(address: str) -> bool:
+    """A site's HDF5 or MPI may lie anywhere, but unlike an analyst's library it has a version in its name."""
+    info = (ctypes.c_char_p * 4)()
+    ctypes.CDLL(None).dladdr(ctypes.c_void_p(int(address, 16)), info)
+    file = os.fsdecode(info[0] or b"")
+    is_own = file.endswith(".so") and _analysts_path(Event(Kind.READ, os.getcwd(), file))
+    return bool(is_own) or os.path.basename(file).startswith(_FORTRAN_RUNTIMES)

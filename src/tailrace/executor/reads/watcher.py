@@ -1,0 +1,89 @@
+"""Gathers the reads of the code that feeds a state."""
+
+import os
+import time
+from collections.abc import Callable
+from contextlib import suppress
+from functools import cached_property
+
+from tailrace.executor.reads.events import EventLog, event_log
+from tailrace.executor.reads.fingerprints import Fingerprints
+from tailrace.executor.reads.subjects import Observed, Picker
+from tailrace.protocol.restarts import reads
+from tailrace.protocol.restarts.reads import DATA, OUTPUT, Subject
+
+
+class Watcher:
+    """Observes the code that runs in its `with` blocks."""
+
+    def __init__(self) -> None:
+        self._log: EventLog | None = event_log()
+        self._picker, self._began_ns = Picker(), time.time_ns()
+        self.fingerprints = Fingerprints()
+
+    def __enter__(self) -> None:
+        if self._log:
+            self._log.turn(on=True)
+
+    def __exit__(self, *exception: object) -> None:
+        if self._log:
+            self._log.turn(on=False)
+
+    def take(self) -> Observed | None:
+        """What has been observed since the last call, if anything."""
+        if self._log is None:
+            return Observed(is_complete=False)
+        if not (events := self._log.take()):
+            return None
+        with self._log.turned(on=False):
+            return self._picker.pick(events)
+
+    def packed(self, observed: Observed | None) -> bytes:
+        """Those reads as a state keeps them."""
+        if not (observed and self._log):
+            return b""
+        found = {}
+        with self._log.turned(on=False):
+            for subject in observed.subjects:
+                with suppress(
+                    OSError
+                ):  # While a disk fails, the analyst's code has not read the file either.
+                    found[subject] = self._fingerprint(subject, subject in observed.written)
+        return reads.pack(found)
+
+    def _fingerprint(self, subject: Subject, is_written: bool) -> str:
+        try:
+            is_new = subject.kind == "file" and self._began_ns < os.stat(subject.name).st_mtime_ns
+        except OSError:
+            is_new = is_written
+        if is_new:
+            return OUTPUT if is_written else DATA
+        return self.fingerprints.of(subject)
+
+
+class TaskReads:
+    """What an executor knows of the reads of its pipeline's observed tasks, on any worker.
+
+    It outlasts steps and epochs, since a function may keep what it has read in a step that came to nothing.
+    """
+
+    def __init__(self) -> None:
+        self.packed = b""
+
+    def observe(self, is_observed: bool, work: Callable[..., None], *arguments: object) -> None:
+        if not is_observed:
+            return work(*arguments)
+        try:
+            with self._watcher:
+                return work(*arguments)
+        finally:
+            self.add(self._watcher.packed(self._watcher.take()))
+
+    def add(self, packed: bytes) -> None:
+        if packed:
+            self.packed = reads.merged(self.packed, packed)
+
+    @cached_property
+    def _watcher(self) -> Watcher:
+        """An executor with no observed task is spared Python's hooks."""
+        return Watcher()

@@ -1,0 +1,151 @@
+/* Notes what a process asks the C library for: files, folders, environment variables and connections.
+ *
+ * It is preloaded, so its functions stand in for the C library's, whether Python, HDF5 or Fortran calls them.
+ * Each passes the call on, and appends an event to the file `tailrace_event_log`, if there is one.
+ * `executor/reads/events.py` explains the events, and reads them. */
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <errno.h>
+#include <fcntl.h>
+#include <limits.h>
+#include <stdarg.h>
+#include <stdio.h>
+#include <string.h>
+#include <sys/socket.h>
+#include <sys/stat.h>
+#include <sys/uio.h>
+#include <unistd.h>
+
+int tailrace_event_log = -1;
+/* While this is set, no file can be opened for writing. */
+int tailrace_is_read_only = 0;
+
+/* Begins the function that is exported as `name`. In C it has another name, which no header can rewrite. */
+#define STAND_IN(type, name, parameters)                               \
+    static inline type (*original_##name(void)) parameters {           \
+        static void *function;                                         \
+        return function ? function : (function = dlsym(RTLD_NEXT, #name)); \
+    }                                                                  \
+    type observed_##name parameters __asm__(#name);                    \
+    type observed_##name parameters
+#define ORIGINAL(name) original_##name()
+
+static int is_refused(int writes) {
+    if (writes && tailrace_is_read_only) errno = EACCES;
+    return writes && tailrace_is_read_only;
+}
+
+static void note(char kind, const char *context, const char *name) {
+    struct iovec parts[] = {{&kind, 1}, {(char *)context, strlen(context) + 1}, {(char *)name, strlen(name) + 1}};
+    int error = errno;
+    ssize_t written = writev(tailrace_event_log, parts, 3);
+    (void)written;
+    errno = error;
+}
+
+/* A relative path is noted with the folder that it starts from, since the process may soon leave that. */
+static void note_path(char kind, int folder, const char *path) {
+    if (tailrace_event_log < 0 || !path || !path[0]) return;
+    char start[PATH_MAX] = "", link[32];
+    int error = errno, is_known = 1;
+    if (path[0] != '/' && folder == AT_FDCWD) {
+        is_known = getcwd(start, sizeof start) != NULL;
+    } else if (path[0] != '/') {
+        snprintf(link, sizeof link, "/proc/self/fd/%d", folder);
+        is_known = readlink(link, start, sizeof start - 1) > 0;
+    }
+    errno = error;
+    if (is_known) note(kind, start, path);
+}
+
+/* A failed attempt to read counts, since the caller may act on the file's absence. */
+static void note_open(int folder, const char *path, int reads, int has_written) {
+    if (reads) note_path('r', folder, path);
+    if (has_written) note_path('w', folder, path);
+}
+
+static int opened(int file, int folder, const char *path, int flags) {
+    int access = flags & O_ACCMODE, is_emptied = flags & (O_TRUNC | O_EXCL);
+    if (!(flags & O_DIRECTORY)) {
+        note_open(folder, path, access != O_WRONLY && !is_emptied, access != O_RDONLY && file >= 0);
+    }
+    return file;
+}
+
+#define TAKE_MODE                       \
+    va_list rest;                       \
+    va_start(rest, flags);              \
+    mode_t mode = va_arg(rest, mode_t); \
+    va_end(rest)
+#define OPEN(folder, call) is_refused(flags & O_ACCMODE) ? -1 : opened(call, folder, path, flags)
+
+#define OPEN_FUNCTIONS(bits)                                                      \
+    STAND_IN(int, open##bits, (const char *path, int flags, ...)) {               \
+        TAKE_MODE;                                                                \
+        return OPEN(AT_FDCWD, ORIGINAL(open##bits)(path, flags, mode));           \
+    }                                                                             \
+    STAND_IN(int, openat##bits, (int folder, const char *path, int flags, ...)) { \
+        TAKE_MODE;                                                                \
+        return OPEN(folder, ORIGINAL(openat##bits)(folder, path, flags, mode));   \
+    }                                                                             \
+    STAND_IN(int, __open##bits##_2, (const char *path, int flags)) {              \
+        return OPEN(AT_FDCWD, ORIGINAL(__open##bits##_2)(path, flags));           \
+    }                                                                             \
+    STAND_IN(FILE *, fopen##bits, (const char *path, const char *mode)) {         \
+        int reads = mode[0] == 'r' || (mode[0] == 'a' && strchr(mode, '+'));      \
+        int writes = strpbrk(mode, "wa+") != NULL;                                \
+        FILE *file = is_refused(writes) ? NULL : ORIGINAL(fopen##bits)(path, mode); \
+        note_open(AT_FDCWD, path, reads, writes && file);                         \
+        return file;                                                              \
+    }
+
+/* Code that was built for a C library before 2.33 calls `__xstat`, which a later one does not let us look up. */
+#define STAT_FUNCTIONS(bits)                                                           \
+    STAND_IN(int, stat##bits, (const char *path, struct stat *status)) {               \
+        note_path('e', AT_FDCWD, path);                                                \
+        return ORIGINAL(stat##bits)(path, status);                                     \
+    }                                                                                  \
+    STAND_IN(int, __xstat##bits, (int version, const char *path, struct stat *status)) { \
+        (void)version;                                                                 \
+        note_path('e', AT_FDCWD, path);                                                \
+        return fstatat(AT_FDCWD, path, status, 0);                                     \
+    }
+
+OPEN_FUNCTIONS()
+OPEN_FUNCTIONS(64)
+STAT_FUNCTIONS()
+STAT_FUNCTIONS(64)
+
+STAND_IN(int, access, (const char *path, int mode)) {
+    note_path('e', AT_FDCWD, path);
+    return ORIGINAL(access)(path, mode);
+}
+
+STAND_IN(int, mkdir, (const char *path, mode_t mode)) {
+    note_path('w', AT_FDCWD, path);
+    return ORIGINAL(mkdir)(path, mode);
+}
+
+STAND_IN(void *, opendir, (const char *path)) {
+    note_path('l', AT_FDCWD, path);
+    return ORIGINAL(opendir)(path);
+}
+
+STAND_IN(int, connect, (int socket, const struct sockaddr *address, socklen_t size)) {
+    if (tailrace_event_log >= 0 && address && address->sa_family != AF_UNIX) note('x', "", "");
+    return ORIGINAL(connect)(socket, address, size);
+}
+
+/* It searches the environment itself, since a memory allocator may call it before `dlsym` can work. */
+STAND_IN(char *, getenv, (const char *name)) {
+    if (tailrace_event_log >= 0) {
+        char caller[32];
+        snprintf(caller, sizeof caller, "%p", __builtin_return_address(0));
+        note('c', caller, name);
+    }
+    size_t length = strlen(name);
+    for (char **entry = environ; entry && *entry; entry++) {
+        if (!strncmp(*entry, name, length) && (*entry)[length] == '=') return *entry + length + 1;
+    }
+    return NULL;
+}

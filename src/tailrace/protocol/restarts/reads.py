@@ -1,0 +1,98 @@
+"""What the code behind a state has been seen to read: a fingerprint of each file, listing and variable.
+
+Executors gather these, and the coordinator keeps them with the state. At a restart, the state starts afresh
+if one of them has changed. What changes during a run is data, like the simulation's arrays, and is no longer
+compared.
+"""
+
+import json
+import zlib
+from collections import Counter
+from collections.abc import Mapping
+from functools import lru_cache
+from typing import Literal, NamedTuple, TypeAlias
+
+DATA = "data"
+"""In place of a fingerprint: it has changed during a run."""
+OUTPUT = "output"
+"""The same, where the analysis itself has written it."""
+MOST_COMPARED = 1000
+MOST_UNCOMPARED = 16
+"""The reads travel with each step's watermark, so their number is limited."""
+
+Kind: TypeAlias = Literal["file", "presence", "listing", "variable"]
+_WORDS = {
+    "file": "the file",
+    "presence": "the presence of",
+    "listing": "the listing of",
+    "variable": "the environment variable",
+}
+
+
+class Subject(NamedTuple):
+    """Something that can be read."""
+
+    kind: Kind
+    name: str
+    """A path, a pattern for `glob`, or the name of a variable."""
+
+    def __str__(self) -> str:
+        return f"{_WORDS[self.kind]} {self.name.replace('/./', '/')!r}"
+
+
+Reads: TypeAlias = Mapping[Subject, str]
+
+
+def pack(reads: Reads) -> bytes:
+    return zlib.compress(json.dumps(sorted(reads.items())).encode()) if reads else b""
+
+
+def unpack(packed: bytes) -> dict[Subject, str]:
+    entries = json.loads(zlib.decompress(packed)) if packed else []
+    return {Subject(*subject): fingerprint for subject, fingerprint in entries}
+
+
+def is_compared(fingerprint: str) -> bool:
+    return fingerprint not in (DATA, OUTPUT)
+
+
+@lru_cache(64)
+def merged(earlier: bytes, later: bytes) -> bytes:
+    """Joins two packed sets of reads. A subject on which they disagree has changed, and so is data."""
+    reads = unpack(earlier)
+    room = Counter({True: MOST_COMPARED, False: MOST_UNCOMPARED})
+    room.subtract(map(is_compared, reads.values()))
+    for subject, now in unpack(later).items():
+        before = reads.get(subject)
+        if before is None and room[is_compared(now)] > 0:
+            reads[subject] = now
+            room[is_compared(now)] -= 1
+        elif before and before != now and is_compared(before):
+            reads[subject] = OUTPUT if now == OUTPUT else DATA
+    return pack(reads)
+
+
+def first_changed(reads: bytes, present: bytes) -> Subject | None:
+    """One of the reads that would now give something else. `present` need have only those."""
+    before = unpack(reads)
+    for subject, now in unpack(present).items():
+        if before.get(subject, now) not in (now, DATA, OUTPUT):
+            return subject
+    return None
+
+
+def remark(before: bytes, after: bytes) -> str:
+    """What a result has to say if its step has taken the state's reads from `before` to `after`."""
+    if before == after:
+        return ""
+    old, new = unpack(before), unpack(after)
+    if data := [str(subject) for subject in new if new[subject] == DATA != old.get(subject)]:
+        return (
+            f"reads {' and '.join(data[:3])}{' and more' * (len(data) > 3)}, which changed during the run. "
+            "That counts as data from now on, so no change of it starts the state afresh"
+        )
+    if sum(map(is_compared, old.values())) < MOST_COMPARED <= sum(map(is_compared, new.values())):
+        return (
+            f"has read {MOST_COMPARED:,} files. A change of any further one will not start its state afresh"
+        )
+    return ""

@@ -1,0 +1,240 @@
+"""A state starts afresh if something that its code has read has changed, and not for anything else."""
+
+import shutil
+import sqlite3
+import subprocess
+
+import h5py
+import numpy as np
+import pytest
+import xarray as xr
+
+import tailrace
+from tests.cluster.batch_jobs import bridge_at, put, simulate
+from tests.cluster.own_code_samples import batch_job
+
+RECIPE = """import configparser, ctypes, functools, glob, os, sqlite3, subprocess, tempfile, warnings
+from pathlib import Path
+import h5py, numpy as np, tailrace, xarray as xr
+
+%s
+
+def mean(x):
+    return tailrace.time_average(x)
+
+def each_step(u, function):
+    return u.apply(lambda x: float(function(x)), shape=(), dtype=float)
+
+def analyses(arrays):
+    u = arrays["u"]
+    return {name: mean(each_step(u, function)) for name, function in FUNCTIONS.items()} | others(u)
+"""
+INPUTS = """
+AT_THE_TOP = h5py.File("changing.h5")["gain"][()]
+OPENED = xr.open_dataset("changing.nc")
+remembered = functools.cache(lambda: np.loadtxt("changing.txt"))
+
+def variable(name):
+    return os.getenv(name.upper())
+
+def parsed(x):
+    (parser := configparser.ConfigParser()).read("changing.ini")
+    return parser["physics"]["gain"]
+
+def optional(x):
+    try:
+        return float(open("appearing.txt").read())
+    except FileNotFoundError:
+        return 1
+
+FUNCTIONS = {
+    "file": lambda x: np.loadtxt("changing.txt"),
+    "beside_the_recipe": lambda x: Path(__file__).with_name("changing.txt").read_text(),
+    "computed_name": lambda x: np.loadtxt(f"tables/table_{len(x)}.txt"),
+    "parsed": parsed,
+    "remembered": lambda x: remembered(),
+    "hdf5": lambda x: h5py.File("changing.h5")["gain"][()],
+    "hdf5_at_the_top": lambda x: AT_THE_TOP,
+    "opened_dataset": lambda x: OPENED.gain,
+    "zarr_folder": lambda x: xr.open_zarr("changing.zarr", consolidated=False).gain,
+    "database": lambda x: sqlite3.connect("changing.db").execute("pragma user_version").fetchone()[0],
+    "listed": lambda x: len([np.loadtxt(entry.path) for entry in os.scandir("growing")]),
+    "pattern": lambda x: len(glob.glob("growing/*.txt")),
+    "failed_open": optional,
+    "presence": lambda x: 1 + Path("appearing.txt").exists(),
+    "variable": lambda x: variable("test_gain"),
+}
+
+def others(u):
+    return {
+        "in_the_recipe": mean(0 * u[:, 0] + np.loadtxt("changing.txt")),
+        "in_map": mean(u[:, 0].map(lambda x: 0 * x + np.loadtxt("changing.txt"))),
+        "by_a_program": mean(0 * u[:, 0] + float(subprocess.check_output(["cat", "changing.txt"]))),
+    }
+"""
+NO_INPUTS = """
+OPENED = xr.open_dataset("fixed.nc")
+CHUNKED = xr.open_dataset("fixed.nc", chunks={})
+PATHS = {"gain": "fixed.txt", "log": "changing.txt"}
+
+def cached(x):
+    if not os.path.exists("cache.npy"):
+        np.save("cache", 1)
+    return np.load("cache.npy")
+
+def logged(x):
+    os.makedirs("plots", exist_ok=True)
+    with open("plots/log.txt", "a") as log, h5py.File("log.h5", "a") as file:
+        print(x, file=log)
+        file[str(x[0])] = x
+    return 1
+
+def temporary(x):
+    with tempfile.TemporaryDirectory() as folder:
+        np.save(f"{folder}/x", 1)
+        return np.load(f"{folder}/x.npy")
+
+FUNCTIONS = {
+    "fixed": lambda x: np.loadtxt("fixed.txt"),
+    "named_only": lambda x: np.loadtxt(PATHS["gain"]),
+    "opened_dataset": lambda x: OPENED.gain,
+    "chunked_dataset": lambda x: CHUNKED.gain,
+    "opened_in_each_step": lambda x: xr.load_dataset("fixed.nc").gain,
+    "pattern": lambda x: sum(map(np.loadtxt, glob.glob("fixed*.txt"))),
+    "chosen": lambda x: sum(np.loadtxt(path) for path in Path("mixed").iterdir() if path.suffix != ".log"),
+    "own_cache": cached,
+    "own_log": logged,
+    "temporary": temporary,
+    "warning": lambda x: warnings.warn("Python reads the recipe's file to show this line") or 1,
+}
+
+def others(u):
+    changing = lambda x: 0 * np.loadtxt("changing.txt") + 1
+    return {
+        "after_the_state": each_step(mean(u), changing),
+        "version": tailrace.time_average(each_step(u, changing), version=1),
+    }
+"""
+
+
+def prepare(folder, head, number):
+    """Writes the recipe and the files of the first or the second batch job."""
+    (folder / "edge.py").write_text(f"{RECIPE % head}# Batch job {number}")
+    texts = dict.fromkeys(["changing.txt", "tables/table_4.txt", f"mixed/{number}.log"], number)
+    texts |= dict.fromkeys(["fixed.txt", "mixed/table.txt", f"growing/{number}.txt", f"tmp{number}/_"], 1)
+    texts |= {"changing.ini": f"[physics]\ngain = {number}"} | ({"appearing.txt": 2} if number == 2 else {})
+    for name, text in texts.items():
+        (folder / name).parent.mkdir(exist_ok=True)
+        (folder / name).write_text(str(text))
+    with h5py.File(folder / "changing.h5", "w") as file:
+        file["gain"] = number
+    dataset = xr.Dataset({"gain": float(number)})
+    dataset.to_zarr(folder / "changing.zarr", mode="w", consolidated=False)
+    for name in ["changing.nc", "fixed.nc"][: 3 - number]:
+        dataset.to_netcdf(folder / name)
+    sqlite3.connect(folder / "changing.db").execute(f"pragma user_version = {number}").connection.close()
+
+
+def two_batch_jobs(folder, head, workers=1):
+    for number in 1, 2:
+        prepare(folder, head, number)
+        variables = {"TEST_GAIN": str(number), "TEMP": str(folder / f"tmp{number}")}
+        yield batch_job(folder, range(2 * number - 2, 2 * number), workers, **variables)
+
+
+def summary(rows):
+    return rows.value.values.tolist(), int(rows.since[-1])
+
+
+@pytest.mark.slow
+def test_a_state_starts_afresh_however_its_code_has_read_what_has_changed(tmp_path):
+    _, second = two_batch_jobs(tmp_path, INPUTS)
+    assert len(second) == 18
+    assert {name: summary(rows) for name, rows in second.items()} == dict.fromkeys(second, ([2, 2], 2))
+    assert "it reads the file 'changing.h5', which has changed" in second["hdf5"].reason[0].item()
+    assert "the environment variable 'TEST_GAIN'" in second["variable"].reason[0].item()
+
+
+@pytest.mark.slow
+def test_a_state_goes_on_whatever_else_has_changed(tmp_path):
+    for job in two_batch_jobs(tmp_path, NO_INPUTS):
+        found = {name: (*summary(rows), "".join(rows.reason.values)) for name, rows in job.items()}
+        assert len(job) == 13
+        assert found == dict.fromkeys(job, ([1, 1], 0, ""))
+
+
+COMPILED = """
+library = lambda name: ctypes.CDLL(f"./{name}.so")
+FUNCTIONS = {name: lambda x, name=name: library("fixed")[name]() for name in ("file_", "variable_", "two_")}
+FUNCTIONS["rebuilt"] = lambda x: library("rebuilt").number_()
+others = lambda u: {}
+"""
+FORTRAN = """integer function file()
+    open(10, file="changing.txt"); read(10, *) file; close(10)
+end
+integer function variable()
+    character(8) :: text
+    call get_environment_variable("TEST_GAIN", text); read(text, *) variable
+end
+integer function two()
+    two = 2
+end
+"""
+
+
+@pytest.mark.slow
+@pytest.mark.skipif(not shutil.which("gfortran"), reason="needs gfortran")
+def test_an_analysts_compiled_code_counts_and_so_does_what_it_reads(tmp_path):
+    def build(name, source):
+        (tmp_path / "source.f90").write_text(source)
+        subprocess.check_call(
+            ["gfortran", "-shared", "-fPIC", "source.f90", "-o", f"{name}.so"], cwd=tmp_path
+        )
+
+    build("fixed", FORTRAN)
+    jobs = two_batch_jobs(tmp_path, COMPILED, workers=2)
+    for number in 1, 2:
+        build("rebuilt", f"integer function number()\nnumber = {number}\nend")
+        found = {name: summary(rows) for name, rows in next(jobs).items()}
+    assert found == dict.fromkeys(["file_", "variable_", "rebuilt"], ([2, 2], 2)) | {"two_": ([2, 2], 0)}
+
+
+def summing(path):
+    def analyses(arrays):
+        gains = arrays["u"].map_blocks(lambda block: 0 * block + np.loadtxt(path), dtype=float)
+        return {"sum": tailrace.scan(lambda total, now: (total + now,) * 2, 0.0, gains[:, 0])}
+
+    return analyses
+
+
+def outcomes(job):
+    return [(result.value, result.reason) for result in job.latest().results("sum", timeout=60)]
+
+
+def test_a_file_that_changes_during_a_run_is_data(cluster, client, tmp_path):
+    (path := tmp_path / "gain").write_text("1")
+    job = client.submit(summing(path), name="data")
+    with bridge_at(cluster.address, 0) as bridge:
+        for step in range(3):
+            put(bridge, [step])
+            next(job.latest().results("sum", start=step, timeout=60))
+            path.write_text(str(10 ** (step + 1)))
+    (first, _), (second, reason), third = outcomes(job)
+    assert (first, second, third) == (1, 11, (111, ""))
+    assert f"reads the file '{path}', which changed during the run" in reason
+    simulate(cluster.address, [3])
+    assert outcomes(job) == [(1111, "")]
+    job.cancel()
+
+
+def test_a_file_that_changes_between_runs_resets_a_state_that_is_only_in_memory(cluster, client, tmp_path):
+    (path := tmp_path / "gain").write_text("1")
+    job = client.submit(summing(path), name="memory")
+    simulate(cluster.address, [0])
+    simulate(cluster.address, [1])
+    assert outcomes(job) == [(2, "")]
+    path.write_text("10")
+    simulate(cluster.address, [2])
+    reason = f"the analysis starts afresh, since it reads the file '{path}', which has changed"
+    assert outcomes(job) == [(10, reason)]
+    job.cancel()

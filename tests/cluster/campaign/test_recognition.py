@@ -1,0 +1,153 @@
+"""A definition has changed only if an input has, and its digest too."""
+
+import os
+
+import numpy as np
+import pytest
+
+import tailrace
+from tests.cluster.batch_jobs import bridge_at, put, simulate
+from tests.cluster.commands import Command, run
+from tests.cluster.own_code_samples import batch_job
+from tests.system import wait_to_join
+
+RECIPE = '''import os
+import numpy as np
+import tailrace
+from beside import GAIN
+
+def table():
+    """Its last bits depend on something that is no input, as they would on the processor."""
+    os.umask(mask := os.umask(0))
+    return np.tanh(np.linspace(0, 3, 999)) + 1e-14 * mask
+
+TABLE = table()
+FIELDS = list(set("abcdefghijklmnop"))
+
+def analyses(arrays):
+    u = arrays["u"][:, 0]
+    each_step = lambda function: u.apply(function, shape=(), dtype=float)
+    return {
+        "top": tailrace.time_average(each_step(lambda x: TABLE.sum())) - LEVEL,
+        "inside": tailrace.time_average(u + table().sum()) - LEVEL,
+        "edited": tailrace.time_average(each_step(lambda x: GAIN * TABLE.sum())),
+        "set": tailrace.time_average(each_step(lambda x: 1.0 * int("".join(FIELDS[:4]), 36))),
+        "no_state": each_step(lambda x: TABLE.sum()),
+    }
+'''
+SUM = """import time
+from pathlib import Path
+import numpy as np
+import tailrace
+%s
+def analyses(arrays):
+    now = arrays["u"].apply(lambda x: float(gain()), shape=(), dtype=float)
+    return {"sum": tailrace.scan(lambda total, now: (total + now,) * 2, 0.0, now)}
+"""
+TRIED = """import numpy as np
+OPTIONS, WORK = {"gain": 5}, np.zeros(4)
+
+class Filter:
+    calls = 0
+    def run(self, x):
+        self.calls += 1
+        np.copyto(WORK[1:-1], x[0])
+        return WORK[1] * OPTIONS["gain"]
+
+f = Filter().run
+"""
+
+
+@pytest.fixture(autouse=True)
+def without_jobs(client):
+    yield
+    for job in client.jobs():
+        job.cancel()
+
+
+def test_another_processor_resets_no_state_and_an_edit_only_those_that_it_reaches(tmp_path, monkeypatch):
+    monkeypatch.delenv("PYTHONHASHSEED", raising=False)
+    for step, (level, gain) in enumerate([(0, 1), (0, 1), (5, 20)]):
+        (tmp_path / "edge.py").write_text(f"{RECIPE}LEVEL = {level}")
+        (tmp_path / "beside.py").write_text(f"GAIN = {gain}")
+        mask = os.umask(step)
+        try:
+            batch_job(tmp_path, [step])
+        finally:
+            os.umask(mask)
+    rows = tailrace.open_results(tmp_path / "kept")
+    since = {name: table.since.values.tolist() for name, table in rows.items() if name != "no_state"}
+    assert since == {"top": [0, 0, 0], "inside": [0, 0, 0], "edited": [0, 0, 2], "set": [0, 0, 0]}
+    definitions = {name: len(set(table.definition.values)) for name, table in rows.items()}
+    assert definitions == {"top": 2, "inside": 2, "edited": 2, "set": 1, "no_state": 1}
+    assert len(set(rows["no_state"].value.values)) == 3
+    assert len(set(rows["set"].value.values)) == 1
+
+
+def sums_of(cluster, folder, heads):
+    """Records one step for each head of the recipe, in a run of its own."""
+    for step, head in enumerate(heads):
+        (folder / "edge.py").write_text(SUM % head)
+        with Command("submit", cluster.address, "edge.py", "--keep=kept", "--replace", cwd=folder) as command:
+            command.line("Recording job")
+            simulate(cluster.address, [step])
+            assert command.wait() == 0
+    return tailrace.open_results(folder / "kept")["sum"].value.values.tolist()
+
+
+def test_the_earlier_text_does_not_overwrite_what_the_edited_one_writes(cluster, tmp_path):
+    head = "PATH = Path(__file__).with_name('gain')\nPATH.write_text('%d')\ngain = PATH.read_text"
+    assert sums_of(cluster, tmp_path, [head % 1, head % 10]) == [1, 10]
+
+
+def test_a_recipe_finds_its_own_folder_wherever_the_workers_began(cluster, client, tmp_path):
+    (tmp_path / "gain").write_text("8")
+    (tmp_path / "edge.py").write_text(
+        SUM % "gain = lambda: (Path(__file__).resolve().parent / 'gain').read_text()"
+    )
+    assert run("submit", cluster.address, "edge.py", cwd=tmp_path)[0] == 0
+    simulate(cluster.address, [0])
+    assert next(client.job("edge").results("sum", timeout=60)).value == 8
+
+
+@pytest.mark.parametrize("value", ["np.random.rand()", "int(time.time())"])
+def test_a_new_state_is_refused_if_two_runs_of_its_file_differ(cluster, tmp_path, value):
+    (tmp_path / "edge.py").write_text(SUM % f"print('Loading')\nNOISE = {value}\ngain = lambda: NOISE")
+    with bridge_at(cluster.address, 0) as bridge:
+        wait_to_join(bridge)
+        status, output, errors = run("submit", cluster.address, tmp_path / "edge.py")
+    assert (status, output) == (1, "Loading\n")
+    assert "the variable 'NOISE' differs each time the recipe is run" in errors
+
+
+def test_what_a_trial_call_leaves_in_a_helper_resets_no_state(cluster, tmp_path):
+    (tmp_path / "beside.py").write_text(TRIED)
+    head = "from beside import OPTIONS, f\nOPTIONS['gain'] = 2\nf(np.ones(4))\ngain = lambda: f(np.ones(4))\n"
+    assert sums_of(cluster, tmp_path, [head, f"{head}UNUSED = 1"]) == [2, 4]
+
+
+def drawing(seed, version=None):
+    def analyses(arrays):
+        weighted = arrays["u"][:, 0] * np.random.default_rng(seed).random()
+        return {"mean": tailrace.time_average(weighted, version=version), "no_state": weighted}
+
+    return analyses
+
+
+def test_a_version_lets_a_recipe_draw_random_numbers(cluster, client):
+    with bridge_at(cluster.address, 0) as bridge:
+        wait_to_join(bridge)
+        with pytest.raises(tailrace.JobRefused, match="differs each time the recipe is run"):
+            client.submit(drawing(None), name="refused")
+        job = client.submit(drawing(None, version=1), name="versioned")
+        put(bridge, [0])
+    assert next(job.results("mean", timeout=60)).status == "ok"
+
+
+def test_a_restart_is_not_refused_for_random_numbers_and_never_mixes_them(cluster, client):
+    for step, seed in enumerate([1, None, None]):
+        if step < 2:
+            job = client.submit(drawing(seed), name="drawing", replace=True)
+        simulate(cluster.address, [step])
+        (result,) = job.latest().results("mean", timeout=60)
+        assert (result.since, "differs each time" in result.reason) == (step, step > 0)

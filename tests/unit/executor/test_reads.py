@@ -1,0 +1,116 @@
+"""What is observed of an analyst's code, and how a state keeps that."""
+
+import json
+import os
+import subprocess
+import sys
+
+from tailrace import preload
+from tailrace.executor.reads import fingerprints
+from tailrace.executor.reads.fingerprints import Fingerprints
+from tailrace.protocol.restarts import reads
+from tailrace.protocol.restarts.reads import DATA, Subject
+
+PROGRAM = """import contextlib, glob, json, multiprocessing, os, sys, tempfile, threading
+from importlib import metadata
+from pathlib import Path
+import numpy as np
+from tailrace.executor.reads.watcher import Watcher
+from tailrace.protocol.restarts import reads
+
+sys.path.append(os.getcwd())
+found = {}
+for line in json.load(sys.stdin):
+    watcher = Watcher()
+    with watcher, contextlib.suppress(OSError):
+        exec(line)
+    seen = reads.unpack(watcher.packed(watcher.take()))
+    found[line] = [" ".join(x).replace(os.getcwd(), "START") for x in seen if reads.is_compared(seen[x])]
+print(json.dumps(found))
+"""
+COMPARED = {
+    "np.loadtxt('gain')": ["file gain"],
+    "open(os.path.abspath('gain'))": ["file START/./gain"],
+    "np.memmap('gain', mode='r+')": ["file gain"],
+    "open('missing')": ["file missing"],
+    "open(b'\\xb5')": ["file \udcb5"],
+    "os.path.exists('missing')": ["presence missing"],
+    "with contextlib.chdir('tables'): open('a.txt')": ["file START/./tables/a.txt"],
+    "os.open('a.txt', os.O_RDONLY, dir_fd=os.open('tables', os.O_DIRECTORY))": ["file START/./tables/a.txt"],
+    "x = threading.Thread(target=open, args=['gain']); x.start(); x.join()": ["file gain"],
+    "x = multiprocessing.get_context('fork').Process(target=open, args=['gain']); x.start(); x.join()": [
+        "file gain"
+    ],
+    "os.listdir('tables')": ["listing tables/*"],
+    "os.listdir()": ["listing *"],
+    "[*Path('tables').iterdir()]": ["listing tables/*"],
+    "glob.glob('*.txt', root_dir='tables')": ["listing tables/*.txt"],
+    "[*Path('tables').glob('a.*')]": ["listing tables/a.*"],
+    "[open(x) for x in Path('tables').glob('*') if x.suffix != '.log']": [
+        "file tables/a.txt",
+        "listing tables/*.txt",
+    ],
+    "'GAIN' in os.environ": ["variable GAIN"],
+    "os.path.expandvars('$GAIN')": ["variable GAIN"],
+    "print('gain', file=open('log', 'a'))": [],
+    "np.save('cache', 1); np.load('cache.npy')": [],
+    "os.makedirs('plots/today', exist_ok=True)": [],
+    "tempfile.TemporaryFile()": [],
+    "import h5py, scipy.signal": [],
+    "import beside": [],
+    "metadata.entry_points()": [],
+    "open('/proc/meminfo')": [],
+}
+
+
+def test_the_analysts_reads_are_observed_and_those_of_libraries_are_not(tmp_path):
+    (tmp_path / "tables").mkdir()
+    for name in "gain", "tables/a.txt", "tables/job.log", "beside.py":
+        (tmp_path / name).write_text("1")
+    # A file's date may lag the clock by a tick of the kernel, so each line begins on a new one.
+    program = PROGRAM.replace("    with watcher,", "    threading.Event().wait(0.02)\n    with watcher,")
+    command, environment = [sys.executable, "-c", program], os.environ | preload.environment()
+    said = subprocess.check_output(
+        command, input=json.dumps([*COMPARED]).encode(), cwd=tmp_path, env=environment
+    )
+    assert json.loads(said) == COMPARED
+
+
+def test_a_program_that_an_analysis_starts_gets_the_users_own_preloads(monkeypatch):
+    monkeypatch.setenv("LD_PRELOAD", "libm.so.6")
+    program = "import os, tailrace.preload as p; p.clean_environment(); os.system('echo $LD_PRELOAD')"
+    said = subprocess.check_output([sys.executable, "-c", program], env=os.environ | preload.environment())
+    assert said == b"libm.so.6\n"
+
+
+def test_a_large_file_counts_by_its_contents_and_not_by_its_date(tmp_path, monkeypatch):
+    monkeypatch.setattr(fingerprints, "HASHED_BYTES", 2)
+
+    def fingerprint(text, date):
+        (path := tmp_path / "gains").write_text(text)
+        os.utime(path, (date, date))
+        return Fingerprints().of(Subject("file", str(path)))
+
+    assert fingerprint("12345", 1) == fingerprint("12345", 2) != fingerprint("54321", 3)
+
+
+def test_a_file_under_the_old_starting_folder_is_looked_for_under_the_new_one_first(tmp_path, monkeypatch):
+    (tmp_path / "new").mkdir()
+    (tmp_path / "gain").write_text("1")
+    monkeypatch.chdir(tmp_path)
+    before = Fingerprints().of(subject := Subject("file", f"{tmp_path}/./gain"))
+    monkeypatch.chdir("new")
+    assert Fingerprints().of(subject) == before
+    (tmp_path / "new/gain").write_text("2")
+    assert Fingerprints().of(subject) != before
+
+
+def test_a_state_keeps_only_so_many_reads_and_says_so_once():
+    known, remarks = b"", []
+    for start in range(0, 2000, 100):
+        step = {Subject("file", f"table {n}"): "1" for n in range(start, start + 100)}
+        known, before = reads.merged(known, reads.pack(step)), known
+        remarks.append(reads.remark(before, known))
+    known = reads.merged(known, reads.pack({Subject("file", f"step {n}"): DATA for n in range(100)}))
+    assert len(reads.unpack(known)) == reads.MOST_COMPARED + reads.MOST_UNCOMPARED
+    assert ["has read 1,000 files" in remark for remark in remarks if remark] == [True]
