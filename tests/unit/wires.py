@@ -48,14 +48,14 @@ async def pump(reader: asyncio.StreamReader, writer: asyncio.StreamWriter, chang
 
 
 @asynccontextmanager
-async def wire(use=Use.PLAIN, up=None, down=None):
+async def wire(use=Use.PLAIN, up=None, down=None, name="peer", names=("peer",)):
     """Yields the `dialler`, the connections that were `accepted`, and the events `near` and `far`."""
     near, far, accepted = Events(), Events(), []
     up, down = up or Direction(), down or Direction()
 
     def accept():
         accepted.append(made := Connection(far, "token", dialled=False))
-        made.names, made.fillers = ["peer"], Fillers()
+        made.names, made.fillers = names, Fillers()
         return made
 
     async def relay(from_dialler, to_dialler):
@@ -67,7 +67,7 @@ async def wire(use=Use.PLAIN, up=None, down=None):
     dialler = bulk.dial(near, "token", use, frames.allocate)
     try:
         async with asyncio.timeout(PATIENCE_S):
-            await dialler.open(contact.join(*middle.sockets[0].getsockname()), "peer")
+            await dialler.open(contact.join(*middle.sockets[0].getsockname()), name)
             yield SimpleNamespace(dialler=dialler, accepted=accepted, near=near, far=far)
     finally:
         for part in (dialler, *accepted, middle, server):

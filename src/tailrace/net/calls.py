@@ -24,7 +24,7 @@ class _Channel:
     def __init__(self, token: str, scheduler: Contact | None) -> None:
         self.scheduler = scheduler
         """The scheduler that it leads to, or None if it leads to a worker."""
-        use = Use.SCHEDULER_LINK if scheduler else Use.PLAIN
+        use = Use.SCHEDULER_LINK if scheduler else Use.ANALYST
         self.connection = Connection(self, token, dialled=True, use=use)
         self.answer: asyncio.Future[tuple[Message, Payload] | str] = (
             asyncio.get_running_loop().create_future()

@@ -6,7 +6,7 @@ holds the GIL, and must not blame the peer for that.
 
 import asyncio
 import socket
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from functools import partial
 from math import inf
@@ -14,14 +14,15 @@ from time import perf_counter
 from typing import Protocol, cast
 
 from tailrace.errors import ClusterError
-from tailrace.net import _sender, contact, frames, handshake, sockets
+from tailrace.net import _sender, contact, frames, handshake, powers, sockets
 from tailrace.net.filling import Fillers
+from tailrace.net.handshake import Purpose
 from tailrace.net.stream import segments
 from tailrace.net.stream.parsing import Parser, Reader
 from tailrace.net.stream.segments import Segments
-from tailrace.net.stream.signing import Signing
+from tailrace.net.stream.tls import Tls
 from tailrace.net.system import hosts
-from tailrace.protocol.state_machine import TICK_S, Ending, Message, Payload, Use
+from tailrace.protocol.state_machine import SCHEDULER, TICK_S, Ending, Message, Payload, Use
 
 CHECK_S = 0.5
 CONNECT_TIMEOUT_S = 3.0
@@ -85,9 +86,10 @@ class Connection(asyncio.BufferedProtocol):
         self._reader: Reader | None = None
         """It takes what the socket brings."""
         self._segments: Segments | None = None
-        self._checked_reader: Reader | None = None
-        """It takes what `_segments` has checked. A socket pair crosses no network, and has neither."""
-        self._signing: Signing | None = None
+        """It checks the bytes, unless the link is a socket pair, which crosses no network."""
+        self._tls: Tls | None = None
+        self._inner_readers: list[Reader] = []
+        """These take what has been checked, and what has been decrypted."""
         self._backed_up = False
         self._queue: list[Payload] = []
         """The parts of the frames that wait for `drain`."""
@@ -146,8 +148,11 @@ class Connection(asyncio.BufferedProtocol):
             self._queue_latest()
         elif self._latest and not self._timer:
             self._timer = asyncio.get_running_loop().call_later(TICK_S, self._drain_again)
-        self._unsent += self._signing.sign(self._queue) if self._signing else self._queue
-        self._queue.clear()
+        if not self._tls:
+            self._unsent += self._queue
+            self._queue.clear()
+        while self._queue and self._tls and self._tls.is_ready:
+            self._tls.encrypt(segments.take_bodies(self._queue))
         if self._segments and self._segments.owes_header and not self._unsent:
             self._unsent.append(b"")
         while self._unsent and not self._backed_up and not transport.is_closing():
@@ -223,7 +228,7 @@ class Connection(asyncio.BufferedProtocol):
         else:
             self._end(sockets.ending_of_error(exc.errno if isinstance(exc, OSError) else None))
         # These refer back to this object, and may hold a half-filled buffer.
-        self._reader = self._checked_reader = self._segments = None
+        self._reader, self._segments, self._inner_readers = None, None, []
 
     def eof_received(self) -> None:
         self._end(sockets.ending_of_stream(self._socket))
@@ -263,7 +268,7 @@ class Connection(asyncio.BufferedProtocol):
             self._give_up(str(error))
         if self._segments:
             self.damaged_frames = self._segments.damaged
-            if self._segments.owes_header:
+            if self._segments.owes_header or self._tls:
                 self.drain()
         if self.fillers and self._reader.is_in_payload and not (self._held or self._is_closing()):
             self._fill_in_thread(self.fillers, self._reader)
@@ -323,23 +328,33 @@ class Connection(asyncio.BufferedProtocol):
         if self.token is not None:
             sockets.tune(self._socket)
             self._await_handshake(round(HANDSHAKE_TIMEOUT_S / CHECK_S))
-            names = self.names or [contact.join(*self._socket.getsockname()[:2])]
-            mark, self._signing = yield from handshake.shake(
-                self.token.encode(), transport.write, names, dialled=self._dialled
+            mark, (name, self._use) = yield from handshake.shake(
+                self.token.encode(), transport.write, self._purposes(), dialled=self._dialled
             )
             self._cancel_timer()
-            self._checked_reader = Reader(self._signing.check(parser) if self._signing else parser, 0)
-            self._segments = Segments(mark, self._checked_reader)
+            if self._use in powers.ENCRYPTED:
+                self._tls = Tls(self.token, name, self._unsent, dialled=self._dialled)
+                parser = self._tls.decrypt(self._inner_reader(parser))
+            self._segments = Segments(mark, self._inner_reader(parser))
             parser = self._segments.parse(self._unsent)
-        if self._use is Use.CONTROL_LINK:
+        if self._dialled and self._use is Use.CONTROL_LINK:
             sockets.make_control_link(self._socket)
-        elif self._use is Use.SCHEDULER_LINK:
+        elif self._dialled and self._use is Use.SCHEDULER_LINK:
             sockets.limit_retries(self._socket)
         self.proven = True
         self._start_writing()
         if self._listener:
             self._listener.opened()
         yield from parser
+
+    def _purposes(self) -> Iterator[Purpose]:
+        for name in self.names or [contact.join(*self._socket.getsockname()[:2])]:
+            served = powers.uses_under(name, is_scheduler=SCHEDULER in self.names)
+            yield from (Purpose(name, use) for use in ([self._use] if self._dialled else served))
+
+    def _inner_reader(self, parser: Parser) -> Reader:
+        self._inner_readers.append(reader := Reader(parser, inbox_bytes=0))
+        return reader
 
     def _await_handshake(self, checks_left: int) -> None:
         if checks_left:
@@ -366,6 +381,8 @@ class Connection(asyncio.BufferedProtocol):
             self._transport.writelines(parts)
 
     def _deliver(self, message: Message, payload: Payload) -> None:
+        if not (self._dialled or powers.may_send(self._use, type(message))):
+            raise ClusterError(f"the peer may not send {type(message).__name__} on this link")
         self.traffic.messages_in += 1
         if self._listener:
             self._listener.received(message, payload)
@@ -393,7 +410,7 @@ class Connection(asyncio.BufferedProtocol):
 
     def _abort(self) -> None:
         self._cancel_timer()
-        for reader in filter(None, (self._reader, self._checked_reader)):
+        for reader in filter(None, (self._reader, *self._inner_readers)):
             reader.stopped = True
         if self._transport:
             self._transport.abort()

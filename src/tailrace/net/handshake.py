@@ -4,19 +4,19 @@ The proofs are blocks of fixed size, and nothing else is parsed until they have 
 
 The dialler's proof names the peer that it means to reach. Whoever has taken a dead process' port therefore
 cannot pass that proof on to a living one. A `tcp://` address may be a tunnel's, so its dialler names only
-"the scheduler". That proof can be passed on, and so the traffic after it is signed.
+"the scheduler". That proof can be passed on, so it also names the link's use, which `powers.py` holds it to.
 """
 
 import hmac
 import secrets
 import struct
-from collections.abc import Callable, Generator, Sequence
+from collections.abc import Callable, Generator, Iterable
+from typing import NamedTuple
 
 from tailrace import __version__
 from tailrace.errors import ClusterError
 from tailrace.net.stream.segments import MARK_BYTES
-from tailrace.net.stream.signing import Signing
-from tailrace.protocol.state_machine import SCHEDULER, Payload
+from tailrace.protocol.state_machine import Payload, Use
 
 GREETING = struct.Struct("<8s24s16s")
 MAGIC = b"tailrace"
@@ -24,13 +24,19 @@ PROOF_BYTES = 32
 OTHER_VERSION = "the peer runs Tailrace"
 
 
+class Purpose(NamedTuple):
+    name: str
+    """That of the end which was dialled."""
+    use: Use
+
+
 def shake(
-    token: bytes, write: Callable[[bytes], None], names: Sequence[str], *, dialled: bool
-) -> Generator[int, Payload, tuple[bytes, Signing | None]]:
+    token: bytes, write: Callable[[bytes], None], purposes: Iterable[Purpose], *, dialled: bool
+) -> Generator[int, Payload, tuple[bytes, Purpose]]:
     """Ends once the peer has proved the token, and raises ClusterError if it does not.
 
-    A dialler gives one name, that of the peer. The other end gives all the names that it goes by.
-    Returns the mark of the link's segments, and what signs its traffic, if that has to be signed.
+    A dialler gives its one purpose, and the other end all that it serves.
+    Returns the mark of the link's segments, and the dialler's purpose.
     """
     mine = GREETING.pack(MAGIC, __version__.encode(), secrets.token_bytes(16))
     write(mine)
@@ -45,18 +51,16 @@ def shake(
     my_role, their_role = (b"dial", b"take") if dialled else (b"take", b"dial")
     own, expected = my_role + mine + theirs, their_role + theirs + mine
     if dialled:
-        write(_proof(token, own, names[0]))
+        purposes = list(purposes)
+        write(_proof(token, own, purposes[0]))
     given = bytes((yield PROOF_BYTES))
-    meant = next((name for name in names if hmac.compare_digest(given, _proof(token, expected, name))), None)
-    if meant is None:
-        raise ClusterError("the peer has another token, so it belongs to another cluster")
-    if not dialled:
-        write(_proof(token, own, meant))
-    mark = (mine if dialled else theirs)[-MARK_BYTES:]
-    if meant != SCHEDULER:
-        return mark, None
-    return mark, Signing(_proof(token, b"sign" + own, meant), _proof(token, b"sign" + expected, meant))
+    for purpose in purposes:
+        if hmac.compare_digest(given, _proof(token, expected, purpose)):
+            if not dialled:
+                write(_proof(token, own, purpose))
+            return (mine if dialled else theirs)[-MARK_BYTES:], purpose
+    raise ClusterError("the peer has another token, so it belongs to another cluster")
 
 
-def _proof(token: bytes, greetings: bytes, name: str) -> bytes:
-    return hmac.digest(token, greetings + name.encode(), "sha256")
+def _proof(token: bytes, greetings: bytes, purpose: Purpose) -> bytes:
+    return hmac.digest(token, greetings + f"{purpose.use.name} {purpose.name}".encode(), "sha256")

@@ -11,6 +11,7 @@ from collections.abc import Callable, Coroutine
 from concurrent.futures import Future
 from contextlib import suppress
 from functools import cache
+from importlib import import_module
 from typing import Any, TypeVar
 
 import uvloop
@@ -103,6 +104,7 @@ def serve(main: Callable[[asyncio.Event], Coroutine[Any, Any, None]]) -> None:
 
     resource.setrlimit(resource.RLIMIT_CORE, (0, 0))  # A core file would put simulation data on a disk.
     ignore_warnings()
+    import_module("tailrace.net.stream.certificates")  # A failover must not wait for a file system.
     log = logs.move_to_background()
     try:
         uvloop.run(run())

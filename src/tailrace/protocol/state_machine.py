@@ -28,7 +28,7 @@ class Message(Struct, tag=True, array_like=True, gc=False):
 
 
 class Use(Enum):
-    """What a link is for, which decides how the shell treats its socket."""
+    """What a link is for, which decides how the shell treats its socket, and what it may carry."""
 
     PLAIN = auto()
     CONTROL_LINK = auto()
@@ -37,6 +37,10 @@ class Use(Enum):
     """A worker's or a client's link to the scheduler. It ends in a long cut, so a new one is dialled."""
     BULK = auto()
     """It carries a rank's pieces, which go out even while the solver holds the GIL."""
+    LOOKUP = auto()
+    """A rank's link to the scheduler."""
+    ANALYST = auto()
+    """A client's link to a worker."""
 
 
 class Ending(Enum):

@@ -14,7 +14,7 @@ from tailrace.net.stream import segments
 from tailrace.net.stream.parsing import Reader
 from tailrace.net.system import pages
 from tailrace.protocol.state_machine import Use
-from tailrace.protocol.wire.messages import Wait
+from tailrace.protocol.wire.messages import Beat, Wait
 from tests.unit.wires import Direction, wire
 
 HANDSHAKE_BYTES = GREETING.size + PROOF_BYTES
@@ -101,7 +101,8 @@ def test_a_sender_keeps_few_bytes_for_a_peer_that_never_speaks():
 def test_a_link_of_any_use_stays_open_and_counts_a_flip_in_each_direction(use, offset):
     piece = pages.allocate(6 << 20).data
     piece[:] = random.Random(0).randbytes(len(piece))
-    sent = [(Wait("piece"), piece), (Wait("after"), b"small")]
+    allowed = Wait("") if use is Use.LOOKUP else Beat()
+    sent = [(allowed, piece), (allowed, b"small")]
 
     async def exchange():
         flip = HANDSHAKE_BYTES + offset

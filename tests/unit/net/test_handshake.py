@@ -1,109 +1,166 @@
-"""A proof of the token is good only for the peer that it was meant for."""
+"""A proof of the token is good only for its peer and its use, and whoever passes one on gains nothing."""
 
-import asyncio
 import os
-from types import SimpleNamespace
+import subprocess
+import sys
 
 import pytest
+import uvloop
 
+import tailrace
 from tailrace.errors import ClusterError
-from tailrace.net import contact, frames, handshake
-from tailrace.net.connection import Connection
-from tailrace.protocol.wire.messages import Beat, GiveUp
+from tailrace.net import frames, handshake, powers
+from tailrace.net.stream import certificates, segments, tls
+from tailrace.net.stream.parsing import Reader
+from tailrace.protocol.state_machine import SCHEDULER, Use
+from tailrace.protocol.wire import messages as m
 from tests.system import PATIENCE_S
+from tests.unit.wires import Direction, wire
+
+A_SCHEDULER = ["tcp://spare:3", SCHEDULER]
+HANDSHAKE_BYTES = handshake.GREETING.size + handshake.PROOF_BYTES
+encrypted_use = pytest.mark.parametrize("use", powers.ENCRYPTED)
 
 
-def relay(meant, names):
-    """Passes every byte on between a dialler and a listener, as one who holds a dead process' port could."""
-    asked, answered = [], []
-    dialler = handshake.shake(b"token", asked.append, [meant], dialled=True)
-    listener = handshake.shake(b"token", answered.append, names, dialled=False)
-    next(dialler), next(listener)
-    dialler.send(answered[0]), listener.send(asked[0])
-    for end, heard in ((listener, asked), (dialler, answered)):
-        with pytest.raises(StopIteration):
-            end.send(heard[1])
+def outcome(use, message, name=SCHEDULER, names=A_SCHEDULER):
+    """What the dialled end makes of one message: the frame, or why it has closed the link."""
+
+    async def exchange():
+        async with wire(use, name=name, names=names) as link:
+            link.dialler.send(message)
+            link.dialler.drain()
+            return await link.far.get()
+
+    return uvloop.run(exchange())
 
 
-@pytest.mark.parametrize("meant", ["tcp://head:1", "scheduler"])
-def test_a_scheduler_answers_to_its_address_and_to_its_role(meant):
-    relay(meant, ["tcp://head:1", "scheduler"])
+@pytest.mark.parametrize("name", A_SCHEDULER)
+def test_a_scheduler_answers_to_its_address_and_to_its_role(name):
+    assert outcome(Use.SCHEDULER_LINK, m.Count(), name) == (m.Count(), b"")
 
 
 @pytest.mark.parametrize(
-    ("meant", "names"),
+    ("use", "name", "names"),
     [
-        ("scheduler", ["tcp://node:2"]),
-        ("tcp://head:1", ["tcp://node:2"]),
-        ("tcp://head:1", ["tcp://spare:3", "scheduler"]),
+        (Use.SCHEDULER_LINK, SCHEDULER, ["tcp://node:2"]),
+        (Use.PLAIN, "tcp://head:1", ["tcp://node:2"]),
+        (Use.SCHEDULER_LINK, "tcp://head:1", A_SCHEDULER),
+        (Use.PLAIN, SCHEDULER, A_SCHEDULER),
+        *((use, name, A_SCHEDULER) for use in (Use.CONTROL_LINK, Use.BULK) for name in A_SCHEDULER),
     ],
 )
-def test_a_proof_that_is_passed_on_to_another_process_is_refused(meant, names):
-    with pytest.raises(ClusterError):
-        relay(meant, names)
-
-
-async def heard_through_a_relay(payload, change):
-    """Returns what a scheduler gets of a dialler with a plain address, if the relay changes what it sends."""
-    events, ignore = asyncio.Queue(), lambda *_: None
-    hears = SimpleNamespace(
-        opened=ignore,
-        received=lambda message, payload: events.put_nowait((message, bytes(payload))),
-        lost=lambda *_: events.put_nowait(None),
-    )
-    scheduler = Connection(hears, "token", dialled=False)
-    scheduler.names = ["tcp://spare:3", "scheduler"]
-    dialler = Connection(SimpleNamespace(opened=ignore, received=ignore, lost=ignore), "token", dialled=True)
-
-    async def pass_on(from_dialler, to_dialler):
-        from_scheduler, to_scheduler = await asyncio.open_connection(*server.sockets[0].getsockname())
-        for size_bytes in (handshake.GREETING.size, handshake.PROOF_BYTES):
-            to_scheduler.write(await from_dialler.readexactly(size_bytes))
-            to_dialler.write(await from_scheduler.readexactly(size_bytes))
-        while not dialler.proven:
-            await asyncio.sleep(0.01)
-        dialler.send(Beat(), payload)
-        dialler.drain()
-        dialler._transport.write_eof()
-        to_scheduler.write(change(await from_dialler.read()))
-        to_scheduler.write_eof()
-        await from_scheduler.read()
-        to_dialler.close()
-
-    async with (
-        asyncio.timeout(PATIENCE_S),
-        await asyncio.get_running_loop().create_server(lambda: scheduler, "127.0.0.1") as server,
-        await asyncio.start_server(pass_on, "127.0.0.1") as taken_port,
-    ):
-        await dialler.open(contact.join(*taken_port.sockets[0].getsockname()), "scheduler")
-        heard = []
-        while event := await events.get():
-            heard.append(event)
-    return heard
-
-
-@pytest.mark.parametrize("size_bytes", [0, 5, frames.READ_BYTES, 1_000_003])
-def test_a_tunnel_leads_to_the_scheduler(size_bytes):
-    payload = os.urandom(size_bytes)
-    assert asyncio.run(heard_through_a_relay(payload, bytes)) == [(Beat(), payload)]
+def test_a_proof_that_is_passed_on_to_another_process_is_refused(use, name, names):
+    assert "another token" in outcome(use, m.Beat(), name, names)
 
 
 @pytest.mark.parametrize(
-    ("change", "delivered"),
+    "message", [m.Submit(1), m.Cancel(1), m.GiveUp(None), m.Fetch("1"), m.Describe(), m.Poll(1, 0)], ids=repr
+)
+@pytest.mark.parametrize("use", [Use.LOOKUP, Use.CONTROL_LINK, Use.BULK, Use.PLAIN])
+def test_a_link_that_is_not_encrypted_has_none_of_an_analysts_powers(use, message):
+    assert "may not send" in outcome(use, message, "peer", ["peer"])
+
+
+@pytest.mark.parametrize("message", [m.Upload(1), m.Pull(["1"]), m.Fetched("1"), m.Probe()], ids=repr)
+@pytest.mark.parametrize("use", [Use.LOOKUP, Use.CONTROL_LINK, Use.BULK])
+def test_a_ranks_link_has_none_of_a_workers_powers(use, message):
+    assert "may not send" in outcome(use, message, "peer", ["peer"])
+
+
+@encrypted_use
+@pytest.mark.parametrize("size_bytes", [32, 16 << 10, 1_000_003])
+def test_the_holder_of_a_forwarded_port_reads_neither_requests_nor_answers(use, size_bytes):
+    frame, up, down = (m.Fetched("a private name"), os.urandom(size_bytes)), Direction(), Direction()
+
+    async def exchange():
+        async with wire(use, up, down, SCHEDULER, A_SCHEDULER) as link:
+            link.dialler.send(*frame)
+            link.dialler.drain()
+            assert await link.far.get() == frame
+            link.accepted[0].send(*frame)
+            link.accepted[0].drain()
+            assert await link.near.get() == frame
+
+    uvloop.run(exchange())
+    for seen in (up.seen, down.seen):
+        assert len(seen) > size_bytes
+        assert not any(secret in seen for secret in (b"Fetched", b"private", frame[1][:16], frame[1][-16:]))
+
+
+class Forger(Direction):
+    """Changes the segments that follow the handshakes, and gives them checksums that pass."""
+
+    def __init__(self, forge):
+        super().__init__()
+        self.forge, self.is_active = forge, False
+
+    def change(self, data):
+        if not self.is_active:
+            return data
+        mark, body = data[: segments.MARK_BYTES], self.forge(data[segments.OVERHEAD_BYTES :])
+        its_round, number, _, *counts = segments.FIELDS.unpack_from(data, len(mark))
+        header = mark + segments.FIELDS.pack(its_round, number, len(body), *counts)
+        return header + segments.checksum(header) + segments.checksum(body) + body
+
+
+@encrypted_use
+@pytest.mark.parametrize(
+    ("forge", "delivered"),
     [
-        (lambda sent: frames.head(GiveUp(None), 0) * 8, 0),
-        (lambda sent: sent + frames.head(GiveUp(None), 0) * 8, 1),
+        (lambda sent: frames.head(m.GiveUp(None), 0) * 8, 0),
+        (lambda sent: sent + frames.head(m.GiveUp(None), 0) * 8, 1),
         (lambda sent: sent * 2, 1),
-        (lambda sent: sent.replace(b"honest", b"forged"), 0),
+        (lambda sent: sent[:-20] + bytes([sent[-20] ^ 1]) + sent[-19:], 0),
     ],
     ids=["replaced", "added to", "repeated", "changed"],
 )
-def test_whoever_passes_on_a_proof_for_a_plain_address_can_send_nothing_of_their_own(change, delivered):
-    assert asyncio.run(heard_through_a_relay(b"honest", change)) == [(Beat(), b"honest")] * delivered
+def test_the_holder_of_a_forwarded_port_can_send_nothing_of_their_own(use, forge, delivered):
+    async def exchange():
+        async with wire(use, forger := Forger(forge), name=SCHEDULER, names=A_SCHEDULER) as link:
+            for count in (1, delivered):
+                link.dialler.send(m.Beat(), b"honest")
+                link.dialler.drain()
+                assert [await link.far.get() for _ in range(count)] == [(m.Beat(), b"honest")] * count
+                forger.is_active = True
+            assert "changed the traffic" in await link.far.get()
+
+    uvloop.run(exchange())
 
 
-@pytest.mark.xfail(strict=True, reason="bug 402")
-def test_a_proof_for_a_plain_address_is_no_good_at_another_scheduler():
-    """One who has only `tcp://host:port` names just "scheduler", and every scheduler answers to that."""
-    with pytest.raises(ClusterError):
-        relay("scheduler", ["tcp://spare:3", "scheduler"])
+@pytest.mark.parametrize("impostor_dials", [True, False])
+@pytest.mark.parametrize("known", [("another token", "head"), ("token", "another peer")])
+def test_tls_refuses_an_impostor_who_would_trust_the_true_certificate(known, impostor_dials):
+    tls._context.cache_clear()
+    certificate = certificates.derive("token", "head")[1].decode()
+    if impostor_dials:
+        tls._context(*known, True).verify_mode = 0
+    else:
+        tls._context(*known, False).load_verify_locations(cadata=certificate)
+    from_honest, from_impostor = [], []
+    honest = tls.Tls("token", "head", from_honest, dialled=not impostor_dials)
+    impostor = tls.Tls(*known, from_impostor, dialled=impostor_dials)
+    to_honest, to_impostor = (Reader(end.decrypt(Reader(frames.parse(print)))) for end in (honest, impostor))
+    with pytest.raises(ClusterError, match="CERTIFICATE_VERIFY_FAILED"):
+        while from_honest or from_impostor:
+            to_impostor.feed(from_honest.pop(0) if from_honest else b"")
+            to_honest.feed(from_impostor.pop(0) if from_impostor else b"")
+    assert not honest.is_ready
+    tls._context.cache_clear()
+
+
+RANK = """
+import sys, tailrace
+from tests.system import wait_to_join
+arrays = {"x": tailrace.Block((1,), (0,), (1,), "f8")}
+with tailrace.Bridge(sys.argv[1], rank=0, size=1, arrays=arrays) as rank:
+    wait_to_join(rank)
+assert "cryptography" not in sys.modules
+"""
+
+
+def test_a_rank_joins_by_a_plain_address_without_importing_what_tls_needs(monkeypatch):
+    with tailrace.LocalCluster(workers=1) as cluster:
+        monkeypatch.setenv("TAILRACE_TOKEN", cluster.token)
+        subprocess.run(
+            [sys.executable, "-c", RANK, cluster.scheduler.address], check=True, timeout=PATIENCE_S
+        )

@@ -58,7 +58,8 @@ class Link:
                 return
             self.peer = server.accept()[0]
         self.peer.setsockopt(socket.SOL_SOCKET, socket.SO_RCVTIMEO, struct.pack("ll", WAIT_S, 0))
-        shake = handshake.shake(token.encode(), self.peer.sendall, [address], dialled=False)
+        purposes = [handshake.Purpose(address, use)]
+        shake = handshake.shake(token.encode(), self.peer.sendall, purposes, dialled=False)
         with pytest.raises(StopIteration if token == "token" else ClusterError) as end:
             need = next(shake)
             while True:
@@ -192,7 +193,8 @@ def test_a_forked_child_does_not_keep_a_link_open(use, fork):
         os._exit(0)
     try:
         on_loop(link.connection.close)
-        assert link.peer.recv(1) == b""
+        while link.peer.recv(4096):  # An encrypted link has begun its handshake. A link left open times out.
+            pass
     finally:
         os.kill(child, signal.SIGKILL)  # After a fork in C, its Python may wait for a thread that is gone.
         os.waitpid(child, 0)

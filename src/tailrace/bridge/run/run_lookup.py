@@ -4,7 +4,7 @@ The link stays open until the rank has reached its primary. A living rank is the
 scheduler or to a worker, however long its thread goes without running.
 """
 
-from tailrace.protocol.state_machine import SCHEDULER, Link, Machine
+from tailrace.protocol.state_machine import SCHEDULER, Link, Machine, Use
 from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire.messages import Join
 
@@ -36,7 +36,7 @@ class RunLookup:
 
     def ask(self, join: Join) -> None:
         if self.link is None:
-            self.link = self._machine.dial(SCHEDULER)
+            self.link = self._machine.dial(SCHEDULER, Use.LOOKUP)
         self._answered, self._asked, self._heard_at = False, join, self._machine.ticks
         self._machine.send(self.link, join)
 

@@ -8,8 +8,11 @@ from tailrace.protocol.state_machine import Payload
 READ_BYTES = 16 << 10
 """The most that a parser should ask to be given. For more, it supplies a buffer."""
 
-Need: TypeAlias = int | memoryview | bytes
-"""A number of bytes to be given, a buffer to be filled, or a mark before which everything is dropped."""
+Need: TypeAlias = int | memoryview | bytes | None
+"""A number of bytes to be given, a buffer to be filled, or a mark before which everything is dropped.
+
+None asks for whatever has come.
+"""
 Parser: TypeAlias = Generator[Need, Payload, None]
 
 
@@ -58,6 +61,8 @@ class Reader:
         ready = memoryview(self._unparsed + data if self._unparsed else data)
         while not self.stopped:
             need, used_bytes = self._need, 0
+            if need is None:
+                need = max(1, len(ready))
             if isinstance(need, int):
                 if len(ready) < need:
                     break

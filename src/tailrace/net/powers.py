@@ -1,0 +1,48 @@
+"""What a link may carry, by the use that its dialler has proved in the handshake.
+
+Whoever holds a forwarded port can pass a handshake on, and then speak in the dialler's place. TLS rules that
+out for analysts, and between a worker and the scheduler. The other links carry the simulation's data, and are
+not encrypted. So they may carry only what their use needs.
+"""
+
+from functools import cache
+
+from tailrace.protocol.state_machine import SCHEDULER, Message, Use
+from tailrace.protocol.wire import campaign_messages as campaigns
+from tailrace.protocol.wire import messages as m
+
+ENCRYPTED = (Use.ANALYST, Use.SCHEDULER_LINK)
+_RANK_TO_WORKER = (Use.CONTROL_LINK, Use.BULK)
+_FROM_RANKS = m.AboutRanks | m.AboutCopies
+_ONLY_ENCRYPTED = (
+    m.AboutRequests
+    | m.Register
+    | m.Fetch
+    | m.Poll
+    | m.Take
+    | campaigns.Propose
+    | campaigns.Pin
+    | campaigns.Follow
+    | campaigns.Recorded
+    | campaigns.Write
+)
+
+
+def uses_under(name: str, *, is_scheduler: bool) -> list[Use]:
+    """The uses for which a process takes links under one of its names.
+
+    The name `SCHEDULER` is that of every scheduler, so a proof for it is the easiest to pass on.
+    """
+    if name == SCHEDULER:
+        return [Use.LOOKUP, *ENCRYPTED]
+    return [use for use in Use if not (is_scheduler and use in _RANK_TO_WORKER)]
+
+
+@cache
+def may_send(use: Use, kind: type[Message]) -> bool:
+    """Whether the dialler of a link for this use may send this kind of message."""
+    if use in _RANK_TO_WORKER:
+        return issubclass(kind, _FROM_RANKS)
+    if use is Use.LOOKUP:
+        return issubclass(kind, m.AboutJoining)
+    return use in ENCRYPTED or not issubclass(kind, _ONLY_ENCRYPTED)
