@@ -35,9 +35,9 @@ POLL_S = 2 * TICK_S
 def propose(
     directory: Directory, request: Propose, recipe: Callable[..., Any], resume: str | os.PathLike[str] | None
 ) -> "RecipeJob":
-    from tailrace.campaign import recipes  # Reading results needs no Dask.
+    from tailrace.campaign import submitted  # Reading results needs no copies of code.
 
-    pickled = recipes.pack(recipe)
+    pickled = submitted.pack(recipe)
     if resume is not None:
         path = Path(resume).expanduser().resolve()
         runs = [each.run for each in files.await_history(path, directory.timeout_s).segments]

@@ -20,7 +20,8 @@ from tailrace import storage
 from tailrace.campaign.identity.definitions import Definition
 from tailrace.campaign.identity.digests import Digests, digest
 from tailrace.campaign.identity.earlier_releases import DigestsOf050, DigestsOf060
-from tailrace.campaign.identity.tracing import RecipeCopy, Submitted, Trace, Tracer
+from tailrace.campaign.identity.tracing import Trace, Tracer
+from tailrace.campaign.submitted import RecipeCopy, Submitted
 from tailrace.graph.api.reactions import Reaction
 from tailrace.protocol.restarts import reads
 from tailrace.protocol.state.snapshots import Named, Signature

@@ -1,58 +1,20 @@
 """Running a recipe's function on a run's virtual arrays, while its calls and its reads are observed."""
 
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Iterable, Mapping
 from contextlib import ExitStack
-from dataclasses import dataclass
 from types import ModuleType
-from typing import Any, NamedTuple, TypeAlias
+from typing import Any, NamedTuple
 
 from tailrace.campaign.identity.definitions import Definitions
-from tailrace.campaign.identity.digests import Digests, Texts, digest, texts_behind
+from tailrace.campaign.identity.digests import Digests, Texts, digest
 from tailrace.campaign.identity.inputs import Inputs
-from tailrace.campaign.recipe_modules import OpenRecipe, pack_recipe
+from tailrace.campaign.recipe_modules import OpenRecipe
+from tailrace.campaign.submitted import RecipeCopy
 from tailrace.executor.reads.events import read_only
 from tailrace.graph import Analysis, VirtualArray, source
 from tailrace.protocol.state.public_calls import observed_by
-from tailrace.protocol.state.snapshots import Named
 from tailrace.protocol.wire.campaign_messages import Compile
 from tailrace.protocol.wire.documents import Run
-
-Recipe: TypeAlias = Callable[[Mapping[str, VirtualArray]], Mapping[str, Analysis]]
-
-
-class RecipeCopy(NamedTuple):
-    """A recipe's function with its variables, as one run of its file or its program has left them."""
-
-    pickled: bytes
-    texts: Texts
-    inputs: str = ""
-    """A digest of the file's text and of all that it has read. Empty if those are not known."""
-
-    @classmethod
-    def of(cls, recipe: Recipe) -> "RecipeCopy":
-        return cls(pack_recipe(recipe), texts_behind(recipe))
-
-
-@dataclass(frozen=True)
-class Submitted:
-    """What travels to the workers. Only `present` is ever compiled, and the rest helps to know it again."""
-
-    present: RecipeCopy
-    text: str = ""
-    """The digest of its file, if it came from one."""
-    repeated: RecipeCopy | None = None
-    """What a second run of the file gave, if that was something else."""
-    before_edit: tuple[RecipeCopy, ...] = ()
-    """What the earlier texts of the file give here and now."""
-    with_relative_path: RecipeCopy | None = None
-    """What the file gives if `__file__` is relative, as it was up to version 0.6.0."""
-    recorded: Mapping[str, Named] | None = None
-    """If it is recorded: the definition in the latest row of each analysis."""
-
-    def __call__(self, arrays: Mapping[str, VirtualArray]) -> Mapping[str, Analysis]:
-        """So it serves wherever a recipe does."""
-        analyses: Mapping[str, Analysis] = OpenRecipe(self.present.pickled).run(arrays)
-        return analyses
 
 
 class Trace(NamedTuple):

@@ -4,11 +4,28 @@ import os
 import pickle
 import subprocess
 import sys
+from pathlib import Path
+from typing import NamedTuple
 
 from tailrace import preload
-from tailrace.campaign.loading.runs import Loaded, Request
+from tailrace.campaign.loading.texts import RecipeText
+from tailrace.campaign.submitted import Submitted
 
 _PROGRAM = "from tailrace.campaign.loading.runs import main; main()"
+
+
+class Request(NamedTuple):
+    path: Path
+    """As it was typed."""
+    earlier: tuple[RecipeText, ...] = ()
+    """The texts that made the latest states and rows."""
+    follows_0_6: bool = False
+    """Whether some of those may come from a release in which `__file__` was relative."""
+
+
+class Loaded(NamedTuple):
+    submitted: Submitted
+    text: RecipeText
 
 
 def load(request: Request) -> Loaded:

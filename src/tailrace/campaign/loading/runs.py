@@ -24,8 +24,10 @@ from tailrace import preload
 from tailrace.campaign.identity import sources
 from tailrace.campaign.identity.digests import RECURSION_LIMIT, digest
 from tailrace.campaign.identity.inputs import Inputs
-from tailrace.campaign.identity.tracing import CapturedValues, Recipe, RecipeCopy, Submitted
+from tailrace.campaign.identity.tracing import CapturedValues
+from tailrace.campaign.loading.launch import Loaded, Request
 from tailrace.campaign.loading.texts import RecipeText
+from tailrace.campaign.submitted import Recipe, RecipeCopy, Submitted
 from tailrace.executor import bytecode, own_modules
 from tailrace.executor.own_modules import OwnModules, Text
 from tailrace.executor.reads.events import read_only
@@ -35,20 +37,6 @@ MODULE_NAME = "<run_path>"
 PATIENCE_S = 30
 """A further run may wait for what is gone, so it gets only this long beyond twice the time of the first."""
 _PR_SET_PDEATHSIG = 1
-
-
-class Request(NamedTuple):
-    path: Path
-    """As it was typed."""
-    earlier: tuple[RecipeText, ...] = ()
-    """The texts that made the latest states and rows."""
-    follows_0_6: bool = False
-    """Whether some of those may come from a release in which `__file__` was relative."""
-
-
-class Loaded(NamedTuple):
-    submitted: Submitted
-    text: RecipeText
 
 
 class _Outcome(NamedTuple):

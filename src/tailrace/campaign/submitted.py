@@ -1,0 +1,56 @@
+"""A recipe on its way to the workers. `tailrace submit` only passes it on, so this does not import Dask."""
+
+from collections.abc import Callable, Mapping
+from dataclasses import dataclass
+from typing import TYPE_CHECKING, NamedTuple, TypeAlias
+
+from tailrace.campaign.recipe_modules import OpenRecipe, pack_recipe
+from tailrace.executor import bytecode
+from tailrace.protocol.state.snapshots import Named
+
+if TYPE_CHECKING:
+    from tailrace.campaign.identity.digests import Texts
+    from tailrace.graph import Analysis, VirtualArray
+
+Recipe: TypeAlias = Callable[[Mapping[str, "VirtualArray"]], Mapping[str, "Analysis"]]
+
+
+class RecipeCopy(NamedTuple):
+    """A recipe's function with its variables, as one run of its file or its program has left them."""
+
+    pickled: bytes
+    texts: "Texts"
+    inputs: str = ""
+    """A digest of the file's text and of all that it has read. Empty if those are not known."""
+
+    @classmethod
+    def of(cls, recipe: Recipe) -> "RecipeCopy":
+        from tailrace.campaign.identity.digests import texts_behind
+
+        return cls(pack_recipe(recipe), texts_behind(recipe))
+
+
+@dataclass(frozen=True)
+class Submitted:
+    """What travels to the workers. Only `present` is ever compiled, and the rest helps to know it again."""
+
+    present: RecipeCopy
+    text: str = ""
+    """The digest of its file, if it came from one."""
+    repeated: RecipeCopy | None = None
+    """What a second run of the file gave, if that was something else."""
+    before_edit: tuple[RecipeCopy, ...] = ()
+    """What the earlier texts of the file give here and now."""
+    with_relative_path: RecipeCopy | None = None
+    """What the file gives if `__file__` is relative, as it was up to version 0.6.0."""
+    recorded: Mapping[str, Named] | None = None
+    """If it is recorded: the definition in the latest row of each analysis."""
+
+    def __call__(self, arrays: Mapping[str, "VirtualArray"]) -> Mapping[str, "Analysis"]:
+        """So it serves wherever a recipe does."""
+        analyses: Mapping[str, Analysis] = OpenRecipe(self.present.pickled).run(arrays)
+        return analyses
+
+
+def pack(recipe: Recipe) -> bytes:
+    return bytecode.dumps(recipe if isinstance(recipe, Submitted) else Submitted(RecipeCopy.of(recipe)))
