@@ -10,6 +10,9 @@ from tailrace.net.filling import Fillers
 from tailrace.protocol.state_machine import Use
 from tests.system import PATIENCE_S
 
+USES = [use for use in Use if use is not Use.GATEWAY]
+"""Those of the links that carry frames."""
+
 
 class Events(asyncio.Queue):
     """A connection's listener. It queues each frame, and the reason if the link is lost."""

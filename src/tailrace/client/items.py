@@ -13,7 +13,7 @@ class ItemLostError(Exception):
 class ItemReader:
     def __init__(self, directory: Directory) -> None:
         self._directory = directory
-        self._silent: set[str] = set()
+        self.silent: set[str] = set()
         """The addresses of workers that have failed to answer, which are asked last."""
 
     async def read(self, key: m.Key, holders: list[int]) -> tuple[m.Copy, memoryview] | None:
@@ -23,11 +23,11 @@ class ItemReader:
         """
         placement, lacking = self._directory.placement, 0
         addresses = [placement.members[holder].address for holder in holders]
-        for address in sorted(addresses, key=self._silent.__contains__):
+        for address in sorted(addresses, key=self.silent.__contains__):
             try:
                 answer, payload = await self._read_from(address, key)
             except ClusterError:
-                self._silent.add(address)
+                self.silent.add(address)
                 continue
             if answer.copy:
                 return answer.copy, payload

@@ -29,6 +29,8 @@ class Poller:
         self._avoided = ""
         """The address of the coordinator that last failed to answer."""
         self._asked = ""
+        self._trouble = ""
+        """Which coordinator has failed to answer and why, until any of them answers."""
         self._began = self._last_contact = time.monotonic()
 
     def restart_timeout(self) -> None:
@@ -82,6 +84,7 @@ class Poller:
                 if asking.done() and not isinstance(asking.exception(), ClusterError):
                     answer, values = asking.result()
                     self._last_contact, ask_elsewhere = time.monotonic(), answer.ask_elsewhere
+                    self._trouble = ""
                     if not ask_elsewhere:
                         self._waiting.note("")
                     elif self._asked != coordinators[0]:
@@ -90,13 +93,16 @@ class Poller:
                         return answer, values
                 else:
                     self._avoided = self._asked
+                    if asking.done() and not self._trouble:
+                        self._trouble = f"the worker at {self._asked} ({asking.exception()})"
             finally:
                 asking.cancel()
             if ask_elsewhere and self._asked in self._coordinators():
                 await self._relocate()
-            deadlines.raise_if_late(f"the workers that hold {self._pipeline.name!r}")
+            deadlines.raise_if_late(self._trouble or f"the workers that hold {self._pipeline.name!r}")
             if self._timeout_s is not None and time.monotonic() - self._began >= self._timeout_s:
-                raise TimeoutError(f"{self._pipeline.name!r} had no result within {self._timeout_s:g} s")
+                late = f"{self._pipeline.name!r} had no result within {self._timeout_s:g} s"
+                raise TimeoutError(f"{late}, waiting for {self._trouble}" if self._trouble else late)
 
     def _coordinators(self) -> list[str]:
         placement = self._directory.placement
@@ -108,7 +114,7 @@ class Poller:
         directory = self._directory
         epoch = directory.placement.epoch
         try:
-            self._waiting.note((await directory.describe_once()).waiting_for)
+            self._waiting.note((await directory.describe_once()).waiting_for or self._trouble)
             self._last_contact = time.monotonic()
         except ClusterError as error:
             if time.monotonic() - self._last_contact > directory.timeout_s:

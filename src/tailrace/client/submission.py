@@ -1,10 +1,10 @@
 """Submits a compiled job: its document to the scheduler, and its large programs to their coordinators."""
 
 import asyncio
-from contextlib import suppress
 
 from tailrace.client.directory import Directory
 from tailrace.errors import ClusterError
+from tailrace.net.waiting import Waiting
 from tailrace.protocol.state_machine import TICK_S
 from tailrace.protocol.wire import messages as m
 
@@ -17,12 +17,15 @@ async def submit(
     The two go on together, because the scheduler answers only once the job runs, which needs the fragments.
     """
     asking = asyncio.create_task(directory.ask(request, m.Answer, packed, directory.timeout_s))
+    waiting = Waiting()
     try:
         while any(fragments) and not (await asyncio.wait([asking], timeout=TICK_S))[0]:
-            with suppress(ClusterError):  # A coordinator has failed, and the next round finds its successor.
+            try:
                 await directory.describe_once()
                 for pipeline, own in enumerate(fragments, request.job):
                     await _upload(directory, pipeline, own)
+            except ClusterError as error:  # If a coordinator has failed, the next round finds its successor.
+                waiting.note(f"the upload of the job's program: {error}")
         return (await asking)[0]
     finally:
         asking.cancel()

@@ -2,6 +2,7 @@
 
 import asyncio
 from collections import defaultdict
+from collections.abc import Awaitable, Callable
 from functools import partial
 from typing import TypeVar
 
@@ -9,6 +10,7 @@ from tailrace.errors import ClusterError
 from tailrace.net.connection import Connection
 from tailrace.net.contact import Contact
 from tailrace.net.locator import WATCH_S, Locator
+from tailrace.net.waiting import logger
 from tailrace.protocol.state_machine import SCHEDULER, TICK_S, Ending, Message, Payload, Use
 from tailrace.protocol.timeouts import TIMEOUTS
 
@@ -21,11 +23,14 @@ class _UnreachedError(ClusterError):
 
 
 class _Channel:
-    def __init__(self, token: str, scheduler: Contact | None) -> None:
+    def __init__(self, token: str, scheduler: Contact | None, gateway: Contact | None) -> None:
         self.scheduler = scheduler
         """The scheduler that it leads to, or None if it leads to a worker."""
+        self.gateway = gateway
+        """The scheduler that puts it through to that worker, if one does."""
         use = Use.SCHEDULER_LINK if scheduler else Use.ANALYST
         self.connection = Connection(self, token, dialled=True, use=use)
+        self.connection.dials_gateway = gateway is not None
         self.answer: asyncio.Future[tuple[Message, Payload] | str] = (
             asyncio.get_running_loop().create_future()
         )
@@ -48,6 +53,10 @@ class Caller:
     def __init__(self, scheduler: str) -> None:
         self._locator = Locator(scheduler, longest_pause_s=0)  # Clients are few, and a user is waiting.
         self._idle: dict[str, list[_Channel]] = defaultdict(list)
+        self._within_reach: set[str] = set()
+        """The workers that have answered at their own addresses."""
+        self._prefers_gateway = False
+        """Whether some worker could be reached only through the scheduler's port."""
         self.is_closed = False
 
     @property
@@ -68,7 +77,7 @@ class Caller:
             raise ValueError("the client is closed")
         ask_at = partial(self._ask_at, address, question, payload, patience_s)
         if address != SCHEDULER:
-            answer, load = await ask_at(None)
+            answer, load = await self._ask_worker(address, partial(ask_at, None))
         else:
             known = await self._locator.find()
             self._locator.watch()
@@ -90,15 +99,45 @@ class Caller:
         self.is_closed = True
         self.forget(set())
 
+    async def _ask_worker(
+        self, address: str, ask: Callable[[Contact | None], Awaitable[tuple[Message, Payload]]]
+    ) -> tuple[Message, Payload]:
+        """Tries the worker's own address and the scheduler's gateway, the likelier one first."""
+        if address in self._within_reach:
+            gateways: list[Contact | None] = [None]
+        else:
+            gateways = [self._locator.known, None] if self._prefers_gateway else [None, self._locator.known]
+        reason = ""
+        for gateway in gateways:
+            try:
+                answer = await ask(gateway)
+            except _UnreachedError as error:
+                reason = reason if gateway else str(error)
+                continue
+            if gateway and not self._prefers_gateway:
+                logger.warning("Tailrace reaches the worker at %s only through the scheduler's port", address)
+                self._prefers_gateway = True
+            elif not gateway:
+                self._within_reach.add(address)
+            return answer
+        raise ClusterError(reason if address in reason else f"{address} cannot be reached: {reason}")
+
     async def _ask_at(
-        self, address: str, question: Message, payload: Payload, patience_s: float, scheduler: Contact | None
+        self,
+        address: str,
+        question: Message,
+        payload: Payload,
+        patience_s: float,
+        scheduler: Contact | None,
+        gateway: Contact | None = None,
     ) -> tuple[Message, Payload]:
         """Asks on an idle connection, or else dials the worker at `address`, or the scheduler."""
-        channel, tasks = self._reuse(address, scheduler), []
+        channel, tasks = self._reuse(address, scheduler, gateway), []
         if channel is None:
-            channel = _Channel(scheduler.token if scheduler else self.token, scheduler)
+            channel = _Channel(scheduler.token if scheduler else self.token, scheduler, gateway)
             target, name = (scheduler.address, scheduler.name) if scheduler else (address, address)
-            tasks.append(asyncio.create_task(channel.connection.open(target, name)))
+            opening = channel.connection.open(gateway.address if gateway else target, name)
+            tasks.append(asyncio.create_task(opening))
         if scheduler:
             tasks.append(asyncio.create_task(self._end_once_replaced(channel)))
         try:
@@ -132,10 +171,10 @@ class Caller:
             await self._locator.find_again()
         channel.lost("another scheduler has taken its place", Ending.UNKNOWN)
 
-    def _reuse(self, address: str, scheduler: Contact | None) -> _Channel | None:
+    def _reuse(self, address: str, scheduler: Contact | None, gateway: Contact | None) -> _Channel | None:
         while self._idle[address]:
             channel = self._idle[address].pop()
-            if channel.scheduler != scheduler:
+            if (channel.scheduler, channel.gateway) != (scheduler, gateway):
                 channel.connection.close()
             elif not channel.answer.done():  # It is done if the link broke while idle.
                 channel.connection.heard = False

@@ -16,6 +16,7 @@ from typing import Protocol, cast
 from tailrace.errors import ClusterError
 from tailrace.net import _sender, contact, frames, handshake, powers, sockets
 from tailrace.net.filling import Fillers
+from tailrace.net.gateway import Gateway
 from tailrace.net.handshake import Purpose
 from tailrace.net.stream import segments
 from tailrace.net.stream.parsing import Parser, Reader
@@ -78,6 +79,10 @@ class Connection(asyncio.BufferedProtocol):
         """How often bytes were damaged on their way, in either direction, and so were sent again."""
         self.fillers: Fillers | None = None
         """Set it to have large payloads received in threads."""
+        self.gateway: Gateway | None = None
+        """Set it at the accepting end to have analysts put through to workers."""
+        self.dials_gateway = False
+        """Set it before `open`, whose address is then the scheduler's, and whose name a worker's."""
         self._held = self._filling = False
         self._listener: Listener | None = listener
         self._dialled, self._use = dialled, use
@@ -328,10 +333,14 @@ class Connection(asyncio.BufferedProtocol):
         if self.token is not None:
             sockets.tune(self._socket)
             self._await_handshake(round(HANDSHAKE_TIMEOUT_S / CHECK_S))
-            mark, (name, self._use) = yield from handshake.shake(
-                self.token.encode(), transport.write, self._purposes(), dialled=self._dialled
-            )
+            shake = partial(handshake.shake, self.token.encode(), transport.write, dialled=self._dialled)
+            if self.dials_gateway:
+                yield from shake([Purpose(self.names[0], Use.GATEWAY)])
+            mark, (name, self._use) = yield from shake(self._purposes())
             self._cancel_timer()
+            if self.gateway and self._use is Use.GATEWAY:
+                self.gateway.forward(self._fd, name)
+                raise ClusterError(f"the peer has been put through to {name}")
             if self._use in powers.ENCRYPTED:
                 self._tls = Tls(self.token, name, self._unsent, dialled=self._dialled)
                 parser = self._tls.decrypt(self._inner_reader(parser))
@@ -351,6 +360,8 @@ class Connection(asyncio.BufferedProtocol):
         for name in self.names or [contact.join(*self._socket.getsockname()[:2])]:
             served = powers.uses_under(name, is_scheduler=SCHEDULER in self.names)
             yield from (Purpose(name, use) for use in ([self._use] if self._dialled else served))
+        if self.gateway:
+            yield from (Purpose(address, Use.GATEWAY) for address in self.gateway.addresses())
 
     def _inner_reader(self, parser: Parser) -> Reader:
         self._inner_readers.append(reader := Reader(parser, inbox_bytes=0))

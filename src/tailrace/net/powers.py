@@ -35,7 +35,7 @@ def uses_under(name: str, *, is_scheduler: bool) -> list[Use]:
     """
     if name == SCHEDULER:
         return [Use.LOOKUP, *ENCRYPTED]
-    return [use for use in Use if not (is_scheduler and use in _RANK_TO_WORKER)]
+    return [Use.PLAIN, Use.LOOKUP, *ENCRYPTED, *(() if is_scheduler else _RANK_TO_WORKER)]
 
 
 @cache

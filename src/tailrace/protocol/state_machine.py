@@ -41,6 +41,8 @@ class Use(Enum):
     """A rank's link to the scheduler."""
     ANALYST = auto()
     """A client's link to a worker."""
+    GATEWAY = auto()
+    """A client's link to the scheduler's port, which is to be put through to a worker."""
 
 
 class Ending(Enum):

@@ -15,6 +15,7 @@ from tailrace.errors import ClusterError
 from tailrace.net import contact, loops
 from tailrace.net.connection import Connection, Traffic
 from tailrace.net.contact import Contact
+from tailrace.net.gateway import Gateway
 from tailrace.net.locator import WATCH_S
 from tailrace.net.shell import Shell
 from tailrace.net.system import hosts
@@ -86,6 +87,9 @@ class _SchedulerShell(Shell[Scheduler]):
         super().__init__(machine, token=own.token)
         self._own, self._ended, self._file_limit = own, ended, loops.raise_file_limit()
         self._traffic = Traffic()
+        self._gateway = Gateway(
+            lambda: [worker.member.address for worker in machine.membership.workers.values()]
+        )
         self._audit = AuditLog(machine)
         self._said = ""
 
@@ -112,7 +116,7 @@ class _SchedulerShell(Shell[Scheduler]):
 
     def connect(self, link: Link, token: str | None, *, dialled: bool) -> Connection:
         made = super().connect(link, token, dialled=dialled)
-        made.traffic = self._traffic
+        made.traffic, made.gateway = self._traffic, self._gateway
         return made
 
     def received(self, link: Link, message: Message, payload: Payload) -> None:

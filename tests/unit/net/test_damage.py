@@ -15,7 +15,7 @@ from tailrace.net.stream.parsing import Reader
 from tailrace.net.system import pages
 from tailrace.protocol.state_machine import Use
 from tailrace.protocol.wire.messages import Beat, Wait
-from tests.unit.wires import Direction, wire
+from tests.unit.wires import USES, Direction, wire
 
 HANDSHAKE_BYTES = GREETING.size + PROOF_BYTES
 
@@ -96,7 +96,7 @@ def test_a_sender_keeps_few_bytes_for_a_peer_that_never_speaks():
     assert not sender.segments.unconfirmed
 
 
-@pytest.mark.parametrize("use", Use)
+@pytest.mark.parametrize("use", USES)
 @pytest.mark.parametrize("offset", [3, 22, 45, 50, 130, 1_000_003, 6 << 20])
 def test_a_link_of_any_use_stays_open_and_counts_a_flip_in_each_direction(use, offset):
     piece = pages.allocate(6 << 20).data

@@ -30,6 +30,7 @@ from tailrace.protocol.state_machine import SCHEDULER, Ending, Use
 from tailrace.protocol.wire.messages import Beat, Count, Counted, Wait
 from tests.promises.harness.processes import paused
 from tests.system import eventually
+from tests.unit.wires import USES
 
 WAIT_S = 20
 BIG_BYTES = 64 << 20
@@ -104,7 +105,7 @@ def watched(size_bytes):
     return array.data, released
 
 
-every_use = pytest.mark.parametrize("use", Use)
+every_use = pytest.mark.parametrize("use", USES)
 
 
 @every_use

@@ -155,8 +155,12 @@ class RemoteShards:
                 raise CaptureLost(
                     f"the capture of step {event.step} was lost with both workers that held a part of it"
                 ) from None
-            deadlines.raise_if_late("the workers that hold the capture")
+            deadlines.raise_if_late(f"the workers that hold the capture{self._silent_holders()}")
             await asyncio.sleep(TICK_S)
             await self._catch_up()
             self._require_held(event)
-        raise ClusterError(f"no worker has given a part of the capture within {directory.timeout_s:g} s")
+        late = f"no worker has given a part of the capture within {directory.timeout_s:g} s"
+        raise ClusterError(late + self._silent_holders())
+
+    def _silent_holders(self) -> str:
+        return f" (no answer from {', '.join(sorted(self._reader.silent))})" if self._reader.silent else ""
