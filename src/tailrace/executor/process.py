@@ -19,6 +19,7 @@ import numpy as np
 import psutil
 
 from tailrace.executor import children, failures
+from tailrace.executor.peaks import Peaks
 from tailrace.executor.runner import UNPLANNED_BYTES, Runner
 from tailrace.net import frames
 from tailrace.net.activity import IDLE, LOADING, SPOILED_STATUS, Activity
@@ -57,6 +58,7 @@ class MemoryLimit:
         self._base_bytes: int = psutil.Process().memory_info().data + TASK_STACK_BYTES + UNTOUCHED_BYTES
         self._site_bytes, self._hard_bytes = resource.getrlimit(resource.RLIMIT_DATA)
         self._has_sufficed = False
+        self.peaks = Peaks()
 
     def calls_for_a_new_process(self) -> bool:
         """After each step: whether it ran out of something that may have leaked.
@@ -136,6 +138,10 @@ def _run_tasks(
         if outputs := runner.take():
             send_frame(store, outputs)
         if (step := runner.next_step()) is not None and not activity.is_promoted():
+            if borrows := activity.must_borrow(limit.peaks.highest_bytes):
+                activity.mark(IDLE)
+                send_frame(store, [(tasks.Borrow(limit.peaks.highest_bytes), b"")])
+                inbox.await_loan()
             activity.mark(step)
             if outputs := runner.work(_timer(BATCH_S)):
                 send_frame(store, outputs)
@@ -146,9 +152,14 @@ def _run_tasks(
                 if has_finished:
                     before, cpu_ns = cpu_ns, time.process_time_ns()
                     activity.charge(cpu_ns - before)
+                    limit.peaks.note_step()
+                    if activity.must_borrow(limit.peaks.highest_bytes):
+                        _stop_keeping_freed_memory()
                     if limit.calls_for_a_new_process():
                         activity.mark(IDLE)
                         os._exit(SPOILED_STATUS)
+            if borrows:
+                send_frame(store, [(tasks.Repaid(), b"")])
     activity.step_down()
 
 
@@ -196,11 +207,20 @@ class Inbox:
     def take(self, *, wait: bool) -> list[tuple[tasks.Input, Payload]]:
         """The frames that have arrived. With `wait`, there is at least one."""
         while self._poll.poll(None if wait and not self._frames else 0):
-            if (count := self._store.recv_into(self._reader.room())) == 0:
-                raise SystemExit
-            self._reader.filled(count)
+            self._read()
         taken, self._frames = self._frames, []
         return cast(list[tuple[tasks.Input, Payload]], taken)
+
+    def await_loan(self) -> None:
+        """Waits for `Lent`. What comes meanwhile is kept for `take`."""
+        while not any(type(message) is tasks.Lent for message, _ in self._frames):
+            self._read()
+        self._frames = [frame for frame in self._frames if type(frame[0]) is not tasks.Lent]
+
+    def _read(self) -> None:
+        if (count := self._store.recv_into(self._reader.room())) == 0:
+            raise SystemExit
+        self._reader.filled(count)
 
 
 def send_frame(store: socket.socket, outputs: Iterable[tuple[Message, Payload]]) -> None:

@@ -26,10 +26,10 @@ NICEST = 19
 MOST_DEMOTION = 24
 """Beyond the highest niceness lies SCHED_IDLE, which weighs about as much as a niceness of 26 would."""
 
-# The executor writes the first eight words, and the store the last four.
+# The executor writes the first eight words, and the store the last five.
 _BEGAN_AT, _STEP, _BATCHES, _COST_NS, _THREAD, _BASE_NICENESS, _BUSY_NS, _FINISHED = range(8)
-_DEMOTION, _PROMOTIONS, _TICKS, _LIMIT_BYTES = range(8, 12)
-_SIZE_BYTES = 12 * 8
+_DEMOTION, _PROMOTIONS, _TICKS, _LIMIT_BYTES, _OWN_BYTES = range(8, 13)
+_SIZE_BYTES = 13 * 8
 _MOST_BYTES = 1 << 62
 
 
@@ -79,6 +79,10 @@ class Activity:
     def limit_bytes(self) -> int:
         return self._words[_LIMIT_BYTES]
 
+    def must_borrow(self, peak_bytes: int | None) -> bool:
+        """Whether tasks with this peak, or an unknown one, have to ask the store for room."""
+        return peak_bytes is None or peak_bytes > self._words[_OWN_BYTES]
+
     def charge(self, cpu_ns: int) -> None:
         """Takes note of a finished step's CPU time."""
         before_ns, self._scheduled_ns = self._scheduled_ns, _scheduled_ns()
@@ -112,7 +116,8 @@ class Activity:
         """Time is counted by the store, so a pause of the whole machine counts against no deadline."""
         self._words[_TICKS] += 1
 
-    def allow(self, limit_bytes: int) -> None:
+    def allow(self, limit_bytes: int, own_bytes: int) -> None:
+        self._words[_OWN_BYTES] = min(own_bytes, _MOST_BYTES)
         self._words[_LIMIT_BYTES] = min(limit_bytes, _MOST_BYTES)
 
     def batches(self) -> int:

@@ -48,7 +48,7 @@ from tailrace.protocol.wire.messages import (
     Wait,
     WorkerStats,
 )
-from tailrace.worker.execution import cpu_shares, executors, memory_shares, starting
+from tailrace.worker.execution import cpu_shares, executors, memory_shares, scratch, starting
 from tailrace.worker.execution.batches import Batches
 from tailrace.worker.execution.executors import Executor
 from tailrace.worker.ingest.intake import LARGE_BYTES, Intake
@@ -160,6 +160,7 @@ class _StoreShell(Shell[Store]):
         self._batches = Batches()
         self._cpu_s: dict[Link, float] = {}
         self._executors: dict[Link, Executor] = {}
+        self._scratch = scratch.Scratch(self._executors)
         self._unstarted: dict[Link, Died] = {}
         """The links for which no process could be made. The state machine hears of them on the next tick."""
         self._priorities: dict[Link, int] = {}
@@ -236,6 +237,9 @@ class _StoreShell(Shell[Store]):
         return super().allocate(link, message, size_bytes)
 
     def received(self, link: Link, message: Message, payload: Payload) -> None:
+        if isinstance(message, tasks.Borrow | tasks.Repaid) and link in self._executors:
+            self._hear_of_scratch(link, message)
+            return
         if isinstance(message, Wait) and message.fatal:
             signal.raise_signal(signal.SIGTERM)
         elif isinstance(message, Wait) and message.reason != self._obstacle:
@@ -297,7 +301,8 @@ class _StoreShell(Shell[Store]):
         if isinstance(message, Order):
             self._priorities[link] = memory_shares.priority_of(message, self.machine.view.placement)
         if isinstance(message, tasks.Load | tasks.Begin) and link in self._executors:
-            self._executors[link].allow(self._shares.task_bytes)
+            task_bytes = self._shares.task_bytes
+            self._executors[link].allow(task_bytes, task_bytes // len(self._executors))
         if isinstance(message, tasks.Arrived) and isinstance(payload, memoryview):
             to.send(message, payload, self._arena.offset(payload))
             if (executor := self._executors.get(link)) and executor.is_demoted:
@@ -361,6 +366,8 @@ class _StoreShell(Shell[Store]):
         self._report_stuck()
         if self.machine.ticks % MEMORY_CHECK_TICKS == 0:
             self._check_memory()
+        self._scratch.watch()
+        self._lend_scratch()
 
     def stop(self) -> None:
         super().stop()
@@ -383,6 +390,8 @@ class _StoreShell(Shell[Store]):
             executor: memory_shares.Usage(self._priorities[link], executor.own_bytes())
             for link, executor in self._executors.items()
         }
+        for link, executor in self._executors.items():
+            self._scratch.note_held(link, usages[executor].size_bytes)
         self._executor_bytes, shares = sum(usage.size_bytes for usage in usages.values()), self._shares
         data_bytes = min(shares.data_bytes, self._arena.resident_bytes - self._arena.idle_bytes)
         share_bytes = min(shares.task_bytes, shares.common_bytes - data_bytes)
@@ -390,10 +399,25 @@ class _StoreShell(Shell[Store]):
             if self._memory_bytes() > self._limit_bytes:
                 self._arena.release_idle()
             # Idle buffers are no reason to kill, even if there are more than one call gives back.
-            store_bytes = self._memory_bytes() - self._executor_bytes - self._arena.idle_bytes
+            store_bytes = self._store_bytes() - self._arena.idle_bytes
             left_bytes = self._limit_bytes - store_bytes
             for executor in memory_shares.victims(usages, max(share_bytes, left_bytes)):
                 executor.kill(f"ran out of memory at {usages[executor].size_bytes >> 20} MiB")
+
+    def _hear_of_scratch(self, link: Link, message: tasks.Borrow | tasks.Repaid) -> None:
+        self._scratch.end_loan(link)
+        for driver in self.machine.pipelines.drivers.values():
+            if driver.link == link and isinstance(message, tasks.Borrow):
+                self._scratch.ask(link, scratch.Request(driver.analysis.priority, message.size_bytes))
+        self._lend_scratch()
+
+    def _lend_scratch(self) -> None:
+        for link in self._scratch.lend(
+            lambda: self._limit_bytes - self._store_bytes(), self._shares.task_bytes
+        ):
+            if connection := self.connections.get(link):
+                connection.send(tasks.Lent())
+                connection.drain()
 
     def _report_death(self, link: Link, death: Died) -> None:
         logger.warning("an executor %s", death.cause)
@@ -445,6 +469,9 @@ class _StoreShell(Shell[Store]):
             executor.demote(demotion)
 
     def _memory_bytes(self) -> int:
+        return self._store_bytes() + sum(executor.own_bytes() for executor in self._executors.values())
+
+    def _store_bytes(self) -> int:
         own = psutil.Process().memory_info()
         store_bytes = max(0, own.rss - own.shared - self._started_bytes) + self._arena.resident_bytes
-        return memory.BASE_BYTES + store_bytes + sum(each.own_bytes() for each in self._executors.values())
+        return memory.BASE_BYTES + store_bytes

@@ -48,8 +48,9 @@ def test_a_worker_keeps_no_memory_that_results_of_no_declared_size_have_freed():
         eventually(lambda: max(map(memory_bytes, cluster.workers)) <= LIMIT_BYTES, "the store to do so")
 
 
-@pytest.mark.xfail(strict=False, reason="bug 406")
-@pytest.mark.parametrize("count", [6, 12])
+@pytest.mark.parametrize(
+    "count", [6, pytest.param(12, marks=pytest.mark.xfail(strict=False, reason="bug 406"))]
+)
 def test_a_worker_stays_within_its_limit_beside_many_results_of_no_declared_size(count):
     """The peak is brief, so a sample can miss it."""
     samples, done = [], threading.Event()
@@ -70,6 +71,7 @@ def test_a_worker_stays_within_its_limit_beside_many_results_of_no_declared_size
         finally:
             done.wait(3)
             done.set()
+    print("PEAK", count, max(samples))
     assert max(samples) <= LIMIT_BYTES
 
 

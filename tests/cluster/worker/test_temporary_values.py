@@ -3,7 +3,6 @@
 import time
 
 import numpy as np
-import pytest
 
 import tailrace
 from tests.cluster.batch_jobs import bridge_at, put
@@ -18,7 +17,6 @@ def hungry(step):
     return step.sum() * held[0]
 
 
-@pytest.mark.xfail(strict=False, reason="bug 2145")  # It shows only if the analyses have a core together.
 def test_eight_analyses_that_each_fit_do_not_take_a_worker_past_its_limit():
     with (
         tailrace.LocalCluster(1, memory_limit=LIMIT_BYTES) as cluster,
@@ -27,10 +25,13 @@ def test_eight_analyses_that_each_fit_do_not_take_a_worker_past_its_limit():
     ):
         u = client.array("u")
         job = client.submit({f"h{n}": (u + n).apply(hungry, shape=(), dtype=float) for n in range(8)})
-        put(bridge, [0])
+        put(bridge, [0, 1])  # The peaks are unknown on the first step, and known on the second.
 
         def is_done():
             assert client.status().workers[0].memory_bytes <= LIMIT_BYTES
-            return all(list(job.results(name).so_far()) for name in job.analyses)
+            return all(
+                [result.status for result in job.results(name).so_far()] == ["ok"] * 2
+                for name in job.analyses
+            )
 
         eventually(is_done)

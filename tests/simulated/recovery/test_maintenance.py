@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from tailrace.protocol.wire.messages import Kind
 from tailrace.scheduler.flow.books import Books
+from tailrace.scheduler.flow.ledger import Ledger
 from tailrace.scheduler.placement import assignment
 from tailrace.worker.state_machine import Store
 from tailrace.worker.storage.replicas import Replicas
@@ -91,6 +92,10 @@ def test_a_planted_bug_is_caught(bug):
 
 
 def test_a_plan_that_promises_too_much_memory_is_caught():
-    with mock.patch.object(Books, "_is_ample", lambda books: True):
+    """The stores show it, even if the ledger's own check does not."""
+    with (
+        mock.patch.object(Books, "_is_ample", lambda books: True),
+        mock.patch.object(Ledger, "violations", lambda *_: []),
+    ):
         found = (each.what for seed in maintenance.SEEDS[38:78] for each in maintenance.run(seed))
         assert any("bytes of pieces" in what for what in found)

@@ -132,5 +132,22 @@ class Finished(Message):
     step: int
 
 
+class Borrow(Message):
+    """Asks for room for the temporary values of the next batch of tasks, and waits for `Lent`."""
+
+    size_bytes: int | None
+    """None if no step has shown yet how much that is."""
+
+
+class Lent(Message):
+    """Answers `Borrow`."""
+
+
+class Repaid(Message):
+    """The batch has ended."""
+
+
 Input: TypeAlias = Load | Begin | Arrived | Timestamp | Blob | Carry | Retain | Value
 Output: TypeAlias = Loaded | Value | Blob | Carried | ShardMade | Outcome | Finished
+AboutScratch: TypeAlias = Borrow | Lent | Repaid
+"""These pass between the two processes, and reach neither the runner nor the store's state machine."""

@@ -66,6 +66,8 @@ class Account:
         unlagged = [replace(holder, lagged_steps=[]) for holder in active.values()]
         first = [replace(holder, open_steps=holder.open_steps[: window.steps]) for holder in unlagged]
         in_window = np.minimum(window_room, self._sum(self._holdings(first)))
+        if cut_for:  # What a step takes beyond its present price is a loan, and leaves the window as it is.
+            in_window = np.minimum(in_window, self._sum(Account(first, plan, {}).holdings) if first else 0)
         in_lags = np.minimum(lag_room, self._sum(moving) - self._sum(self._holdings(unlagged)))
         self.active_loans = beyond(moving, in_window + in_lags)
         self.halted_loans = beyond(kept, np.maximum(0, self.room - lag_room - least_window))
@@ -126,7 +128,7 @@ class Books:
             return False
         has_work = any(self.holders[pipeline].open_steps for pipeline in pipelines)
         trial = self._with([step, *range(FOREVER - spare * has_work, FOREVER)], pipelines)
-        if not (trial._is_ample() or trial._allows(pipelines, self.crowded_out)):
+        if not (trial._is_ample() or trial._allows(pipelines, self)):
             return False
         booked = self._with([step], pipelines) if spare else trial
         self.holders, self._known = booked.holders, booked._known
@@ -192,7 +194,7 @@ class Books:
         steps = {step for holder in holders for step in holder.lagged_steps + holder.open_steps}
         return 2 * len(steps) <= plan.steps_in(plan.lendable - plan.reserved, AFTER_LOSS)
 
-    def _allows(self, pipelines: Collection[int], crowded_out: Set[int]) -> bool:
+    def _allows(self, pipelines: Collection[int], before: "Books") -> bool:
         """Whether these pipelines may have what the books now give them."""
         plan = self._plan
         takers = [self.holders[pipeline] for pipeline in pipelines if pipeline not in plan.demand.summarised]
@@ -203,12 +205,7 @@ class Books:
         held = self.together(holding for account in self.accounts().values() for holding in account.holdings)
         if ((self._fixed() + held > plan.capacity) & (step > 0))[NOW].any():
             return False
-        loans: list[Holding] = []
-        for name, is_halted in {(holder.job.name, holder.is_halted) for holder in takers}:
-            loans += self.account(name).halted_loans if is_halted else self.account(name).active_loans
-        for name in {holder.job.name for holder in takers if holder.pipeline.id in crowded_out}:
-            loans += beyond(self.account(name).holdings, self.account(name).room)
-        borrowed = self.together(loans)
+        borrowed = self._borrowed_by(takers, before.crowded_out)
         # A loan cannot be called in, so each further step must leave as much free as is borrowed already.
         # That is for new jobs to reserve, or for a higher priority to borrow if there is one.
         bulky = (holder for n, holder in self.holders.items() if n not in plan.demand.summarised)
@@ -218,7 +215,15 @@ class Books:
         taken = plan.reserved + self._loans()
         is_over = taken > plan.lendable
         is_over |= taken + borrowed - step > (plan.lendable if is_lower else plan.capacity)
-        return not (is_over & (borrowed > 0))[AFTER_LOSS].any()
+        return not (is_over & (borrowed > before._borrowed_by(takers, before.crowded_out)))[AFTER_LOSS].any()
+
+    def _borrowed_by(self, takers: Sequence[Holder], crowded_out: Set[int]) -> Load:
+        loans: list[Holding] = []
+        for name, is_halted in {(holder.job.name, holder.is_halted) for holder in takers}:
+            loans += self.account(name).halted_loans if is_halted else self.account(name).active_loans
+        for name in {holder.job.name for holder in takers if holder.pipeline.id in crowded_out}:
+            loans += beyond(self.account(name).holdings, self.account(name).room)
+        return self.together(loans)
 
 
 def beyond(holdings: Iterable[Holding], room: Load) -> list[Holding]:

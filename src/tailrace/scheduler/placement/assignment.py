@@ -73,9 +73,8 @@ def arrange_for_backlog(
 ) -> Placement:
     """Like `arrange`, but gives no worker more of the backlog than it has room for, if that can be avoided.
 
-    The backlog was let in by other workers, which may have had more memory. If a smaller share for the new
-    ones does not help, they get nothing for now. No second copy is given up for this, or moved to its first
-    copy's machine.
+    The backlog was let in by other workers, which may have had more memory. If a smaller share does not
+    help, no worker gets a duty that it did not have, until `JobRegistry.may_separate_copies`.
     """
 
     def has_room(placement: Placement) -> bool:
@@ -89,11 +88,11 @@ def arrange_for_backlog(
     if exposure(relieved) <= exposure(usual) and has_room(relieved):
         return relieved
     old_weights = dict(zip(new_places(before, members), before.weights, strict=True))
-    if None in old_weights:  # A worker has gone, so its copies have to move.
-        return usual
     old_standbys = {before.members[standby].id for standby in before.standbys}
     able = {worker for worker, member in enumerate(members) if member.id in old_standbys}
     weights = [old_weights.get(worker, 0.0) for worker in range(len(members))]
+    if not (able and any(weights)):
+        return usual
     unchanged = _spread(before, members, demand, barred, weights, able)
     return unchanged if has_room(unchanged) else usual
 
@@ -111,14 +110,15 @@ def _arrange_by(
     }
     elsewhere = _on_a_second_machine(members, able) or _beside_the_largest(members, able)
     apart = _spread(before, members, demand, barred, weights, able | elsewhere)
-    if not (elsewhere and demand):
+    optional = elsewhere | {worker for worker in able - {roomiest[0]} if weights[worker] < 1}
+    if not (optional and demand):
         return apart
     moved = new_places(before, members)
     are_there = any(moved[standby] in elsewhere for standby in before.standbys)
     budget = memory_plan.plan(apart, demand)
     if budget.fits:
         return apart
-    together = _spread(before, members, demand, barred, weights, able - elsewhere)
+    together = _spread(before, members, demand, barred, weights, able - optional or {roomiest[0]})
     other = memory_plan.plan(together, demand)
     if budget.runs:  # After a loss, the copies stay apart as long as the jobs can run at all.
         return together if other.fits and not (are_there and None in moved) else apart

@@ -74,7 +74,7 @@ class Executor:
         starting.check_files()
         self.socket, theirs = socket.socketpair()
         self._activity = Activity()
-        self.allow(limit_bytes)
+        self.allow(limit_bytes, 0)
         self._deadline_s = deadline_s
         # Wrapped like this, plain descriptors are passed on to the child.
         self._passed = (theirs, Connection(os.dup(arena_fd)), Connection(os.dup(self._activity.fd)))
@@ -121,9 +121,9 @@ class Executor:
         grown_bytes = max(0, self._anonymous_bytes() - self._inherited_bytes)
         return EXECUTOR_BASE_BYTES + grown_bytes + self._children_bytes
 
-    def allow(self, limit_bytes: int) -> None:
-        """Sets how much memory it may take, from its next batch of tasks on."""
-        self._activity.allow(limit_bytes)
+    def allow(self, limit_bytes: int, own_bytes: int) -> None:
+        """Sets how much memory it may take from its next batch of tasks on, and how much without asking."""
+        self._activity.allow(limit_bytes, own_bytes)
 
     def cost_s(self) -> float:
         """Its CPU time for a step, or 0 until it has finished a few."""

@@ -31,4 +31,5 @@ Wire: TypeAlias = (
     | campaign_messages.Wire
     | tasks.Input
     | tasks.Output
+    | tasks.AboutScratch
 )

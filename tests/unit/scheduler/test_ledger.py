@@ -1,0 +1,228 @@
+"""The ledger as a property: random jobs come, hang and go, while workers join and are lost.
+
+What the workers really hold is worked out apart from the ledger, from the tiles that the ranks would cut.
+"""
+
+import random
+from itertools import count
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from tailrace.protocol.control import memory
+from tailrace.protocol.control.jobs import Read, Steps
+from tailrace.protocol.control.placement import JobEntry, Member, Pipeline, Placement, Watermark
+from tailrace.protocol.control.run_state import Cursor, RunState, Schedule
+from tailrace.protocol.wire import tiles
+from tailrace.protocol.wire.documents import Run
+from tailrace.scheduler.flow.books import Books
+from tailrace.scheduler.flow.ledger import Ledger
+from tailrace.scheduler.placement import assignment, demand, loads, memory_plan
+from tailrace.scheduler.placement.demand import Claim, Demand
+from tests.unit.scheduler.test_budget import MB, reading, rows
+
+RANKS, PIECE_BYTES = 12, 100 * MB
+RUN = Run("run", rows(RANKS, PIECE_BYTES), [""] * RANKS, [None] * RANKS, 10.0)
+SPANS = [
+    (0, PIECE_BYTES),
+    (0, PIECE_BYTES),
+    (0, PIECE_BYTES // 2),
+    (PIECE_BYTES // 2, PIECE_BYTES),
+    (0, 1000),
+]
+
+
+class Model:
+    """A scheduler that has nothing but a ledger. Every step that it lends is admitted at once."""
+
+    def __init__(self, seed):
+        self.rng, self.numbers, self.ledger = random.Random(seed), count(100, 10), Ledger()
+        self.limit_bytes = self.rng.choice([6000, 12_000, 24_000]) * MB
+        self.members = [self.new_member() for _ in range(self.rng.randint(3, 9))]
+        self.placement, self.jobs, self.claims, self.cursors = Placement(), {}, {}, {}
+        self.step, self.tiles, self.slow = 0, {}, set()
+        self.regroup()
+
+    def new_member(self, share=1.0):
+        name = str(next(self.numbers))
+        return Member(name, "", name, 0, int(share * self.limit_bytes))
+
+    @property
+    def run_state(self):
+        leased = sorted({step for cursor in self.cursors.values() for step in cursor.leased})
+        return RunState(Schedule(reached=self.step, leased=leased), cursors=dict(self.cursors))
+
+    def arranged(self, members):
+        backlog = self.ledger.backlog(self.run_state)
+        present = Demand(RUN, list(self.claims.values()))
+        return assignment.arrange_for_backlog(self.placement, members, present, {}, backlog)
+
+    def regroup(self):
+        self.placement = self.arranged(self.members)
+        self.budget = memory_plan.plan(self.placement, Demand(RUN, list(self.claims.values())))
+        newcomers = self.jobs.keys() - self.cursors.keys()
+        self.ledger.adopt(self.budget.reservations, list(self.jobs.values()), newcomers, self.run_state)
+
+    def draw_analysis(self):
+        start, stop = self.rng.choice(SPANS)
+        ranks = range(self.rng.choice([RANKS, RANKS, RANKS // 2]))
+        reads = {rank: [Read("x", ((rank, rank + 1, 1), (start, stop, 1)))] for rank in ranks}
+        steps = Steps(self.step, stride=self.rng.choice([1, 1, 1, 3]))
+        return reading(reads=reads, depth=self.rng.choice([0, 0, 1, 3]), steps=steps)
+
+    def submit(self):
+        job, priority = next(self.numbers), self.rng.choice([-1, 0, 0, 1])
+        numbers = range(job, job + self.rng.choice([1, 1, 2, 3]))
+        claims = {number: Claim(number, priority, self.draw_analysis(), job, str(job)) for number in numbers}
+        together = Demand(RUN, list((self.claims | claims).values()))
+        if not memory_plan.plan(
+            assignment.arrange(self.placement, self.members, together, {}), together
+        ).shortfall:
+            pipelines = [Pipeline(n, "", claim.spec.steps, claim.spec.depth) for n, claim in claims.items()]
+            self.jobs[job] = JobEntry(job, str(job), RUN.id, "running", 0, 0, pipelines, priority, job)
+            self.claims |= claims
+            self.regroup()
+
+    def cancel(self):
+        for job in self.rng.sample(list(self.jobs), min(1, len(self.jobs))):
+            for pipeline in self.jobs.pop(job).pipelines:
+                del self.claims[pipeline.id]
+                self.cursors.pop(pipeline.id, None)
+            self.regroup()
+
+    def hang_or_wake(self):
+        for pipeline in self.rng.sample(list(self.cursors), min(1, len(self.cursors))):
+            cursor = self.cursors[pipeline]
+            self.cursors[pipeline] = replace(cursor, suspended=pipeline in self.slow and not cursor.suspended)
+            self.slow = self.slow - {pipeline} if cursor.suspended else self.slow | {pipeline}
+
+    def join(self):
+        self.members.append(self.new_member(self.rng.choice([1, 1, 0.5])))
+        self.regroup()
+
+    def lose(self):
+        """A loss is provided for whenever the books balance."""
+        if len(self.members) > 2 and self.ledger.books(self.run_state).is_balanced():
+            self.members.remove(self.rng.choice(self.members))
+            self.regroup()
+
+    def start_jobs(self):
+        self.ledger.settle(self.run_state)
+        for job in self.jobs.keys() - self.cursors.keys() - self.held_back():
+            self.cursors |= {
+                pipeline.id: Cursor(self.step, Watermark()) for pipeline in self.jobs[job].pipelines
+            }
+
+    def held_back(self):
+        return self.ledger.waiting
+
+    def is_offered_steps(self, pipeline):
+        return not self.cursors[pipeline].suspended
+
+    def put(self):
+        books, terms = self.ledger.books(self.run_state), []
+        asking = [
+            self.claims[n]
+            for n in self.cursors
+            if self.is_offered_steps(n) and self.step in self.claims[n].spec.steps
+        ]
+        for priority in (1, 0, -1):
+            level = {claim.pipeline for claim in asking if claim.priority == priority}
+            for takers in (level - books.crowded_out, level & books.crowded_out):
+                if books.lend(self.step, takers):
+                    terms += [self.claims[pipeline] for pipeline in sorted(takers)]
+                else:
+                    assert not all(map(self.keeps_up, takers)), "an analysis that keeps up was refused a step"
+        for claim in terms:
+            cursor = self.cursors[claim.pipeline]
+            self.cursors[claim.pipeline] = replace(cursor, leased=[*cursor.leased, self.step])
+        self.tiles[self.step] = [(rank, tile) for rank in range(RANKS) for tile in cut(terms, rank)]
+        self.step += 1
+
+    def keeps_up(self, pipeline):
+        """Whether its job has one step under way at most, apart from those of one hung analysis."""
+        cursors = [self.cursors[own.id] for own in self.jobs[self.claims[pipeline].job].pipelines]
+        under_way = {step for cursor in cursors if not cursor.suspended for step in cursor.uncommitted()}
+        return len(under_way) <= 1 and sum(cursor.suspended for cursor in cursors) <= 1
+
+    def commit(self):
+        for pipeline in self.cursors.keys() - self.slow:
+            cursor = self.cursors[pipeline]
+            for step in cursor.uncommitted()[:1]:
+                kept = max(0, cursor.leased.index(step) + 1 - self.claims[pipeline].spec.depth)
+                self.cursors[pipeline] = replace(
+                    cursor, watermark=Watermark(step + 1), leased=cursor.leased[kept:]
+                )
+
+    def check(self):
+        assert list(self.ledger.violations(self.run_state)) == []
+        held_bytes = np.zeros(len(self.members))
+        for step in self.run_state.schedule.leased:
+            holders = {pipeline for pipeline, cursor in self.cursors.items() if step in cursor.leased}
+            for rank, tile in self.tiles[step]:
+                if holders.intersection(tile.readers):
+                    held_bytes[self.placement.holders(rank)] += tiles.read_bytes(tile.reads, RUN.layouts)
+        room_bytes = [memory.divide(member.memory_limit_bytes).data_bytes for member in self.members]
+        assert (held_bytes <= room_bytes).all(), "a worker is overfilled"
+
+    def play(self, events=150):
+        rare = [self.submit, self.submit, self.submit, self.cancel, self.join, self.lose, self.lose]
+        for event in self.rng.choices(
+            [*rare, *[self.hang_or_wake] * 4, *[self.put, self.commit] * 14], k=events
+        ):
+            event()
+            self.start_jobs()
+            self.check()
+
+
+def cut(claims, rank):
+    terms = [
+        tiles.Term(
+            claim.pipeline, 0, claim.spec.steps, claim.spec.reads[rank], claim.priority, claim.spec.depth
+        )
+        for claim in claims
+        if rank in claim.spec.reads
+    ]
+    return tiles.divide(terms, RUN.layouts)
+
+
+@pytest.mark.parametrize("seed", range(40))
+def test_no_worker_overfills_and_no_job_that_keeps_up_is_refused_a_step(seed):
+    Model(seed).play()
+
+
+@pytest.mark.xfail(strict=True, reason="bug 2381")
+@pytest.mark.parametrize("seed", [321, 342])
+def test_that_holds_for_the_loss_of_a_large_worker_beside_small_ones(seed):
+    Model(seed).play()
+
+
+def _without_cover(weights, machines):
+    return 0 * weights, 0 * weights
+
+
+def _only_loans(books, *_):
+    return books._is_ample()
+
+
+@pytest.mark.parametrize(
+    ("words", "bugs"),
+    [
+        ("started without its reservation", [(Model, "held_back", lambda model: set())]),
+        (
+            "although it hangs",
+            [(Model, "is_offered_steps", lambda *_: True), (Model, "keeps_up", lambda *_: False)],
+        ),
+        ("promised twice", [(Books, "_is_ample", lambda books: True)]),
+        ("cannot have a step that it has reserved", [(Books, "_allows", _only_loans)]),
+        ("overfilled|was refused", [(loads, "shares_after_loss", _without_cover)]),
+        ("promised twice|was refused", [(demand, "STEPS_BESIDE_A_HANG", 0)]),
+    ],
+)
+def test_a_planted_bug_breaks_an_invariant(monkeypatch, words, bugs):
+    for bug in bugs:
+        monkeypatch.setattr(*bug)
+    with pytest.raises(AssertionError, match=words):
+        for seed in range(200):
+            Model(seed).play()
