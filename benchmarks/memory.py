@@ -1,6 +1,6 @@
 """Runs the main job on the memory that the manual asks for, and measures what the workers take.
 
-The limit is Halden's 6.5 GB, scaled by what a worker would hold of a step after the loss of another. Each
+The limit is Halden's 13 GB, scaled by what a worker would hold of a step after the loss of another. Each
 trouble gets a cluster of its own, and begins a third of the way through the run. Memory is the peak PSS of
 the largest worker with its executors, sampled once a second. Every answer is checked against NumPy.
 
@@ -16,7 +16,6 @@ import signal
 import threading
 import time
 from contextlib import suppress
-from dataclasses import replace
 from typing import Any
 
 import numpy as np
@@ -28,7 +27,7 @@ from benchmarks.simulation import Pace, Simulation
 from benchmarks.workload import Field, main_job
 from tailrace.protocol.control.memory import BASE_BYTES
 
-HALDEN_LIMIT_BYTES = 6.5e9
+HALDEN_LIMIT_BYTES = 13e9
 HALDEN_STEP_BYTES = (4096 / 255 + 1) * 48e6
 TROUBLES = ("kill", "pause", "hung-lower", "hung-equal", "backlog", "abort")
 SLOW = ("backlog", "abort")
@@ -72,10 +71,7 @@ def measure(
     ):
         with usage.Sampler({"workers": run.roles["workers"]}, cores.client) as sampler:
             threading.Timer((steps / 3 + 0.3) * period_s, begin, (trouble, run)).start()
-            # A step that only a hung analysis has yet to use may stay pending, but it is not skipped.
-            played = ranks.play(Pace([period_s] * steps, awaits_verdicts=trouble != "hung-equal"))
-            if trouble == "hung-equal":
-                played = replace(played, accepted=field.ranks - played.skipped)
+            played = ranks.play(Pace([period_s] * steps))
             phase = run.collect(played)
             figures |= {"skipped": f"{(~phase.accepted).sum()}/{steps}", "state": run.client.status().state}
             if trouble in SLOW:

@@ -14,9 +14,7 @@ from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from tests.checker import logs
 from tests.checker.field import Field
-from tests.checker.judge import USED
 from tests.promises.endings import KINDS, strike
 from tests.promises.harness.company import Company, gated
 from tests.promises.harness.network import Network
@@ -29,8 +27,8 @@ from tests.system import eventually
 MACHINES = "abc"
 FIELD = Field(size=6, chunk_bytes=8_000_000, heavy=1)
 PERIOD_S = 0.5
-LIMITS_BYTES = (230_000_000, 280_000_000, 320_000_000)
-"""By the manual's formula, these have room for three, four and five steps."""
+LIMITS_BYTES = (530_000_000, 700_000_000, 775_000_000)
+"""The two jobs reserve seven steps. Beside those, these limits let none, one and two steps float."""
 CARRYING_BYTES = 184_000_000
 """What a carried lag adds to the least limit at which both jobs are accepted."""
 
@@ -41,13 +39,6 @@ def goes_on(run: Company, label: str) -> None:
         run.step(label)
 
 
-def has_recovered(status) -> bool:
-    """The hung analysis' pending steps may have had one copy before the fault too."""
-    is_single = status.state == "degraded" and "left pending" in status.degradation
-    serving = sum(worker.state == "serving" for worker in status.workers)
-    return is_whole(status, len(MACHINES)) or (is_single and serving == len(MACHINES))
-
-
 def play_through_a_fault(site: Site, run: Company, chance: random.Random) -> None:
     kind, victim = chance.choice(KINDS), chance.randrange(len(MACHINES))
     print(f"{time.time():.3f} {kind}, worker {victim}")
@@ -56,7 +47,7 @@ def play_through_a_fault(site: Site, run: Company, chance: random.Random) -> Non
         while not striking.done():
             run.play(1, PERIOD_S)
         striking.result()
-    eventually(lambda: has_recovered(run.client.status()), "a whole cluster")
+    eventually(lambda: is_whole(run.client.status(), len(MACHINES)), "a whole cluster")
 
 
 def is_suspended(run: Company) -> bool:
@@ -86,7 +77,6 @@ def tell(directory: Path, network: Network, chance: random.Random, carries: bool
             first.step("hung", "other")
         gate.touch()
         eventually(lambda: first.play(1, PERIOD_S) or is_suspended(first), "the suspension")
-        suspended_at = first.position
         goes_on(first, "other")
         play_through_a_fault(site, first, chance)
         goes_on(first, "other")
@@ -100,15 +90,9 @@ def tell(directory: Path, network: Network, chance: random.Random, carries: bool
             goes_on(following, "total")
             following.finish()
         gate.unlink()
-        # With no room for a second copy, the steps that only the hung analysis still needs stay `pending`.
-        first.judge(suspended=frozenset({"hung"}), undelivered=True)
-        left = {step for log in logs.load([first.out])[1].ranks for step in log.closed.undelivered}
-        assert left <= {got.step for got in first.readings["other"].results if got.status in USED}, left
-        assert all(step < suspended_at for step in left), f"{left} are not all the hung analysis' steps"
+        first.judge(suspended=frozenset({"hung"}))
         for label in "other", "hung":
             assert "lost" not in first.statuses(label), first.statuses(label)
-        analysed = {got.step for got in first.readings["hung"].results if got.status in USED}
-        assert left <= analysed, f"the hung analysis was given {left}, and never used them all"
         print(f"close took {close_s:.1f} s;", {label: Counter(first.statuses(label)) for label in first.jobs})
         assert close_s < PROMPT_S, "the suspended analysis delayed close"
 

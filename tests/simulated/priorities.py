@@ -1,7 +1,7 @@
 """One seed's run of random jobs below an alert of the top priority, which has to get every step.
 
 The lower jobs hang, are slow, read everything or one element, lag, have long windows, come late and are
-cancelled. Memory is lean or ample, and the ranks' links may be too slow for the field. There is no fault, so
+cancelled. Memory is tight or ample, and the ranks' links may be too slow for the field. There is no fault, so
 no step of any job may be lost either. A second run follows at the first one's heels.
 """
 

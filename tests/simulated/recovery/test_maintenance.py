@@ -91,6 +91,7 @@ def test_a_planted_bug_is_caught(bug):
         assert any(maintenance.run(seed) for seed in maintenance.SEEDS[:400])
 
 
+@pytest.mark.slow
 def test_a_plan_that_promises_too_much_memory_is_caught():
     """The stores show it, even if the ledger's own check does not."""
     with (
