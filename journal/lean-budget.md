@@ -1,5 +1,7 @@
 # Reserving one copy of a step
 
+This design has been replaced by [the ledger](ledger.md).
+
 ## Problem
 
 0.4.0 reserved two copies of every step on the workers, which made 12.7 GB a worker at Halden. The main job never used over 29%

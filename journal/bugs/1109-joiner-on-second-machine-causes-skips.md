@@ -1,6 +1,12 @@
 # 1109: A worker joins from a second machine, and a running job skips
 
-State: open. Harm: stops. Found by the tester of the workers' fixes. It is a cost of the fixes of [104](104-unequal-memory-one-machine.md) and [408](408-machine-loss-overfills.md), and 0.5.0 does not have it.
+State: fixed. Harm: stops. Found by the tester of the workers' fixes. It is a cost of the fixes of [104](104-unequal-memory-one-machine.md) and [408](408-machine-loss-overfills.md), and 0.5.0 does not have it.
+
+## Since [the ledger](../ledger.md)
+
+Second copies move to the joiner only if the reservations fit there. In the case they do not, so the job skips nothing, both copies stay on the first machine as before the join, and the status is `degraded` with the reason. The test passes.
+
+The sections below tell how things stood before that.
 
 ## How it showed
 

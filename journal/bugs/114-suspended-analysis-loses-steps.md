@@ -1,6 +1,13 @@
 # 114: A suspended analysis loses steps with no fault
 
-State: partly fixed. Harm: lost. Known in 0.5.0, and shown on real processes by the record tester.
+State: fixed. Harm: lost. Known in 0.5.0, and shown on real processes by the record tester.
+
+## Since [the ledger](../ledger.md)
+
+Every admitted step now has room for its second copy, so `close` hands all steps over and leaves none `pending`. Backups, and the waits for a silent holder of an only copy, are gone.
+`test_the_last_steps_of_a_hung_analysis_outlive_the_crash_of_a_worker` in `tests/simulated/jobs/test_memory.py` passes, and the tests after it have the other faults.
+
+The sections below tell how things stood before that.
 
 ## How it showed
 

@@ -1,6 +1,12 @@
 # 1301: An earlier run's uneven backlog overfills a worker
 
-State: partly fixed. Harm: promise. Found in the simulator, by random stories that were written for [114](114-suspended-analysis-loses-steps.md). The overflow was not shown on real processes.
+State: fixed. Harm: promise. Found in the simulator, by random stories that were written for [114](114-suspended-analysis-loses-steps.md). The overflow was not shown on real processes.
+
+## Since [the ledger](../ledger.md)
+
+No job gives up its cover to go on beside a backlog any more. `test_no_worker_overfills_if_ranks_move_beside_an_uneven_backlog_of_the_run_before` in `tests/simulated/jobs/test_memory.py` has the case.
+
+The sections below tell how things stood before that.
 
 ## How it showed
 

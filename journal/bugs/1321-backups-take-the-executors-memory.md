@@ -2,6 +2,12 @@
 
 State: fixed. Harm: lost. Found by the tester of the fixes to votes, copies and memory. The backups of [114](114-suspended-analysis-loses-steps.md) caused it, so no release has it.
 
+## Since [the ledger](../ledger.md)
+
+Backups are gone, and so is this test.
+
+The sections below tell how things stood before that.
+
 ## How it showed
 
 A late analysis left two steps `pending` on three workers of 1 GB, and their backups took each store from 384 to 709 MB.

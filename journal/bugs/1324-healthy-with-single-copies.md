@@ -2,6 +2,12 @@
 
 State: fixed. Harm: promise. Found by the tester of the fixes to votes, copies and memory. 0.5.0 has it too.
 
+## Since [the ledger](../ledger.md)
+
+No step is left with one copy any more, so that reason for `degraded` has gone with its test.
+
+The sections below tell how things stood before that.
+
 ## How it showed
 
 An analysis hung as its run ended on three workers of 300 MB, and left two steps `pending`. Only one had room for a backup.

@@ -1,6 +1,13 @@
 # 1701: A smaller worker that joins is overfilled by a backlog
 
-State: partly fixed. Harm: promise. Found by the simulator's seed 1840142. It was not shown on real processes.
+State: fixed. Harm: promise. Found by the simulator's seed 1840142. It was not shown on real processes.
+
+## Since [the ledger](../ledger.md)
+
+The joiner gets no duty until the backlog fits on it, and nothing is lent meanwhile. The status stays `degraded` for that long, which beside a hung analysis is until its job is cancelled.
+See `test_a_smaller_worker_becomes_the_only_standby_once_the_backlog_fits_on_it` in `tests/simulated/jobs/test_memory.py`.
+
+The sections below tell how things stood before that.
 
 ## How it showed
 

@@ -1,6 +1,12 @@
 # 2041: A new job with no room for a step starves an alert of its priority
 
-State: open. Harm: promise. Found while fixing [1744](1744-equal-newcomer-starves-an-alert.md).
+State: fixed. Harm: promise. Found while fixing [1744](1744-equal-newcomer-starves-an-alert.md).
+
+## Since [the ledger](../ledger.md)
+
+A job starts only once its reservation is free, so until then it shares no verdict. If the holder turns out to hang, the job is refused. The test passes.
+
+The sections below tell how things stood before that.
 
 ## How it showed
 

@@ -1,6 +1,12 @@
 # 2124: A tiny lower job makes equals get different verdicts
 
-State: open. Harm: promise. Found by the tester of the fixes to admission. The fix of [1744](1744-equal-newcomer-starves-an-alert.md) caused it.
+State: fixed. Harm: promise. Found by the tester of the fixes to admission. The fix of [1744](1744-equal-newcomer-starves-an-alert.md) caused it.
+
+## Since [the ledger](../ledger.md)
+
+No job runs without room for its static arrays any more, so the exception to promise 3 has gone with `_lowest_holder` and its test. `test_its_wait_costs_an_alert_no_step` in `tests/simulated/jobs/test_static_arrays.py` demands that a waiting job has no skipped result.
+
+The sections below tell how things stood before that.
 
 ## How it showed
 

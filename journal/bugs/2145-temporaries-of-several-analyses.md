@@ -1,6 +1,12 @@
 # 2145: Several analyses' temporary values keep a worker past its limit
 
-State: open. Harm: stops. Found by the tester of the fixes to closures and memory. 0.5.0 has it too.
+State: fixed. Harm: stops. Found by the tester of the fixes to closures and memory. 0.5.0 has it too.
+
+## Since [the ledger](../ledger.md)
+
+Executors measure their peaks, and take turns if those do not fit together. The test passes, for first steps and for later ones. A peak far above an analysis' recent ones, or beside a lower priority's, is still caught only by the check once a second.
+
+The sections below tell how things stood before that.
 
 ## How it showed
 

@@ -2,6 +2,13 @@
 
 State: partly fixed. Harm: stops. Found by the stress tester.
 
+## Since [the ledger](../ledger.md)
+
+Executors now take turns with their temporary values. Six results of 18 MB on workers of 500 MB peaked at 409 MB, and that case passes. Twelve peaked at 552 and 568 MB, down from 981, and remain an expected failure:
+their latest and next results alone are 432 MB beside the interpreters' 105.
+
+The sections below tell how things stood before that.
+
 ## How it showed
 
 One analysis that returned 32 MB from a delayed function took a worker with a limit of 500 MB to 2,382. Six that each declared a result of 50 MB took one to 1,068 MB, with no overload.

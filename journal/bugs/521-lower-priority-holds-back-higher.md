@@ -2,6 +2,13 @@
 
 State: partly fixed. Harm: promise. Known in 0.5.0, and shown by the record tester.
 
+## Since [the ledger](../ledger.md)
+
+The refusal is now a **changed promise**, and no fix: promise 6 covers running jobs, and a new one without room for its reservation is told which job to cancel. A higher job no longer takes a lower one's room, so the lower one never starves.
+`test_a_job_without_room_for_its_reservation_is_told_which_job_to_cancel` in `tests/simulated/jobs/test_memory.py` has replaced the expected failure. The two delays, on slow links and for long tasks, remain a bug.
+
+The sections below tell how things stood before that.
+
 ## How it showed
 
 1. On slow links, with jobs at two priorities below it, an alert skipped 16 of 50 steps.

@@ -190,7 +190,7 @@ class JobRegistry:
             return refusal
         reached = self.admission.run_state.schedule.reached
         first = reached if is_light else self._first_step(claims, plan)
-        has_backlog = any(cursor.leased for cursor in self.admission.run_state.cursors.values())
+        has_backlog = any(step < reached for step in self.admission.run_state.schedule.uncommitted)
         if may_wait := has_backlog and not is_light and plan.credits < memory_plan.MAX_CREDITS:
             first = self.admission.run_state.schedule.after_promised  # No room was lent for those steps.
         past = [each.name for each in spec.analyses if not each.steps.between(first)]

@@ -1,0 +1,20 @@
+# 2381: The loss of a large worker can overfill one of unequal workers
+
+State: open. Harm: promise. Found by the property test of [the ledger](../ledger.md). The estimate is that of 0.6.0. It was not shown on real processes.
+
+## How it showed
+
+In 2 of 450 random histories, a worker held more pieces than its share after one loss, by 4% and by 55%. Both had workers of half the usual memory.
+
+## Cause
+
+`loads.shares_after_loss` estimates the next placement from the workers' weights. It misses two things. A worker may come to stand by for two others, since a small one stands by for nobody.
+And if one worker has more weight than all the others together, the estimate does not let those take all of its share.
+
+## Fix
+
+None. Working out the real placement for each possible loss would be exact, but costs one placement for each machine at every submit.
+
+## Test
+
+`test_that_holds_for_the_loss_of_a_large_worker_beside_small_ones` in `tests/unit/scheduler/test_ledger.py` is expected to fail.
