@@ -55,7 +55,7 @@ def replay(address: str, path: Path, ranks: int, choice: Choice) -> None:
             stack.enter_context(Bridge(address, rank=rank, size=ranks, arrays=own, put_timeout=PUT_TIMEOUT_S))
             for rank, own in enumerate(owned)
         ]
-        note(f"Replaying {len(times)} steps of {', '.join(blocks)}")
+        note(f"Replaying {len(times)} steps of {', '.join(blocks)}, from time {times[0]:g} to {times[-1]:g}")
         noted_at = time.monotonic()
         for step, now in enumerate(times):
             for bridge in bridges:
@@ -77,7 +77,7 @@ def replay(address: str, path: Path, ranks: int, choice: Choice) -> None:
 
 def _chosen(stored: Any, choice: Choice) -> tuple[list[SavedArray], NDArray[np.float64]]:
     run = SavedRun(stored, choice.static, choice.time_dim)
-    clock = choice.time or time_axes.find_times_among(stored)
+    clock = choice.time
     if clock is not None and clock not in stored:
         clock_values = next(
             (x.coords[clock] for x in stored.values() if clock in getattr(x, "coords", ())), None
@@ -86,8 +86,13 @@ def _chosen(stored: Any, choice: Choice) -> tuple[list[SavedArray], NDArray[np.f
             raise ValueError(f"--time is {clock!r}, but the arrays are {list(stored)}")
     else:
         clock_values = stored.get(clock)
-    arrays = [run.open(name) for name in choice.names or run.names if choice.names or name != clock]
-    return arrays, run.times(clock_values)
+    fields = [
+        name for name in run.names if name != clock and not time_axes.could_be_times(name, stored[name])
+    ]
+    arrays = [run.open(name) for name in choice.names or fields]
+    if not len(times := run.times(clock_values)):
+        raise ValueError("the file has no steps")
+    return arrays, times
 
 
 def _blocks(array: SavedArray, ranks: int) -> list[Block]:

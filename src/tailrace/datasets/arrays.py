@@ -75,6 +75,9 @@ class SavedArray:
         # NumPy's own conversion of a Dask array would drop its mask.
         values = values.data if time_axes.is_xarray(values) else values
         loaded: NDArray[Any] = np.asanyarray(values.compute() if hasattr(values, "compute") else values)
+        is_from_file = time_axes.is_xarray(self.stored) and "source" in self.stored.encoding
+        if is_from_file and (is_unwritten := loaded == time_axes.NETCDF_FILL).any():
+            return np.where(is_unwritten, np.nan, loaded)
         return loaded
 
 
@@ -133,7 +136,7 @@ class SavedRun:
         return names.index(dim) if dim in names else None
 
     def times(self, given: ArrayLike | None) -> NDArray[np.float64]:
-        """Those of the arrays that have been opened, unless they are given."""
+        """Those that are given, or else the opened arrays' coordinate, or else the file's array of times."""
         changing = [(array, array.time_axis) for array in self.opened.values() if array.time_axis is not None]
         if not changing:
             raise ValueError(
@@ -146,4 +149,7 @@ class SavedRun:
                 if own is not None and not np.array_equal(own, coordinate):
                     raise ValueError(f"{array.name!r} has other times than those before it: use xarray.align")
                 own = coordinate
+        only_counts_steps = own is None or (own.dtype.kind in "iu" and own.name != "time")
+        if given is None and only_counts_steps and (name := time_axes.find_times_among(self._given)):
+            own = self._given[name]
         return time_axes.as_numbers(own if given is None else given, max(self._lengths.values()))

@@ -1,8 +1,8 @@
 """Opens HDF5, netCDF, Zarr and openPMD output, each through its own library. They need the `files` extra."""
 
-from collections.abc import Iterator, Mapping
+from collections.abc import Collection, Iterator, Mapping
 from contextlib import ExitStack, contextmanager
-from pathlib import Path
+from pathlib import Path, PurePosixPath
 from typing import Any
 
 _OPENPMD_SUFFIXES = (".bp", ".bp4", ".bp5")
@@ -41,12 +41,26 @@ def _open(path: Path, stack: ExitStack) -> Mapping[Any, Any]:
         if "openPMD" in file.attrs:
             return _open_series(path, stack)
         file.visititems(lambda name, item: datasets.update({name: item} if hasattr(item, "dtype") else {}))
-        # Dimension scales are what makes an HDF5 file netCDF. Without them its axes have no names.
-        if not any(dataset.is_scale for dataset in datasets.values()):
+        if not _has_netcdf_axes(datasets.values()):
             return datasets
         file.close()
     groups = xr.open_groups(path, engine="netcdf4", cache=False, decode_timedelta=False)
-    return _flattened({name: stack.enter_context(group) for name, group in groups.items()})
+    arrays = _flattened({name: stack.enter_context(group) for name, group in groups.items()})
+    if is_netcdf:  # The library reads zeros beyond the end of a classic file.
+        declared = sum(array.size * array.encoding["dtype"].itemsize for array in arrays.values())
+        if (size := path.stat().st_size) < declared:
+            raise ValueError(f"it is truncated: it has {size} bytes, and its variables need {declared}")
+    return arrays
+
+
+def _has_netcdf_axes(datasets: Collection[Any]) -> bool:
+    """netCDF names axes by dimension scales, and looks for those only in an array's group and above it."""
+    return any(dataset.is_scale for dataset in datasets) and all(
+        PurePosixPath(dataset.name).is_relative_to(scale.parent.name)
+        for dataset in datasets
+        for axis in dataset.dims
+        for scale in axis.values()
+    )
 
 
 def _open_series(path: Path, stack: ExitStack) -> Mapping[Any, Any]:

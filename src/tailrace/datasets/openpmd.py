@@ -1,5 +1,6 @@
 """The meshes of an openPMD series as xarray arrays, in SI units, with a step for each iteration."""
 
+from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from pathlib import Path
@@ -18,7 +19,8 @@ class _Series:
     """Keeps one iteration open at a time, since each may be a file of its own."""
 
     def __init__(self, path: Path) -> None:
-        options = '{"defer_iteration_parsing": true}'
+        # FBPIC's particles fail the check of extents, with a long warning for each iteration.
+        options = '{"defer_iteration_parsing": true, "verify_homogeneous_extents": false}'
         self.series = openpmd_api.Series(str(path), openpmd_api.Access.read_only, options)
         self.numbers = sorted(self.series.iterations)
         self._open: int | None = None
@@ -54,21 +56,28 @@ class _Component(BackendArray):
 
 @contextmanager
 def open_meshes(path: Path) -> Iterator[dict[str, xr.DataArray]]:
-    """A component of a vector is named as in `E/x`. The meshes and their grids are the first iteration's."""
+    """A component of a vector is named as in `E/x`. The meshes are the first iteration's.
+
+    An axis whose grid changes, as under a moving window, has no coordinates.
+    """
     series = _Series(path)
     try:
         if not series.numbers:
             raise ValueError("the series has no iterations")
-        times = [
-            (now := series.iteration(step)).time * now.time_unit_SI for step in range(len(series.numbers))
-        ]
-        yield {
-            name if mesh.scalar else f"{name}/{part}": _labelled(
-                _Component(series, name, part), mesh, part, times
-            )
-            for name, mesh in series.iteration(0).meshes.items()
-            for part, _ in mesh.items()
-        }
+        times, grids = [], defaultdict[tuple[str, str], set[tuple[float, float]]](set)
+        for step in range(len(series.numbers)):
+            iteration = series.iteration(step)
+            times.append(iteration.time * iteration.time_unit_SI)
+            for name, mesh in iteration.meshes.items():
+                for axis, label in enumerate(mesh.axis_labels):
+                    grids[name, label].add((mesh.grid_global_offset[axis], mesh.grid_spacing[axis]))
+        arrays = {}
+        for name, mesh in series.iteration(0).meshes.items():
+            moving = [label for label in mesh.axis_labels if len(grids[name, label]) > 1]
+            for part, _ in mesh.items():
+                array = _labelled(_Component(series, name, part), mesh, part, times)
+                arrays[name if mesh.scalar else f"{name}/{part}"] = array.drop_vars(moving)
+        yield arrays
     finally:
         series.series.close()
 

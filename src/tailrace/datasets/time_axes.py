@@ -8,7 +8,11 @@ from numpy.typing import NDArray
 
 from tailrace.protocol.arrays import dlpack
 
+NETCDF_FILL = np.float64(9.969209968386869e36)
+"""What netCDF gives for a float that was never written. xarray masks it only if the file declares it."""
 _USUAL_NAMES = ("time", "t", "step")
+_TIME_ARRAYS = ("time", "times", "Time", "t", "t_array", "XTIME", "sim_time", "time_whole")
+"""What a file calls its steps' times. The last four are those of BOUT++, WRF, Dedalus and Exodus."""
 
 
 def is_xarray(array: Any) -> bool:
@@ -38,15 +42,17 @@ def find_time_dim(arrays: Iterable[Any]) -> Any:
     return found[0]
 
 
+def could_be_times(name: Any, array: Any) -> bool:
+    if str(name).rpartition("/")[2] not in _TIME_ARRAYS or len(getattr(array, "shape", ())) != 1:
+        return False
+    # h5py shows a netCDF axis that has no coordinates as an array of zeros.
+    is_bare_axis = "not a netCDF variable" in str(getattr(array, "attrs", {}).get("NAME"))
+    return not is_bare_axis and np.asarray(array[:1]).dtype.kind in "iufMm"
+
+
 def find_times_among(arrays: Mapping[Any, Any]) -> str | None:
     """The name of the array that has the steps' times, in a file that has no coordinates for them."""
-    found = [
-        name
-        for name, array in arrays.items()
-        if str(name).rpartition("/")[2] in ("time", "times", "Time", "t")
-        and len(array.shape) == 1
-        and array.dtype.kind in "iufMm"
-    ]
+    found = [name for name, array in arrays.items() if could_be_times(name, array)]
     if len(found) > 1:
         raise ValueError(f"each of {found} could have the steps' times: pass one as `time`")
     return found[0] if found else None
@@ -96,4 +102,6 @@ def as_numbers(given: Any, steps: int) -> NDArray[np.float64]:
             f"`time` must have one real number for each of the {steps} steps, "
             f"but has the shape {times.shape} and the type {times.dtype}"
         )
+    if len(unwritten := np.flatnonzero(np.isnan(times) | (times == NETCDF_FILL))):
+        raise ValueError(f"step {unwritten[0]} has no time: the file may have been left unfinished")
     return times.astype(np.float64)

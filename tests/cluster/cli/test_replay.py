@@ -49,13 +49,22 @@ def hdf5(folder):
     return [folder / "run.h5", "--static", "area"]
 
 
+def dedalus(folder):
+    """Its dimension scales lie in a group beside the fields, where netCDF cannot find them."""
+    with h5py.File(folder / "run.h5", "w") as file:
+        file["tasks/phi"], file["scales/sim_time"] = PHI, TIMES
+        file["scales/sim_time"].make_scale("sim_time")
+        file["tasks/phi"].dims[0].attach_scale(file["scales/sim_time"])
+    return [folder / "run.h5", "--array", "tasks/phi"]
+
+
 def openpmd(folder, name="data%T.h5"):
     series = openpmd_api.Series(str(folder / name), openpmd_api.Access.create)
     for step, values in enumerate(PHI):
         iteration = series.iterations[5 * step]
         iteration.time, iteration.time_unit_SI = 4 * TIMES[step], 0.25
         mesh = iteration.meshes["E"]
-        mesh.axis_labels, mesh.grid_spacing, mesh.grid_global_offset = ["r", "z"], [0.25, 1], [0.875, 0]
+        mesh.axis_labels, mesh.grid_spacing, mesh.grid_global_offset = ["r", "z"], [0.25, 1], [0.875, step]
         mesh["phi"].position, mesh["phi"].unit_SI = [0.5, 0], 2.0
         mesh["phi"].reset_dataset(openpmd_api.Dataset(values.dtype, values.shape))
         mesh["phi"].store_chunk(values / 2)
@@ -93,7 +102,7 @@ def submit(client):
 WRITERS = netcdf, netcdf_3, labelled_zarr, plain_zarr, hdf5, openpmd, openpmd_in_one_file, openpmd_of_adios2
 
 
-@pytest.mark.parametrize("write", WRITERS)
+@pytest.mark.parametrize("write", [*WRITERS, dedalus])
 def test_a_slow_job_gets_every_step_with_its_time_and_labels(write, cluster, client, tmp_path):
     job = submit(client)
     code, _, err = run("replay", cluster.address, *write(tmp_path), "--ranks", 3)
@@ -101,8 +110,9 @@ def test_a_slow_job_gets_every_step_with_its_time_and_labels(write, cluster, cli
     table = job.latest().results("field", timeout=PATIENCE_S).to_xarray()
     np.testing.assert_array_equal(table.value, PHI)
     np.testing.assert_array_equal(table.time, TIMES)
-    if write not in (plain_zarr, hdf5):
+    if write not in (plain_zarr, hdf5, dedalus):
         assert (table.r.values.tolist(), table.r.units) == (R.tolist(), "m")
+        assert "z" in table.dims and "z" not in table.coords  # In openPMD the window moves along z.
     assert job.latest().ending == "closed"
 
 
@@ -117,8 +127,8 @@ def test_a_damaged_chunk_is_named_and_aborts_the_run(cluster, client, tmp_path):
     assert job.latest().ending == "aborted"
 
 
-def cut_short(folder):
-    (path,) = netcdf(folder)
+def cut_short(folder, write=netcdf):
+    path, *_ = write(folder)
     path.write_bytes(path.read_bytes()[:2000])
     return [path]
 
@@ -129,6 +139,7 @@ def cut_short(folder):
         (netcdf_3, "name it with --time-dim"),
         (hdf5, "no time axis with --static"),
         (cut_short, "truncated"),
+        (lambda folder: cut_short(folder, netcdf_3), "truncated"),
         (lambda folder: [folder / "none.h5"], "No such file"),
         (lambda _: [__file__], "it is not HDF5, netCDF, Zarr or openPMD"),
     ],

@@ -187,3 +187,25 @@ def test_a_chunk_of_many_steps_is_read_once_if_there_is_room(room_bytes, reads, 
     np.testing.assert_array_equal([result.value for result in results["all"]], PHI)
     np.testing.assert_array_equal([result.value for result in results["some"]], 2 * PHI[::2])
     assert keys.count("phi/c/0/0/0") == reads
+
+
+@pytest.mark.parametrize(("dim", "name"), [("time", "time"), ("t", "t_array"), ("Time", "XTIME")])
+def test_a_files_array_of_times_counts_whichever_library_opens_it(dim, name, tmp_path):
+    model(dim).assign({name: (dim, TIMES)}).to_netcdf(path := tmp_path / "run.nc")
+    for opened in xr.open_dataset, h5py.File:
+        with opened(path) as file:
+            assert_means(file, TIMES)
+    with netCDF4.Dataset(path) as file:
+        assert_means(file.variables, TIMES)
+
+
+def test_what_a_killed_model_never_wrote_is_not_taken_for_data(tmp_path):
+    with netCDF4.Dataset(path := tmp_path / "run.nc", "w") as file:
+        file.createDimension("time", None)
+        file.createVariable("time", "f8", "time")[:] = [0, 1, 2]
+        file.createVariable("phi", "f4", "time")[:2] = [5, 6]
+    with xr.open_dataset(path) as file:
+        results = tailrace.evaluate(dict, file)["phi"]
+        np.testing.assert_array_equal([result.value for result in results], [5, 6, np.nan])
+        with pytest.raises(ValueError, match="step 2 has no time"):
+            tailrace.evaluate(dict, file, time=file["phi"])
