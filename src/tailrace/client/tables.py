@@ -32,6 +32,10 @@ class _Column(NamedTuple):
         )
 
 
+FLAG_ENCODING = {"dtype": "float32"}
+"""Files cannot hold None, so xarray writes flags that have gaps as 0, 1 and NaN."""
+
+
 class Flag(IntFlag):
     """Equal to a `bool`. But `~` negates it, unlike Python's, and a sum counts it, unlike NumPy's."""
 
@@ -44,9 +48,13 @@ class Flag(IntFlag):
 
 class _Flags(np.ndarray[Any, Any]):
     def __getitem__(self, key: Any) -> Any:
-        """A selection that misses no value is an ordinary mask again."""
-        taken = np.asarray(self)[key]
-        return taken if taken is None else with_gaps(np.asarray(taken, bool), np.equal(taken, None))  # type: ignore[call-overload]
+        """A selection that misses no value is an ordinary mask again.
+
+        NumPy gives this class to whatever is computed from the flags too, and those numbers must stay.
+        """
+        taken = super().__getitem__(key)
+        has_only_flags = self.dtype == object and set(map(type, np.asarray(taken, object).flat)) <= {Flag}
+        return np.asarray(taken, bool)[()] if has_only_flags else taken
 
 
 def with_gaps(flags: NDArray[np.bool_], is_missing: NDArray[np.bool_]) -> Any:
@@ -99,8 +107,9 @@ def to_xarray(
         units = {"units": column.labels.units} if column.labels and column.labels.units else {}
         present = xr.DataArray(stack, {"step": steps}, ("step", *dims), attrs=units)
         every = variables[name] = present.reindex(step=along_step["step"])
-        if stack.dtype == bool:
+        if stack.dtype == bool and every.isnull().any():
             variables[name] = every.copy(data=with_gaps(every.values == 1, every.isnull().values))
+            variables[name].encoding = FLAG_ENCODING
     coords = {dim: (dim, list(axis.coords), axis.attrs) for dim, axis in axes.known.items() if axis.coords}
     return xr.Dataset(variables, {name: ("step", label) for name, label in along_step.items()} | coords)
 

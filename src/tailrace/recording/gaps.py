@@ -7,7 +7,7 @@ import xarray as xr
 from xarray.backends import BackendArray
 from xarray.core import indexing
 
-from tailrace.client.tables import with_gaps
+from tailrace.client.tables import FLAG_ENCODING, with_gaps
 
 MOST_READ_AT_ONCE = 1 << 24
 """A variable with more flags than this, such as a mask of a picture, is read only where it is indexed."""
@@ -34,5 +34,5 @@ def flags_with_gaps(data: xr.Dataset) -> dict[str, xr.Variable]:
             values = (
                 indexing.LazilyIndexedArray(lazy) if stored.size > MOST_READ_AT_ONCE else lazy.read((...,))
             )
-            gapped[str(name)] = xr.Variable(stored.dims, values, stored.attrs)
+            gapped[str(name)] = xr.Variable(stored.dims, values, stored.attrs, FLAG_ENCODING)
     return gapped

@@ -454,6 +454,17 @@ def test_the_flags_of_the_steps_that_have_values_are_ordinary_masks(gapped):
     assert ((~objects).tolist(), objects.sum()) == ([True, False, False], 2)
 
 
+def test_numbers_that_are_computed_from_flags_with_gaps_stay_numbers(gapped):
+    scaled = gapped.value.astype(float) * gapped.step
+    assert_array_equal([scaled.sel(step=step) for step in range(4)], [np.nan, 0, 2, 3])
+    assert_array_equal(scaled[:3], [np.nan, 0, 2])
+
+
+def test_flags_with_gaps_can_be_saved(gapped, tmp_path):
+    gapped.reset_coords(drop=True).to_netcdf(tmp_path / "flags.nc")
+    assert_array_equal(xr.load_dataset(tmp_path / "flags.nc").value, [np.nan, 0, 1, 1])
+
+
 def test_large_recorded_masks_are_read_where_they_are_indexed(tmp_path, monkeypatch):
     monkeypatch.setattr("tailrace.recording.gaps.MOST_READ_AT_ONCE", 0)
     record(tmp_path, Job("a", {"x": [Result(0, 0.0, "warmup"), *ok([np.eye(2, dtype=bool)], 1)]}))
