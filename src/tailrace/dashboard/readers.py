@@ -4,10 +4,10 @@ import logging
 import sys
 import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from typing import NamedTuple
 
-from tailrace.client import Client, Job
+from tailrace.client import Client, Job, Result
 from tailrace.client.recipe_job import RecipeJob
 from tailrace.dashboard.model.board import Board
 from tailrace.dashboard.model.panel import HeldCapture, Panel
@@ -119,6 +119,7 @@ class PanelReader:
                 return
             except TimeoutError:
                 if self._is_overtaken(job):
+                    start(self._read_late, results)
                     return
             except ResultsMissed as missed:
                 with self._lock:
@@ -140,6 +141,21 @@ class PanelReader:
             if panel.step is not None and (unread := range(panel.step + 1, published.start)):
                 panel.miss(job.run, unread)
         return True
+
+    def _read_late(self, results: Iterator[Result]) -> None:
+        """The plots have gone on without these results, but a firing among them must still be listed."""
+        while self._is_wanted():
+            try:
+                result = next(results)
+                with self._lock:
+                    self._panel.record_late(result)
+            except (TimeoutError, ResultsMissed):
+                continue
+            except StopIteration:
+                return
+            except Exception as error:  # Unpickling runs the analyst's code, which can raise anything.
+                log.debug("Cannot read the late results of job %r: %s", self._panel.job, error)
+                return
 
     def _poll_captures(self) -> None:
         """No result says that a capture has grown, or has made room for another job, so it asks."""

@@ -544,3 +544,25 @@ def test_replacements_and_a_restart_go_on_in_the_same_cards(live, page):
             expect(page.locator("#captures tbody tr")).to_have_count(2)
             expect(card(page, "hot").locator(".when")).to_contain_text(f"step {len(peaks) + 1}")
             assert [row[-1] for row in saved_table(card(page, "hot").locator("figure"))[1]] == [*peaks, 0, 7]
+
+
+def test_a_firing_is_listed_although_its_slow_job_has_been_replaced(live, page, tmp_path):
+    def peak_once_released(step):
+        while step.max() > 1 and not (tmp_path / "released").exists():
+            time.sleep(0.05)
+        return step.max()
+
+    page.goto(link(live.url, live.cluster.token))
+    with one_rank(live.cluster.address) as put:
+        phi = live.client.array("phi")
+        slow = tailrace.alert(phi.apply(peak_once_released, shape=(), dtype=float), above=1)
+        live.client.submit({"hot": slow}, name="job")
+        put(0.0)
+        hot_step = put(5.0)
+        quick = live.client.submit({"hot": tailrace.alert(phi, above=1)}, name="job", replace=True)
+        eventually(lambda: put(0.0) and list(quick.results("hot").so_far()))
+        expect(page.locator("#alerts-note")).to_contain_text("Some results before step")
+        (tmp_path / "released").touch()
+        expect(page.locator("#alerts tbody td:nth-child(2)")).to_have_text([str(hot_step)])
+        expect(page.locator("#alerts-total")).to_have_text("fired on 1 step")
+        assert scrape(live)["tailrace_alert_fired_steps_total", "hot", "job"] == 1

@@ -214,6 +214,7 @@ def test_the_page_lists_a_recordings_captures_and_its_tables_have_units(tmp_path
         token = Path(re.search(r"the file (\S+)\.", dashboard.line("the file"))[1]).read_text().strip()
         page.goto(f"{dashboard.line('http://')}#token={token}")
         expect(page.locator("#captures td")).to_contain_text(["a::b", "1", "0\N{EN DASH}1", "192 B"])
+        expect(page.locator("#captures-code")).to_be_visible()
         exec(page.inner_text("#captures-code"), names := {})
         assert names["capture"]["value"][:, 0, 0].values.tolist() == [0, 1]
         assert "V" in saved_table(card(page, "field").locator("figure"))[0][2]

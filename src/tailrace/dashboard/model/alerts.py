@@ -43,6 +43,8 @@ class AlertLog:
         self.fired_steps = 0
         """Those that a restart has gone back over are taken off again."""
         self._worst_excess = 0.0
+        self._late: dict[int, Alert] = {}
+        """By step: what a replaced job found after later steps had been recorded."""
 
     @property
     def firing(self) -> FiringStretch | None:
@@ -56,8 +58,22 @@ class AlertLog:
         self.fired_steps += 1
         self._extend(step, alert, after_gap)
 
+    def record_late(self, step: int, alert: Alert) -> None:
+        self._late[step] = alert
+        self.fired_steps += alert.fired
+
+    def late_stretches(self) -> deque[FiringStretch]:
+        """They are all closed, since later steps say whether the alert is firing now."""
+        log = AlertLog(self._job, self._analysis)
+        for step in sorted(self._late):
+            log.record(step, self._late[step], after_gap=False)
+        log.close()
+        return log.stretches
+
     def forget_from(self, step: int, earlier: Mapping[int, Alert]) -> None:
         """A stretch that is cut short is folded again from the `earlier` steps that fired."""
+        for superseded in [late for late in self._late if late >= step]:
+            self.fired_steps -= self._late.pop(superseded).fired
         while self.stretches and self.stretches[-1].latest.step >= step:
             cut = self.stretches.pop()
             self.stretch_count -= 1

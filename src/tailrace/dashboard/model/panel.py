@@ -157,8 +157,16 @@ class Panel:
         self._plot(result.step, result.time, drawing, bool(alert and alert.fired))
         self.reel.add(result, drawing)
 
+    def record_late(self, result: Result) -> None:
+        """Takes a result of a replaced job that has come after those of its replacement."""
+        alert = most_urgent(result.value)
+        if alert and result.step < self.past.stops.get(result.run, 0):
+            self.past.alerts = self.alerts or AlertLog(self.job, self.analysis)
+            self.past.alerts.record_late(result.step, alert)
+            self.fired_steps += alert.fired
+
     def miss(self, run: str, steps: range) -> None:
-        """Takes note of results that the cluster no longer retains."""
+        """Takes note of results that the cluster no longer retains, or that are too late to be plotted."""
         self._enter(run, steps[0])
         self.step, self.past.known_from, self._after_gap = steps[-1], steps[-1] + 1, True
         for end in sorted({steps[0], steps[-1]}):

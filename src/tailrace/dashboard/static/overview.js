@@ -71,7 +71,7 @@ export function showAlerts({ alerts, panels }) {
   const fired = watched.reduce((sum, panel) => sum + panel.fired_steps - panel.superseded_firings, 0);
   write(byId("alerts-total"), fired ? `fired on ${counted(fired, "step")}` : "");
   const knownFrom = Math.max(0, ...watched.map((panel) => panel.known_from));
-  const gap = knownFrom ? `Some results before step ${knownFrom} were no longer retained.` : "";
+  const gap = knownFrom ? `Some results before step ${knownFrom} were gone or late, and are not plotted.` : "";
   const none = !watched.length
     ? "No alert has had a value."
     : knownFrom

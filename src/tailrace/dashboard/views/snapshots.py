@@ -138,7 +138,8 @@ class Strip:
 
 def listed_stretches(panels: Iterable[Panel]) -> list[FiringStretch]:
     """The latest stretches of each alert, newest first, so that a noisy alert cannot push a rare one out."""
-    logs = [panel.alerts.stretches for panel in panels if panel.alerts and panel.alerts.stretches]
+    alerts = [panel.alerts for panel in panels if panel.alerts]
+    logs = [log for alert in alerts for log in (alert.stretches, alert.late_stretches()) if log]
     most = max(LEAST_LISTED_STRETCHES, LISTED_STRETCHES // max(1, len(logs)))
     stretches = [stretch for log in logs for stretch in islice(reversed(log), most)]
     return sorted(stretches, key=lambda stretch: stretch.latest.step, reverse=True)
