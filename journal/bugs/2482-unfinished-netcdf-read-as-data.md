@@ -1,6 +1,6 @@
 # 2482: What a killed model never wrote is read as data
 
-State: open. Harm: wrong. Found by the tester of endings, files and the dashboard.
+State: partly fixed. Harm: wrong. Found by the tester of endings, files and the dashboard.
 
 ## How it showed
 
@@ -12,7 +12,7 @@ xarray masks netCDF's default fill value only if the file declares it, and the n
 
 ## Fix
 
-That value is NaN in whatever xarray has read from a file, and a step without a time is refused. `replay` refuses a classic file that is smaller than its variables.
+That value is NaN in whatever xarray has read from a file, and in times. `replay` refuses a classic file that is smaller than its variables.
 
 ## Test
 
@@ -24,3 +24,7 @@ One more comparison for each element that is read.
 
 This much is still open. The check of the size misses a cut that is shorter than the header and the coordinates, and `evaluate` has no such check, since it does not open the file.
 Unwritten integers, packed ones too, stay as xarray gives them.
+
+## What did not work
+
+The first fix refused a step without a time. But a simulation may put NaN as a stray time, and a test of `time_average` does so.

@@ -102,6 +102,4 @@ def as_numbers(given: Any, steps: int) -> NDArray[np.float64]:
             f"`time` must have one real number for each of the {steps} steps, "
             f"but has the shape {times.shape} and the type {times.dtype}"
         )
-    if len(unwritten := np.flatnonzero(np.isnan(times) | (times == NETCDF_FILL))):
-        raise ValueError(f"step {unwritten[0]} has no time: the file may have been left unfinished")
-    return times.astype(np.float64)
+    return np.where(times == NETCDF_FILL, np.nan, times.astype(np.float64))

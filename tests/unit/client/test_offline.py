@@ -202,10 +202,10 @@ def test_a_files_array_of_times_counts_whichever_library_opens_it(dim, name, tmp
 def test_what_a_killed_model_never_wrote_is_not_taken_for_data(tmp_path):
     with netCDF4.Dataset(path := tmp_path / "run.nc", "w") as file:
         file.createDimension("time", None)
-        file.createVariable("time", "f8", "time")[:] = [0, 1, 2]
+        file.createVariable("time", "f8", "time")[:2] = [0, 1]
+        file.createVariable("iteration", "i4", "time")[:3] = [0, 10, 20]
         file.createVariable("phi", "f4", "time")[:2] = [5, 6]
     with xr.open_dataset(path) as file:
         results = tailrace.evaluate(dict, file)["phi"]
         np.testing.assert_array_equal([result.value for result in results], [5, 6, np.nan])
-        with pytest.raises(ValueError, match="step 2 has no time"):
-            tailrace.evaluate(dict, file, time=file["phi"])
+        np.testing.assert_array_equal([result.time for result in results], [0, 1, np.nan])
