@@ -24,7 +24,8 @@ from tailrace import storage
 from tailrace.campaign import file_formats
 from tailrace.campaign.file_formats import Parts
 from tailrace.protocol import pythons
-from tailrace.protocol.state.snapshots import History
+from tailrace.protocol.restarts import adoption
+from tailrace.protocol.state.snapshots import History, Snapshot
 
 MANIFEST = "states.json"
 PARTS = "parts.json"
@@ -54,6 +55,11 @@ def await_history(directory: Path, patience_s: float = math.inf) -> History:
     """As `read_history`, for a caller that has no second try of its own if the disk fails."""
     read = partial(read_history, directory)
     return storage.despite_disk_faults(read, f"{directory} cannot be read", patience_s)
+
+
+def find_state(path: Path, patience_s: float) -> Snapshot | None:
+    """The state that is saved in that folder, if its directory lists one."""
+    return adoption.find(await_history(path.parent, patience_s).snapshots, path.name)
 
 
 def write_history(lock: storage.WriterLock, history: History) -> None:

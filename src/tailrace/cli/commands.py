@@ -272,6 +272,13 @@ def watch(
     "--priority", type=int, default=0, metavar="N", help="No job of a lower priority can hold this one back."
 )
 @flag("--replace", help="Take over from the job of that name. Unchanged analyses keep their states.")
+@click.option(
+    "--adopt",
+    multiple=True,
+    metavar="ANALYSIS=STATE",
+    callback=options.states_by_analysis,
+    help="That analysis goes on from this saved state, whatever made it. It may be repeated.",
+)
 @options.timeout(default=60)
 def submit(
     address: str,
@@ -283,6 +290,7 @@ def submit(
     keep_captures: int,
     priority: int,
     replace: bool,
+    adopt: dict[str, str],
     timeout: float,
 ) -> None:
     """Submit the analyses that FILE's function analyses(arrays) returns, for this and every later run."""
@@ -302,9 +310,9 @@ def submit(
     if keep is None and keep_states is not None:
         raise click.UsageError("--keep-states needs --keep, which names the directory")
     try:
-        wanted = Submission(load_recipe(file, keep), name or file.stem, priority, replace)
+        wanted = Submission(load_recipe(file, keep), name or file.stem, priority, replace, adopt)
     except ValueError as error:
-        wanted, goes_on = Submission(None, name or file.stem, priority, replace), False
+        wanted, goes_on = Submission(None, name or file.stem, priority, replace, adopt), False
         if keep and has_campaign(keep):
             note(f"{error}. The command waits to note the run in {keep}, or to record a job that runs.")
             with suppress(ClusterError, TimeoutError), _connect(address, timeout) as client:

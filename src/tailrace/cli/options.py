@@ -58,3 +58,16 @@ memory_limit = size("--memory-limit", help="Each worker's memory, such as 4GB.")
 port = partial(number, "--port", type=IntRange(0, 65535), help="The port to listen on; 0 takes a free one.")
 workers = partial(number, "--workers", help="How many workers to start.")
 timeout = partial(seconds, "--timeout", help="How long to wait for the cluster to answer.")
+
+
+def states_by_analysis(
+    context: click.Context, option: click.Parameter, pairs: tuple[str, ...]
+) -> dict[str, str]:
+    states: dict[str, str] = {}
+    for pair in pairs:
+        analysis, _, state = pair.partition("=")
+        if not (analysis and state):
+            raise click.BadParameter(f"{pair!r} is not like modes=step-199-3f2a9c0d41be")
+        if states.setdefault(analysis, state) != state:
+            raise click.BadParameter(f"{analysis!r} can adopt only one state")
+    return states

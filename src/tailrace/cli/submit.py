@@ -13,7 +13,7 @@ from tailrace.cli.recipe_file import RecipeFile
 from tailrace.cli.text import note, say, say_if_possible
 from tailrace.client import Client, saving
 from tailrace.client.client import wait_for_run
-from tailrace.client.recipe_job import RecipeJob
+from tailrace.client.recipe_job import RecipeJob, state_names
 from tailrace.dashboard.views.figures import latest_jobs
 from tailrace.errors import JobRefused
 from tailrace.net import loops
@@ -35,6 +35,7 @@ class Submission(NamedTuple):
     name: str
     priority: int
     replace: bool
+    adopt: dict[str, str]
 
 
 class Keep(NamedTuple):
@@ -58,7 +59,12 @@ def submit(client: Client, wanted: Submission, resume: Path | None = None) -> Re
     try:
         replace = wanted.replace or state == "refused"
         job = client.submit(
-            wanted.file.recipe, name=name, priority=wanted.priority, replace=replace, resume=resume
+            wanted.file.recipe,
+            name=name,
+            priority=wanted.priority,
+            replace=replace,
+            resume=resume,
+            adopt=wanted.adopt,
         )
     except TypeError as error:
         raise ValueError(str(error)) from None
@@ -223,7 +229,7 @@ def _is_noted(campaign: Campaign) -> bool:
 
 def _goes_on_with(job: RecipeJob, wanted: Submission, contents: Contents, digest: str) -> bool:
     """Whether the command records the directory's running job, in place of submitting its own."""
-    if wanted.replace:
+    if wanted.replace or not state_names(wanted.adopt).items() <= job.campaign().adopt.items():
         return False
     if job.id == contents.job_id and contents.recipe:
         return (contents.recipe, job.campaign().priority) == (digest, wanted.priority)

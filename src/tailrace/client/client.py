@@ -73,12 +73,14 @@ class Client:
         priority: int = 0,
         replace: bool = False,
         resume: str | os.PathLike[str] | None = None,
+        adopt: Mapping[str, str | os.PathLike[str]] | None = None,
     ) -> Job:
         """Starts a job over all future steps.
 
         A dict of analyses ends with its run. A recipe, which is a function from the simulation's arrays to
         such a dict, serves every later run too, and can `resume` from the states that `Job.save` wrote.
         If it cannot serve the run that is open, this raises JobRefused, and it is tried again on the next.
+        `adopt` names a state for an analysis to go on from, whatever definition or simulation made it.
 
         No job of a lower `priority` can hold it back. With `replace`, it takes over from the running job of
         its name at a step's border. A step that keeps an executor for `deadline` seconds fails.
@@ -97,9 +99,11 @@ class Client:
         deadline_s = None if deadline is None else float(deadline)
         if callable(analyses):
             proposal = Propose(job_id, name, index(priority), bool(replace), deadline_s)
-            return propose(self._directory, proposal, analyses, resume)
-        if resume is not None:
-            raise TypeError("only a recipe can resume: submit a function that returns the dict of analyses")
+            return propose(self._directory, proposal, analyses, resume, adopt)
+        if resume is not None or adopt:
+            raise TypeError(
+                "only a recipe can resume or adopt: submit a function that returns the dict of analyses"
+            )
         spec = compile_job(name, analyses, deadline_s)
         for analysis in spec.by_name():
             check_name(analysis, "an analysis' name")

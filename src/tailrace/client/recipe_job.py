@@ -2,10 +2,10 @@
 
 import os
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from contextlib import suppress
 from pathlib import Path
-from typing import TYPE_CHECKING, Any
+from typing import TYPE_CHECKING, Any, TypeAlias
 
 from msgspec.structs import replace
 
@@ -20,8 +20,10 @@ from tailrace.errors import ClusterError, JobRefused
 from tailrace.net import loops
 from tailrace.net.waiting import Waiting, logger
 from tailrace.protocol.arrays.labels import Labels
-from tailrace.protocol.control.jobs import JobSpec
+from tailrace.protocol.control.jobs import FOREVER, JobSpec
 from tailrace.protocol.control.placement import Attempt, Campaign, JobEntry, Placement
+from tailrace.protocol.restarts import adoption
+from tailrace.protocol.state.snapshots import History
 from tailrace.protocol.state_machine import TICK_S
 from tailrace.protocol.wire import messages as m
 from tailrace.protocol.wire.campaign_messages import Propose
@@ -30,10 +32,15 @@ if TYPE_CHECKING:
     from tailrace.graph import Contract
 
 POLL_S = 2 * TICK_S
+Adopt: TypeAlias = Mapping[str, str | os.PathLike[str]]
 
 
 def propose(
-    directory: Directory, request: Propose, recipe: Callable[..., Any], resume: str | os.PathLike[str] | None
+    directory: Directory,
+    request: Propose,
+    recipe: Callable[..., Any],
+    resume: str | os.PathLike[str] | None,
+    adopt: Adopt | None,
 ) -> "RecipeJob":
     from tailrace.campaign import submitted  # Reading results needs no copies of code.
 
@@ -46,6 +53,9 @@ def propose(
                 f"{resume} has no {files.MANIFEST}: resume takes a path given to job.save"
             )
         request = replace(request, resume=str(path), resumed_runs=runs)
+    if adopt is not None:
+        request = replace(request, adopt=state_names(adopt))
+        _check_states_exist(directory, request)
     answer, _ = loops.call(directory.ask(request, m.Answer, pickled, directory.timeout_s))
     if answer.refusal:
         raise JobRefused(f"job {request.name!r} is refused: {answer.refusal}")
@@ -57,6 +67,39 @@ def propose(
     job = RecipeJob(directory, campaign)
     job.wait_for_start()
     return job
+
+
+def state_names(adopt: Adopt) -> dict[str, str]:
+    """Each state as a worker can find it: by its bare name, or by an absolute path."""
+    if not isinstance(adopt, Mapping) or not all(isinstance(analysis, str) for analysis in adopt):
+        raise TypeError(
+            'adopt takes a dict of states by analysis, such as {"modes": "step-199-3f2a9c0d41be"}'
+        )
+    paths = {analysis: Path(state) for analysis, state in adopt.items()}
+    return {
+        analysis: str(path.expanduser().resolve() if len(path.parts) > 1 else path)
+        for analysis, path in paths.items()
+    }
+
+
+def _check_states_exist(directory: Directory, request: Propose) -> None:
+    """A mistyped name must not wait for the run. A state that was adopted long ago may be gone."""
+    saved = files.await_history(Path(request.resume), directory.timeout_s) if request.resume else History()
+    campaigns = loops.call(directory.present_placement()).campaigns
+    for campaign in (c for c in campaigns if c.is_active and c.name == request.name):
+        if any(job.campaign == campaign.id and job.holds_states for job in directory.placement.jobs):
+            return  # Only the scheduler knows the states of a running job.
+        if campaign.saved and not request.resume:
+            saved = files.await_history(Path(campaign.saved), directory.timeout_s)
+        held = campaign.history
+        saved = History([*held.segments, *saved.segments], [*held.snapshots, *saved.snapshots])
+    for analysis, name in request.adopt.items():
+        if adoption.is_spent(saved.snapshots, analysis, name, FOREVER) or adoption.find(
+            saved.snapshots, name
+        ):
+            continue
+        if not (Path(name).is_absolute() and files.find_state(Path(name), directory.timeout_s)):
+            raise ValueError(adoption.not_found(saved, analysis, name))
 
 
 class RecipeJob(Job):

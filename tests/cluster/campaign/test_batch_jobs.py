@@ -1,5 +1,6 @@
 """`tailrace submit --keep` from one batch job to the next, amid replacements, refusals and mistakes."""
 
+import re
 import shutil
 import sys
 from contextlib import contextmanager
@@ -167,6 +168,26 @@ def test_names_keep_two_simulations_apart_in_one_directory(batch_job, tmp_path, 
     }
     assert link("neither", range(4, 5), 0) == {4: 4}
     assert "2 earlier runs" in str(tailrace.open_results(tmp_path / "kept")["sum"].reason.values[0])
+
+
+def test_adopt_brings_back_a_state_and_its_rows_and_may_stay_in_the_script(
+    cluster, client, keeping, tmp_path
+):
+    def link(steps, *options, base=0):
+        with keeping(*options) as command:
+            simulate(cluster.address, steps, base=base)
+            assert command.wait() == 0
+        client.job("edge").cancel()
+
+    link(range(2))
+    link(range(2), base=1000)
+    link(range(2, 4))
+    _, state = re.findall(
+        r"step-\d+-\w+", str(tailrace.open_results(tmp_path / "kept")["sum"].reason.values[0])
+    )
+    link(range(2, 4), f"--adopt=sum={state}")
+    link(range(4, 5), f"--adopt=sum={state}")
+    assert values(tmp_path / "kept") == sums(5)
 
 
 def test_a_replacement_goes_on_from_its_own_directory_and_not_another_campaigns(

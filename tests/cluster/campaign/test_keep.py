@@ -140,7 +140,7 @@ def test_a_run_that_is_over_as_soon_as_the_job_is_submitted_ends_the_command(
 
     monkeypatch.setattr(command_line, "submit", submit_and_run)
     file = recipe_file(tmp_path, "{'x': phi.sum(axis=(1, 2))}")
-    wanted = command_line.Submission(load_recipe(file), "edge", 0, False)
+    wanted = command_line.Submission(load_recipe(file), "edge", 0, False, {})
     command_line.submit_and_keep(client, wanted, command_line.Keep(tmp_path / "kept", "closed", None, 0))
     assert list(rows(tmp_path / "kept", "x").value.values) == [4]
 

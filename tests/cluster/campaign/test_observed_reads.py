@@ -236,5 +236,6 @@ def test_a_file_that_changes_between_runs_resets_a_state_that_is_only_in_memory(
     path.write_text("10")
     simulate(cluster.address, [2])
     reason = f"the analysis starts afresh, since it reads the file '{path}', which has changed"
-    assert outcomes(job) == [(10, reason)]
+    ((value, said),) = outcomes(job)
+    assert (value, said.partition(". It could adopt step-1-")[0]) == (10, reason)
     job.cancel()

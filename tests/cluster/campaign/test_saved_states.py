@@ -149,6 +149,22 @@ def test_an_edit_gets_the_true_elements_of_a_padded_state_and_no_others(
         assert "only a part" in result.reason
 
 
+def test_a_renamed_analysis_adopts_a_partial_state_with_its_lags_on_other_ranks(cluster, client):
+    def renamed(arrays):
+        change = arrays["phi"] - arrays["phi"].lag(3)
+        return {"drift": tailrace.scan(lambda total, now: (now + total,) * 2, 0.0, change)[:, 1]}
+
+    states = files.read_history(ROOT / "tests/unit/samples/sliced-states-3").snapshots
+    folder = next(state.folder for state in states if state.analysis == "change" and state.step == RESTART)
+    unbroken = tailrace.evaluate(renamed, {"phi": np.array([*map(field, range(STEPS.stop))])})["drift"]
+    job = client.submit(renamed, name="sample", adopt={"drift": folder})
+    results = simulate(cluster.address, job, STEPS, [0, 13, 24])["drift"]
+    job.cancel()
+    for result, expected in zip(results, unbroken[RESTART:], strict=True):
+        assert (result.status, result.since, result.reason) == ("ok", 0, "")
+        assert_close(result.value, expected.value)
+
+
 def test_a_peek_borrows_a_recipes_lags_and_never_more_than_a_partial_state_has(cluster, client):
     def work(phi):
         return tailrace.time_average(phi - phi.lag(1) + 10)

@@ -239,6 +239,14 @@ def test_no_state_goes_while_it_is_not_known_which_run_the_latest_follows():
     assert retention.to_keep(History(segments, states), {1}, 1) == states
 
 
+def test_an_orphans_candidates_stay_until_the_analyst_has_chosen():
+    runs = [Segment("a", 0, 40), Segment("b", 0, 40), Segment("c", 10, 15, is_orphan=True)]
+    states, after = [saved(run, step) for run in "ab" for step in (10, 20, 30, 40)], Segment("d", 40, 45, "a")
+    assert {saved("a", 10), saved("b", 10)} <= set(retention.to_keep(History([*runs, after], states), {1}, 1))
+    runs[-1] = replace(runs[-1], is_dismissed=True)
+    assert {state.step for state in retention.to_keep(History([*runs, after], states), {1}, 1)} == {30, 40}
+
+
 def test_the_checkpoints_stay_even_where_one_analysis_has_none():
     kept = []
     for step in range(10, 1001, 10):

@@ -116,7 +116,7 @@ def test_an_edit_starts_a_state_afresh_and_the_same_text_goes_on_elsewhere(tmp_p
 
     old = version("old", "1", cluster=1)
     assert restart(old, version("same", "1", cluster=2)).origin
-    assert restart(old, version("new", "2", cluster=1)).note.endswith("its definition has changed")
+    assert "its definition has changed" in restart(old, version("new", "2", cluster=1)).note
 
 
 def test_a_module_that_a_function_imports_when_it_runs_counts_too(tmp_path, monkeypatch):
@@ -495,4 +495,4 @@ def test_a_changed_file_does_not_bring_back_an_older_releases_state_of_the_same_
     )
     states = replace(analysis.states, signature=replace(signature, changed_reads=reads.pack({gain: "2"})))
     past = restore_sources.restore_source_of(3, replace(analysis, states=states), history, None, 10)
-    assert past.note == "starts afresh, since it reads the file 'gain.txt', which has changed"
+    assert past.note.startswith("starts afresh, since it reads the file 'gain.txt', which has changed.")

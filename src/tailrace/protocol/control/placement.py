@@ -319,6 +319,8 @@ class Campaign(Struct, frozen=True):
     """Names that recorder's process."""
     saved_run: str = ""
     """The latest run that has been saved in `saved`."""
+    adopt: dict[str, str] = {}
+    """By analysis: the name or the path of a state that it is to go on from, whatever made that."""
     saved_states: list[tuple[int, int]] = []
     """The ids of the states in its history that are in that directory too."""
 

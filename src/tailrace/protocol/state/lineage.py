@@ -5,7 +5,7 @@ A run and those before it are its ancestry, and only their steps count towards i
 """
 
 import hashlib
-from collections.abc import Mapping, Sequence
+from collections.abc import Mapping, Sequence, Set
 from math import prod
 
 from msgspec.structs import replace
@@ -87,10 +87,24 @@ def decided(history: History, first: Moment | None) -> History:
     """As `with_parent`, once the latest run's first time is known, or that it has none."""
     *earlier, latest = history.segments
     timed = replace(latest, clock=latest.clock.merge(Clock(times=(first,) if first else ())))
-    return with_parent(History([*earlier, timed], history.snapshots), parents.choose(history, latest, first))
+    history = with_parent(
+        History([*earlier, timed], history.snapshots), parents.choose(history, latest, first)
+    )
+    return History(adopting(history.segments, {latest.adopts_from}), history.snapshots)
 
 
-def dismissing_others(segments: Sequence[Segment], run: str) -> list[Segment]:
+def adopting(segments: Sequence[Segment], runs: Set[str]) -> list[Segment]:
+    """The runs, if the latest adopts states of these. One such run settles what nothing else has."""
+    *earlier, latest = segments
+    if len(runs) != 1 or runs.isdisjoint(segment.run for segment in earlier):
+        return list(segments)
+    (run,) = runs
+    if latest.is_orphan and not latest.awaits_time:
+        return _dismissing_others([*earlier, replace(latest, follows=run)], latest.run)
+    return [*earlier, replace(latest, adopts_from=run)]
+
+
+def _dismissing_others(segments: Sequence[Segment], run: str) -> list[Segment]:
     """The runs, once the analyst has said that the campaign is to go on from this one."""
     stops = surviving_in(segments, run)
     return [replace(segment, is_dismissed=segment.run not in stops) for segment in segments]
@@ -108,7 +122,7 @@ def beside_directory(saved: History, held: Sequence[Segment], saved_run: str) ->
         count, in_copy = runs.index(saved_run) + 1, surviving(saved.segments)
         now = surviving(merged[:count])
         if any(now.get(s.run, s.first_step) < min(s.end, in_copy.get(s.run, 0)) for s in saved.segments):
-            return [*dismissing_others(merged[:count], listed[-1]), *merged[count:]]
+            return [*_dismissing_others(merged[:count], listed[-1]), *merged[count:]]
     return merged
 
 

@@ -46,19 +46,24 @@ def wanted(history: History) -> list[Snapshot]:
     stops = surviving(history.segments)
     orphans = [s.run for s in reversed(history.segments) if s.is_orphan and not (s.follows or s.is_dismissed)]
     return [
-        *(state for run in orphans if run in stops for state in for_first_step(history, run)),
+        *(state for run in orphans if run in stops for state in candidates_of(history, run)),
         *_true_origins(history),
         *_of_other_simulations(history),
-        *(state for run in orphans if run not in stops for state in for_first_step(history, run)),
+        *(state for run in orphans if run not in stops for state in candidates_of(history, run)),
     ]
 
 
-def for_first_step(history: History, run: str) -> list[Snapshot]:
-    """The states that earlier runs have left for this one's first step, the latest run's first."""
+def candidates_of(history: History, run: str) -> list[Snapshot]:
+    """The states that earlier runs have left for this one's first step, the latest run's first.
+
+    If there are none, those that come nearest to it stand in.
+    """
     place = [segment.run for segment in history.segments].index(run)
     earlier = {segment.run: place - n for n, segment in enumerate(history.segments[:place])}
     step = history.segments[place].first_step
-    found = [state for state in history.snapshots if state.run in earlier and state.is_exact_for(step)]
+    before = [state for state in history.snapshots if state.run in earlier and state.state_version < step]
+    nearest = {state.analysis: min(state.step, step) for state in sorted(before, key=attrgetter("step"))}
+    found = [state for state in before if state.step >= nearest[state.analysis]]
     return sorted(found, key=lambda state: earlier[state.run])
 
 

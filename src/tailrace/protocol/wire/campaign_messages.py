@@ -28,6 +28,8 @@ class Propose(Message):
     resume: str = ""
     resumed_runs: list[str] = []
     """The runs that are noted in that directory, oldest first."""
+    adopt: dict[str, str] = {}
+    """As in `Campaign`."""
 
 
 class Pin(Message):
@@ -110,7 +112,8 @@ class Compile(Message):
     earlier: list[Snapshot] = []
     """The campaign's states in the workers' memory, oldest first."""
     saved_run: str = ""
-    """As in `Campaign`."""
+    adopt: dict[str, str] = {}
+    """These two are as in `Campaign`."""
 
 
 class Fragment(Message):
@@ -129,6 +132,8 @@ class Compiled(Message):
     error: str = ""
     saved_run: str = ""
     """That of the order, and so from before the directory was read."""
+    to_adopt: list[Snapshot] = []
+    """The saved states that `adopt` names, which may be in other directories."""
 
 
 class Resume(Message):

@@ -21,6 +21,7 @@ from tailrace.protocol.control.placement import (
     Placement,
     Watermark,
 )
+from tailrace.protocol.restarts import adoption
 from tailrace.protocol.state import lineage, spares
 from tailrace.protocol.state.snapshots import FIRST_TIME, Clock, History, RestoreSource, Snapshot
 from tailrace.protocol.state_machine import Payload
@@ -115,6 +116,7 @@ class Campaigns:
             request.deadline_s,
             request.resume,
             request.campaign,
+            adopt=request.adopt,
         )
         if registry.run and registry.admission.run_state.schedule.reached > registry.run.first_step:
             new = replace(new, joined=registry.run.id)
@@ -572,14 +574,22 @@ class Campaigns:
         refusal = OUTDATED if is_outdated else offer.compiled.error
         spec = refusal or validation.open_job(offer.packed, registry.open_run)
         error = spec if isinstance(spec, str) else ""
+        adopted: dict[str, Snapshot] = {}
+        if not isinstance(spec, str):
+            start = registry.admission.run_state.schedule.reached if campaign.joined == run.id else first_step
+            try:
+                adopted = adoption.due(campaign.adopt, spec, history, offer.compiled.to_adopt, start)
+            except ValueError as cause:
+                spec = error = str(cause)
         request = Submit(job_id, campaign.priority, replace=True)
         error = error or registry.submit(request, offer.packed, placement, campaign.id)
         segments = lineage.recent(history.segments)
         if not error:
             segments = [replace(each, unserved=False) if each.run == run.id else each for each in segments]
+            segments = lineage.adopting(segments, {state.run for state in adopted.values()})
             job = registry.jobs[job_id]
             assert not isinstance(spec, str)
-            pasts = self._possible_sources(campaign, job_id, spec, history)
+            pasts = self._possible_sources(campaign, job_id, spec, history, adopted)
             pipelines = [
                 replace(
                     pipeline,
@@ -603,12 +613,13 @@ class Campaigns:
             self._undo_replacement(campaign.name, campaign.id)
 
     def _possible_sources(
-        self, campaign: Campaign, job_id: int, spec: JobSpec, history: History
+        self, campaign: Campaign, job_id: int, spec: JobSpec, history: History, adopted: dict[str, Snapshot]
     ) -> list[RestoreSource | None]:
         """As `_restore_sources`, for each run that the present one may follow."""
         runs = lineage.outcomes(history.segments[-1])
         pasts = [
-            self._restore_sources(campaign, job_id, spec, lineage.with_parent(history, run)) for run in runs
+            self._restore_sources(campaign, job_id, spec, lineage.with_parent(history, run), adopted)
+            for run in runs
         ]
         return [
             restore_sources.awaiting_first_time(dict(zip(runs, own, strict=True)))
@@ -616,7 +627,7 @@ class Campaigns:
         ]
 
     def _restore_sources(
-        self, campaign: Campaign, job_id: int, spec: JobSpec, history: History
+        self, campaign: Campaign, job_id: int, spec: JobSpec, history: History, adopted: dict[str, Snapshot]
     ) -> list[RestoreSource | None]:
         """Where each pipeline of the campaign's new job takes its state from."""
         admission, segment = self._registry.admission, history.segments[-1]
@@ -651,6 +662,7 @@ class Campaigns:
                 replaced.get(analysis.name),
                 _begins_at(pipeline, analysis, first_step),
                 is_in_replacement=is_replacement,
+                adopted=adopted.get(analysis.name),
             )
             for pipeline, analysis in zip(self._registry.jobs[job_id].pipelines, spec.analyses, strict=True)
         ]

@@ -307,7 +307,9 @@ class HelperManager:
                 jobs = [job for job in placement.jobs if job.name == campaign.name and job.holds_states]
                 live = [state for job in jobs for state in _live_states(job, run_state)]
                 earlier = [*campaign.history.snapshots, *live]
-                order = cm.Compile(campaign.id, *details, campaign.cluster, earlier, campaign.saved_run)
+                order = cm.Compile(
+                    campaign.id, *details, campaign.cluster, earlier, campaign.saved_run, campaign.adopt
+                )
                 yield (campaign.document, placement.run), order
 
     def _resumptions(self) -> Iterator[tuple[Hashable, cm.Resume]]:

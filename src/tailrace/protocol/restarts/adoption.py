@@ -1,0 +1,103 @@
+"""`adopt`: the analyst's word that an analysis goes on from one state, whatever made that."""
+
+import re
+from collections.abc import Iterable, Mapping, Sequence
+from os.path import basename
+
+from msgspec.structs import replace
+
+from tailrace.protocol.control.jobs import JobSpec
+from tailrace.protocol.restarts.changes import why_unfit
+from tailrace.protocol.state.snapshots import History, Segment, Signature, Snapshot
+
+MOST_LISTED = 8
+
+
+def name_of(state: Snapshot) -> str:
+    """That of its folder. A state that is only in memory has one of the same form."""
+    return basename(state.folder) or _name_in_memory(state)
+
+
+def last_step_of(name: str) -> int:
+    """The last step in the state of that name or path."""
+    if not (found := re.fullmatch(r"step-(\d+)-[0-9a-f]{12}", basename(name))):
+        raise ValueError(
+            f"{name!r} is no state to adopt: give one like step-199-3f2a9c0d41be, as a result's reason names "
+            "it, or the path of such a folder"
+        )
+    return int(found[1])
+
+
+def find(states: Iterable[Snapshot], name: str) -> Snapshot | None:
+    """A state may be listed for several steps, and then the entry that reaches furthest is returned."""
+    named = (state for state in states if basename(name) in (name_of(state), _name_in_memory(state)))
+    return max(named, key=lambda state: (state.step, state.held), default=None)
+
+
+def is_spent(states: Iterable[Snapshot], analysis: str, name: str, first_step: int) -> bool:
+    """Whether the analysis has a later state before that step, so that the adoption is over."""
+    last_step = last_step_of(name)
+    return any(
+        state.analysis == analysis and last_step < state.state_version < first_step for state in states
+    )
+
+
+def as_made_by(state: Snapshot, analysis: str, new: Signature) -> Snapshot:
+    """The state as if that analysis had made it. Only what it holds is still its own."""
+    old = state.signature
+    signature = replace(
+        new,
+        grid=old.grid,
+        shapes=old.shapes,
+        optional=old.optional,
+        kept=old.kept,
+        whole=new.whole if new.is_unchanged_since(old) else "",
+    )
+    return replace(state, analysis=analysis, signature=signature)
+
+
+def due(
+    wanted: Mapping[str, str], job: JobSpec, history: History, elsewhere: Sequence[Snapshot], first_step: int
+) -> dict[str, Snapshot]:
+    """By analysis: the state that it adopts if it begins at that step. Raises ValueError if it cannot."""
+    signatures = {analysis.name: analysis.states.signature for analysis in job.analyses}
+    adopted = {}
+    for analysis, name in wanted.items():
+        if last_step_of(name) >= first_step or is_spent(history.snapshots, analysis, name, first_step):
+            continue
+        if (signature := signatures.get(analysis)) is None:
+            known = [other for other, found in signatures.items() if found]
+            raise ValueError(f"adopt names {analysis!r}, but the analyses with a state are {known}")
+        if (state := find([*history.snapshots, *elsewhere], name)) is None:
+            raise ValueError(not_found(history, analysis, name))
+        adopted[analysis] = as_made_by(state, analysis, signature)
+        if cause := why_unfit(adopted[analysis].signature, signature):
+            raise ValueError(f"{analysis!r} cannot adopt {name}, since {cause}")
+    return adopted
+
+
+def not_found(history: History, analysis: str, name: str) -> str:
+    own = [state for state in reversed(history.snapshots) if state.analysis == analysis]
+    names = listed(own, history.segments) or "none"
+    return f"there is no state {name} for {analysis!r} to adopt. It has {names}"
+
+
+def listed(states: Iterable[Snapshot], segments: Iterable[Segment]) -> str:
+    """Their names, each with what tells the analyst whose it is."""
+    simulations = {segment.run: segment.simulation for segment in segments}
+
+    def described(state: Snapshot) -> str:
+        facts = [f"run {state.run}"]
+        if simulation := simulations.get(state.run):
+            facts.append(f"simulation {simulation!r}")
+        if state.times.last is not None:
+            facts.append(f"time {state.times.last:g}")
+        return f"{name_of(state)} ({', '.join(facts)})"
+
+    distinct = list({state.id: state for state in states}.values())
+    more = f", and {len(distinct) - MOST_LISTED} more" if len(distinct) > MOST_LISTED else ""
+    return " or ".join(map(described, distinct[:MOST_LISTED])) + more
+
+
+def _name_in_memory(state: Snapshot) -> str:
+    return f"step-{state.state_version}-{state.pipeline % 16**12:012x}"

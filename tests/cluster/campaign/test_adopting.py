@@ -1,0 +1,107 @@
+"""`adopt` has an analysis go on from a state that it would not take up by itself."""
+
+import re
+from functools import partial
+from pathlib import Path
+
+import pytest
+
+import tailrace
+from tailrace.campaign import files
+from tests.cluster.batch_jobs import bridge_at, simulate
+
+
+@pytest.fixture(autouse=True)
+def no_job_is_left(client):
+    yield
+    for job in client.jobs():
+        job.cancel()
+
+
+def sums(gain, arrays, width=None):
+    first = arrays["u"][:, 0] if width is None else arrays["u"][:, :width]
+    return {
+        "sum": tailrace.scan(lambda total, now: (total + now,) * 2, 0.0, gain * first),
+        "other": tailrace.scan(lambda total, now: (total + now,) * 2, 0.0, -first),
+    }
+
+
+def last_of(cluster, job, steps, base=0, analysis="sum"):
+    """The last value of a run, its `since`, and the states that the first value's reason offers."""
+    simulate(cluster.address, steps, base=base)
+    results = list(job.latest().results(analysis, timeout=30))
+    return results[-1].value, results[-1].since, re.findall(r"step-\d+-\w+", results[0].reason)
+
+
+@pytest.mark.parametrize("place", ["memory", "its directory", "another directory"])
+def test_an_edited_analysis_adopts_its_state_once(cluster, client, tmp_path, place):
+    job = client.submit(partial(sums, 1), "edge")
+    assert last_of(cluster, job, range(4)) == (6, 0, [])
+    if place != "memory":
+        job.save(tmp_path)
+        job.cancel()
+    resume = None if place == "memory" else tmp_path
+    job = client.submit(partial(sums, 10), "edge", replace=True, resume=resume)
+    value, since, (state,) = last_of(cluster, job, range(4, 6))
+    assert (value, since) == (90, 4)
+    assert place == "memory" or (tmp_path / state).is_dir()
+    if place == "another directory":
+        job.cancel()
+        state, resume = tmp_path / state, None
+    job = client.submit(partial(sums, 10), "edge", replace=True, resume=resume, adopt={"sum": state})
+    assert last_of(cluster, job, range(4, 6)) == (96, 0, [])
+    assert last_of(cluster, job, range(6, 8)) == (226, 0, [])
+    job = client.submit(partial(sums, 100), "edge", replace=True, resume=resume, adopt={"sum": state})
+    assert last_of(cluster, job, range(8, 9))[:2] == (800, 8)
+
+
+def test_a_state_that_is_adopted_after_its_file_has_changed_depends_on_the_new_file(
+    cluster, client, tmp_path
+):
+    path = tmp_path / "gain"
+
+    def analyses(arrays):
+        scaled = arrays["u"][:, 0].apply(lambda value: value * float(path.read_text()), shape=(), dtype=float)
+        return {"sum": tailrace.scan(lambda total, now: (total + now,) * 2, 0.0, scaled)}
+
+    path.write_text("1")
+    last_of(cluster, job := client.submit(analyses, "edge"), range(2))
+    path.write_text("10")
+    *_, (state,) = last_of(cluster, job, range(2, 3))
+    job = client.submit(analyses, "edge", replace=True, adopt={"sum": state})
+    assert last_of(cluster, job, range(2, 4)) == (51, 0, [])
+    assert last_of(cluster, job, range(4, 6)) == (141, 0, [])
+    path.write_text("100")
+    assert last_of(cluster, job, range(6, 7))[:2] == (600, 6)
+
+
+def test_the_analyst_chooses_between_two_simulations_that_nothing_tells_apart(cluster, client):
+    job = client.submit(partial(sums, 1), "edge")
+    last_of(cluster, job, range(2))
+    last_of(cluster, job, range(2), base=1000)
+    value, since, (_, first) = last_of(cluster, job, range(2, 8))
+    assert (value, since) == (27, 2)
+    job = client.submit(partial(sums, 1), "edge", replace=True, adopt={"sum": first})
+    assert last_of(cluster, job, range(2, 8)) == (28, 0, [])
+    assert next(job.latest().results("other")).since == 2
+    # The run that started afresh has a checkpoint at 8 too, but the analyst has chosen against it.
+    job = client.submit(partial(sums, 1), "edge", replace=True)
+    assert last_of(cluster, job, range(8, 9)) == (36, 0, [])
+
+
+def test_a_state_that_does_not_exist_or_fit_is_refused(cluster, client, tmp_path):
+    job = client.submit(partial(sums, 1), "edge")
+    last_of(cluster, job, range(2))
+    job.save(tmp_path)
+    job.cancel()
+    (state,) = {Path(s.folder).name for s in files.read_history(tmp_path).snapshots if s.analysis == "sum"}
+    submit = partial(client.submit, name="edge", resume=tmp_path, replace=True)
+    for name, complaint in ("latest", "no state to adopt"), ("step-1-000000000000", f"It has {state}"):
+        with pytest.raises(ValueError, match=complaint):
+            submit(partial(sums, 1), adopt={"sum": name})
+    with bridge_at(cluster.address, 2):
+        client.array("u")
+        with pytest.raises(tailrace.JobRefused, match=r"cannot adopt.*shape"):
+            submit(partial(sums, 1, width=2), adopt={"sum": state})
+        with pytest.raises(tailrace.JobRefused, match="adopt names 'sun'"):
+            submit(partial(sums, 1), adopt={"sun": state})
