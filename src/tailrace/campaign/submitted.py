@@ -41,8 +41,8 @@ class Submitted:
     """What a second run of the file gave, if that was something else."""
     before_edit: tuple[RecipeCopy, ...] = ()
     """What the earlier texts of the file give here and now."""
-    with_relative_path: RecipeCopy | None = None
-    """What the file gives if `__file__` is relative, as it was up to version 0.6.0."""
+    as_before: tuple[RecipeCopy, ...] = ()
+    """What the file gives if it is run and copied as earlier releases did."""
     recorded: Mapping[str, Named] | None = None
     """If it is recorded: the definition in the latest row of each analysis."""
 

@@ -45,7 +45,8 @@ def analyses(arrays):
     return {"sum": tailrace.scan(lambda total, now: (total + now,) * 2, 0.0, now)}
 """
 TRIED = """import numpy as np
-OPTIONS, WORK = {"gain": 5}, np.zeros(4)
+np.random.rand(4)  # The next array gets its memory.
+OPTIONS, WORK = {"gain": 5}, np.empty(4)
 
 class Filter:
     calls = 0

@@ -15,10 +15,10 @@ def test_the_states_of_an_analysts_own_code_go_on_after_an_upgrade(tmp_path, rel
     shutil.unpack_archive(sample, folder / "kept", filter="data")
     tables = batch_job(folder, [RESTART])
     rows = {name: table.sel(step=RESTART) for name, table in tables.items()}
-    assert len(rows) == 29
+    assert len(rows) == 31
     expected = dict.fromkeys(rows, ("ok", 0))
-    if release == "0.5.0":  # It ignored this setting, so its state is that of another function.
-        expected["subfolder_setting"] = ("ok", RESTART)
+    if release == "0.5.0":  # It ignored what a recipe had changed in such a helper, and ran it as imported.
+        expected |= dict.fromkeys(["subfolder_setting", "subfolder_memo"], ("ok", RESTART))
     assert {name: (row.status.item(), row.since.item()) for name, row in rows.items()} == expected
     recorded = tailrace.open_results(folder / "kept")
     redefined = {name for name, table in recorded.items() if len(set(table.definition.values)) > 1}

@@ -2,11 +2,12 @@
 
 import os
 from collections.abc import Iterable
+from dataclasses import MISSING, is_dataclass
 from types import CodeType
 from typing import Any
 
 from tailrace.campaign.identity import unread_in_0_6
-from tailrace.campaign.identity.digests import Digests
+from tailrace.campaign.identity.digests import Digests, is_own_class
 from tailrace.campaign.identity.sources import Text
 from tailrace.executor.namespaces import nested_code
 
@@ -48,3 +49,20 @@ class DigestsOf060(_EarlierDigests):
         return {
             name: unread_in_0_6.stand_in(value, uses.get(name)) for name, value in counted if name != "$_"
         }
+
+
+class DigestsOf060WithImports(DigestsOf060):
+    """The workers imported a program's helpers, so their dataclasses had the true `MISSING`, and no copy."""
+
+    def _parts_of_code(self, value: Any) -> Iterable[Any]:
+        parts = super()._parts_of_code(value)
+        if not (is_own_class(value) and is_dataclass(value)) or value.__module__ in (
+            "__main__",
+            "<run_path>",
+        ):
+            return parts
+        *others, defaults = parts
+        return *others, [[MISSING if type(x) is type(MISSING) else x for x in field] for field in defaults]
+
+
+EARLIER_DIGESTS = DigestsOf060, DigestsOf060WithImports, DigestsOf050

@@ -19,7 +19,7 @@ from msgspec.structs import replace
 from tailrace import storage
 from tailrace.campaign.identity.definitions import Definition
 from tailrace.campaign.identity.digests import Digests, digest
-from tailrace.campaign.identity.earlier_releases import DigestsOf050, DigestsOf060
+from tailrace.campaign.identity.earlier_releases import EARLIER_DIGESTS
 from tailrace.campaign.identity.tracing import Trace, Tracer
 from tailrace.campaign.submitted import RecipeCopy, Submitted
 from tailrace.graph.api.reactions import Reaction
@@ -175,8 +175,8 @@ class Recognition:
 
     @cached_property
     def _as_earlier_releases(self) -> list[Trace]:
-        copy = self._submitted.with_relative_path or self._submitted.present
-        return [*self._tried(copy, DigestsOf060), *self._tried(copy, DigestsOf050)]
+        copies = self._submitted.present, *self._submitted.as_before
+        return [trace for copy in copies for way in EARLIER_DIGESTS for trace in self._tried(copy, way)]
 
     def _tried(
         self, copy: RecipeCopy, digests: type[Digests] = Digests, may_write: bool = True

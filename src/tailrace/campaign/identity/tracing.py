@@ -5,6 +5,7 @@ from contextlib import ExitStack
 from types import ModuleType
 from typing import Any, NamedTuple
 
+from tailrace.campaign.identity import work_arrays
 from tailrace.campaign.identity.definitions import Definitions
 from tailrace.campaign.identity.digests import Digests, Texts, digest
 from tailrace.campaign.identity.inputs import Inputs
@@ -60,6 +61,7 @@ class Tracer:
         with ExitStack() as stack:
             if not may_write:
                 stack.enter_context(read_only())
+            stack.enter_context(work_arrays.zeroed())
             stack.enter_context(self._inputs.watcher)
             recipe = OpenRecipe(copy.pickled)
             given = copy.inputs or _captured(recipe, copy.texts)

@@ -19,8 +19,10 @@ class Request(NamedTuple):
     """As it was typed."""
     earlier: tuple[RecipeText, ...] = ()
     """The texts that made the latest states and rows."""
-    follows_0_6: bool = False
+    is_upgrade: bool = False
     """Whether some of those may come from a release in which `__file__` was relative."""
+    text_in_0_6: str = ""
+    """The digest of the text that made the latest states, if version 0.6.0 has saved them."""
 
 
 class Loaded(NamedTuple):

@@ -21,7 +21,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from tailrace import preload
-from tailrace.campaign.identity import sources
+from tailrace.campaign.identity import sources, work_arrays
 from tailrace.campaign.identity.digests import RECURSION_LIMIT, digest
 from tailrace.campaign.identity.inputs import Inputs
 from tailrace.campaign.identity.tracing import CapturedValues
@@ -29,6 +29,7 @@ from tailrace.campaign.loading.launch import Loaded, Request
 from tailrace.campaign.loading.texts import RecipeText
 from tailrace.campaign.submitted import Recipe, RecipeCopy, Submitted
 from tailrace.executor import bytecode, own_modules
+from tailrace.executor.copies.ownership import IMPORTED_ON_WORKERS
 from tailrace.executor.own_modules import OwnModules, Text
 from tailrace.executor.reads.events import read_only
 
@@ -82,19 +83,30 @@ def _load(request: Request) -> Loaded:
         repeated = if_different(second)
     edited = [old for old in request.earlier if old.digest != text.digest]
     replays = [tried(partial(_without_writing, partial(run, old))) for old in edited]
-    is_relative = request.follows_0_6 and not path.is_absolute()
+    as_typed, as_before = partial(_run, path, str(path)), []
+    if request.is_upgrade and not path.is_absolute():
+        as_before.append(if_different(tried(as_typed)))
+    # An imported helper lacks what the file sets in it, so that stands only for the text that 0.6.0 had.
+    if request.text_in_0_6 == text.digest and (imported := tried(partial(as_typed, imports_helpers=True))):
+        as_before.append(imported.copy)
     submitted = Submitted(
         present=copy,
         text=text.digest,
         repeated=repeated,
         before_edit=tuple(replay.copy for replay in replays if replay),
-        with_relative_path=if_different(tried(partial(_run, path, str(path)))) if is_relative else None,
+        as_before=tuple(filter(None, as_before)),
     )
     return Loaded(submitted, replace(text, repeatable_inputs="" if repeated else copy.inputs))
 
 
-def _run(path: Path, file: str, stored: RecipeText | None = None) -> _Outcome:
-    """Runs the file, or a stored text in its place. Its imports find its neighbours, as a script's do."""
+@work_arrays.zeroed()
+def _run(
+    path: Path, file: str, stored: RecipeText | None = None, *, imports_helpers: bool = False
+) -> _Outcome:
+    """Runs the file, or a stored text in its place. Its imports find its neighbours, as a script's do.
+
+    With `imports_helpers`, only those neighbours are copied that version 0.6.0 copied.
+    """
     folder, inputs = path.resolve().parent, Inputs()
     sys.path.insert(0, str(folder))
     if stored:
@@ -110,6 +122,9 @@ def _run(path: Path, file: str, stored: RecipeText | None = None) -> _Outcome:
     # The texts of the neighbours go along for a worker that has to import one.
     if neighbours := {name: text for name, text in own.items() if _is_found_in(folder, name, text.file)}:
         recipe = partial(own_modules.with_modules, OwnModules(neighbours), recipe)
+    if imports_helpers:
+        copied = {name for name, text in neighbours.items() if Path(text.file).exists()}
+        IMPORTED_ON_WORKERS.update(name for name in own.keys() - copied if "." not in name)
     sys.setrecursionlimit(RECURSION_LIMIT)
     with inputs.watcher:  # Copying runs the imports inside its functions.
         copy = RecipeCopy.of(recipe)

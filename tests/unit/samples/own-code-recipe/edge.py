@@ -92,6 +92,8 @@ FUNCTIONS = {
     "helper_method": beside.Probe(2).read,
     "subfolder_setting": lambda x: physics.energy(x),
     "subfolder_cache": physics.moment,
+    "subfolder_dataclass": physics.current,
+    "subfolder_memo": physics.flux,
     "late_import": with_a_late_import,
     "file_at_the_top": lambda x: WEIGHTS @ x,
     "file_in_each_step": lambda x: np.loadtxt("gain.txt") * x[0],
@@ -105,6 +107,7 @@ beside.GAIN = 4
 beside.OPTIONS["power"] = 2
 beside.logged(np.ones(4))
 physics.MASS = 2.0
+physics.flux(np.ones(4))
 
 
 def analyses(arrays):
