@@ -80,13 +80,14 @@ async def _with_program(directory: Directory, pipeline: Pipeline, spec: Analysis
     if spec.manifest is None:
         return spec
     reader, payloads = ItemReader(directory), []
-    for number in range(spec.manifest.count):
+    numbers = sorted({number for needs in spec.manifest.needs.values() for number in needs})
+    for count, number in enumerate(numbers):
         with suppress(ItemLostError):
             if item := await reader.read(
                 m.Key(m.Kind.PROGRAM, number, COORDINATOR, pipeline.id), pipeline.coordinators
             ):
                 payloads.append(item[1])
-        if len(payloads) <= number:
+        if len(payloads) <= count:
             raise ClusterError(
                 f"no coordinator of {pipeline.name!r} gives its program at the moment: peek again"
             )

@@ -13,6 +13,7 @@ from typing import Any, Literal, NamedTuple
 import numpy as np
 
 from tailrace.executor import bytecode
+from tailrace.executor.copies.tables import address_of
 from tailrace.protocol.arrays import boxes
 from tailrace.protocol.arrays.boxes import Box
 from tailrace.protocol.control.jobs import Part
@@ -53,13 +54,13 @@ def pack_state(value: Any, old: PackedState, step: int) -> PackedState:
 
     An array that is still one of the old state's blobs keeps its id, and so is not sent again.
     """
-    names = {(_address(blob), len(blob)): name for name, blob in old.blobs.items()}
+    names = {(address_of(blob), len(blob)): name for name, blob in old.blobs.items()}
     blobs: Blobs = {}
 
     def make_blob(array: memoryview) -> int | None:
         if not array.readonly:
             return None
-        name = names.setdefault((_address(array), len(array)), (step, len(blobs)))
+        name = names.setdefault((address_of(array), len(array)), (step, len(blobs)))
         blobs[name] = array
         return list(blobs).index(name)
 
@@ -123,7 +124,7 @@ def _pack(value: Any, what: str, old: Payload, make_blob: Callable[[memoryview],
     head = b"".join(map(_NUMBER.pack, [len(sizes), len(inside), *sizes]))
     if old[: len(head)] == head and not memoryview(old).readonly:
         pickle_place, *places = _places(memoryview(old))
-        if [*map(_address, places)] == [*map(_address, apart)]:
+        if [*map(address_of, places)] == [*map(address_of, apart)]:
             pickle_place[:] = inside
             return old
     parts: list[Payload] = [head, inside, *apart]
@@ -144,7 +145,3 @@ def _places(packed: memoryview) -> list[memoryview]:
     sizes = [size for size in listed if size >= 0]
     starts = accumulate(size + -size % ALIGNMENT for size in (_NUMBER.size * (len(listed) + 1), *sizes))
     return [packed[start : start + size] for start, size in zip(starts, sizes, strict=False)]
-
-
-def _address(place: Payload) -> int:
-    return np.frombuffer(place, np.uint8).ctypes.data

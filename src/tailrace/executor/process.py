@@ -19,6 +19,7 @@ import numpy as np
 import psutil
 
 from tailrace.executor import children, failures
+from tailrace.executor.copies import tables
 from tailrace.executor.peaks import Peaks
 from tailrace.executor.runner import UNPLANNED_BYTES, Runner
 from tailrace.net import frames
@@ -57,6 +58,7 @@ class MemoryLimit:
         self._activity, self._applied_bytes = activity, -1
         self._base_bytes: int = psutil.Process().memory_info().data + TASK_STACK_BYTES + UNTOUCHED_BYTES
         self._site_bytes, self._hard_bytes = resource.getrlimit(resource.RLIMIT_DATA)
+        self._mapped_bytes = 0
         self._has_sufficed = False
         self.peaks = Peaks()
 
@@ -76,6 +78,12 @@ class MemoryLimit:
             return taken_bytes > self._applied_bytes // 2
         return True
 
+    def allow_mappings(self, size_bytes: int) -> None:
+        """Leaves this much of the store's memory out of the count, which the calls map for their tables."""
+        self._base_bytes += size_bytes - self._mapped_bytes
+        self._mapped_bytes, self._applied_bytes = size_bytes, -1
+        self.follow()
+
     def follow(self) -> None:
         if (limit_bytes := self._activity.limit_bytes()) != self._applied_bytes:
             self._applied_bytes, allowed = limit_bytes, self._base_bytes + limit_bytes
@@ -89,6 +97,7 @@ def main(store: socket.socket, arena_fd: int, activity_fd: int) -> None:
     arena = memoryview(mmap.mmap(arena_fd, 0, prot=mmap.PROT_READ))
     activity = Activity(activity_fd)
     inbox, runner, limit = Inbox(store, arena), Runner(activity), MemoryLimit(activity)
+    tables.host = tables.Host(arena_fd, arena, limit.allow_mappings)
     gc.freeze()  # A full collection would walk all of Dask, and copy the pages that it shares.
     with suppress(ConnectionError):  # The store has hung up.
         while True:

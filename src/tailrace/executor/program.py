@@ -5,7 +5,6 @@ executor therefore unpickles its own partitions' tasks and what they use, and no
 turn refer to a call's copy of the analyst's code, and that to its tables, which are all kept apart too.
 """
 
-import hashlib
 import io
 import pickle
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
@@ -18,8 +17,11 @@ from typing import Any, TypeAlias
 from msgspec import msgpack
 
 from tailrace.executor import bytecode, own_modules
-from tailrace.executor.copies.taking import Copy, Table, refusing
+from tailrace.executor.copies.opened import Opened
+from tailrace.executor.copies.tables import Table, number_for
+from tailrace.executor.copies.taking import Copy, refusing
 from tailrace.protocol.control.jobs import MAX_RESULT_BYTES, Program
+from tailrace.protocol.state_machine import Payload
 
 CALL, ALWAYS, PIECE, TIMESTAMP, STEPS, RECALL, SAVE, PUBLISH, SHARD = range(9)
 """The kinds of task, and what their `details` hold:
@@ -43,6 +45,7 @@ Record: TypeAlias = tuple[int, int, tuple[Any, ...], tuple[int, ...], tuple[int,
 """A task's number, kind, details and inputs, the other partitions that use it, and its estimated bytes."""
 
 DASK_VERSION = version("dask")
+_APART = Copy, Opened, Table
 
 REMARK = -1
 """In a resumed state, in the place of a slot's number: the reason that the first step's result is to have."""
@@ -103,19 +106,20 @@ class _SharedObjects:
     def __init__(self, what: str) -> None:
         self._what = what
         self.pickles: dict[int, bytes] = {}
+        self.tables: dict[int, bytes] = {}
         self._known: dict[int, tuple[object, list[int]]] = {}
 
     def add(self, value: object) -> list[int]:
         """Returns the value's number, and then those of all that its pickle refers to."""
+        if isinstance(value, Table):
+            self.tables[value.number] = bytes(value.contents)
+            return [value.number]
         if id(value) not in self._known:
-            if isinstance(value, Table):
-                number, pickled, needs = _number_for(value.digest), value.contents, list[int]()
-            else:
-                pickled, needs = self._pickle(value)
-                is_copy = isinstance(value, Copy)
-                number = _number_for(hashlib.sha256(pickled).digest()) if is_copy else len(self.pickles)
-                while number in self.pickles:  # Two calls have a copy each, however alike those are.
-                    number += 1
+            pickled, needs = self._pickle(value)
+            # A copy is numbered by its contents, so that equal pickles still mean equal values.
+            number = number_for(pickled) if isinstance(value, _APART) else len(self.pickles)
+            while number in self.pickles:  # Two calls have a copy each, however alike those are.
+                number += 1
             self.pickles[number] = pickled
             self._known[id(value)] = value, [number, *needs]
         return self._known[id(value)][1]
@@ -127,11 +131,6 @@ class _SharedObjects:
         return file.getvalue(), pickler.needs
 
 
-def _number_for(digest: bytes) -> int:
-    """Copies and tables are numbered by their contents, so that equal pickles still mean equal values."""
-    return int.from_bytes(digest[:8]) >> 2
-
-
 class _SharedPickler(bytecode.Pickler):
     def __init__(self, file: io.BytesIO, value: object, shared: _SharedObjects) -> None:
         super().__init__(file, 5)
@@ -139,7 +138,7 @@ class _SharedPickler(bytecode.Pickler):
         self.needs: list[int] = []
 
     def reducer_override(self, item: Any) -> Any:
-        if item is self._value or type(item) not in (Copy, Table):
+        if item is self._value or type(item) not in _APART:
             return super().reducer_override(item)
         self.needs += (numbers := self._shared.add(item))
         return _table if type(item) is Table else _shared, (numbers[0],)
@@ -165,13 +164,19 @@ def dump(partitions: Mapping[int, list[Record]], what: str = "the analysis") -> 
         Pickler(file, pickle.HIGHEST_PROTOCOL).dump((own_modules.to_send(), records))
         pickled[partition] = file.getvalue()
         uses[partition] = list(dict.fromkeys(uses[partition]))
-    return Program(pickled, uses, shared.pickles)
+    return Program(pickled, uses, shared.pickles, shared.tables)
 
 
 def load(
-    packed: bytes | memoryview, partitions: Iterable[int], open_shared: Callable[[bytes], Any] | None = None
+    packed: bytes | memoryview,
+    partitions: Iterable[int],
+    open_shared: Callable[[bytes], Any] | None = None,
+    tables: Mapping[int, Payload] = {},
 ) -> Iterator[tuple[int, Record]]:
-    """With `open_shared`, tasks get what it makes of the pickle of a function or a constant."""
+    """With `open_shared`, tasks get what it makes of the pickle of a function or a constant.
+
+    `tables` has the contents of those tables that came apart from the program.
+    """
     program = msgpack.decode(packed, type=Program)
 
     @cache
@@ -179,7 +184,8 @@ def load(
         pickled = program.shared[number]
         return open_shared(pickled) if open_shared else Unpickler(io.BytesIO(pickled)).load()
 
-    lookups = {_shared.__name__: fetch, _table.__name__: program.shared.__getitem__}
+    by_number = {number: Table(number, contents) for number, contents in {**program.tables, **tables}.items()}
+    lookups = {_shared.__name__: fetch, _table.__name__: by_number.__getitem__}
 
     class Unpickler(pickle.Unpickler):
         def find_class(self, module: str, name: str) -> Any:

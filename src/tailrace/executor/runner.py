@@ -47,6 +47,7 @@ from tailrace.protocol.wire.tasks import (
     Output,
     Retain,
     ShardMade,
+    Table,
     Value,
 )
 
@@ -124,6 +125,7 @@ class Runner:
     def __init__(self, stopwatch: Stopwatch | None = None) -> None:
         self._stopwatch, self._reads = stopwatch, TaskReads()
         self._emitted: Emitted = []
+        self._tables: dict[int, Payload] = {}
         self._times: dict[int, float] = {}
         """By step. Unlike the arrivals, they outlast an epoch and go back beyond the lease."""
         self._reset(Load(-1, -1, [], -1))
@@ -152,6 +154,8 @@ class Runner:
                     self._begin(running, window)
             case Retain(first, lagged):
                 self._retain(first, lagged)
+            case Table(number):
+                self._tables[number] = payload
             case Load():
                 self._reads.observe(bool(message.observed_tasks), self._install, message, payload)
 
@@ -233,7 +237,7 @@ class Runner:
         tasks = {}
         try:
             for partition, record in program.load(
-                payload, (h for h in partitions if primaries[h] == load.worker)
+                payload, (h for h in partitions if primaries[h] == load.worker), tables=self._tables
             ):
                 number, kind, details, inputs, targets, nbytes = record
                 workers = {primaries[target] for target in targets} - {load.worker}

@@ -29,7 +29,7 @@ from tailrace.protocol.state_machine import EXECUTOR, TICK_S, Ending, Link, Mess
 from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire import tasks
 from tailrace.protocol.wire.blobs import Blob
-from tailrace.protocol.wire.campaign_messages import HELPER, Order
+from tailrace.protocol.wire.campaign_messages import HELPER, Fragment, Order
 from tailrace.protocol.wire.messages import (
     Assignment,
     Attach,
@@ -37,6 +37,7 @@ from tailrace.protocol.wire.messages import (
     Copy,
     Died,
     Dismissed,
+    Kind,
     Padding,
     Probe,
     Register,
@@ -45,6 +46,7 @@ from tailrace.protocol.wire.messages import (
     Stop,
     Stuck,
     TileCopy,
+    Upload,
     Wait,
     WorkerStats,
 )
@@ -228,9 +230,11 @@ class _StoreShell(Shell[Store]):
         if isinstance(message, Blob):
             self.connections[link].fillers = self._fillers
             return self._take_buffer(link, size_bytes)
-        if size_bytes >= REUSED_STATE_BYTES and isinstance(
-            message, tasks.Carried | tasks.ShardMade | StateCopy | ShardCopy
-        ):
+        is_state = isinstance(message, tasks.Carried | tasks.ShardMade | StateCopy | ShardCopy)
+        may_be_table = isinstance(message, Upload | Fragment) or (
+            isinstance(message, Copy) and message.key.kind is Kind.PROGRAM
+        )
+        if size_bytes >= REUSED_STATE_BYTES and (is_state or may_be_table):
             return self._take_buffer(link, size_bytes)
         if size_bytes >= MAPPED_BYTES:
             return memoryview(mmap.mmap(-1, size_bytes, mmap.MAP_PRIVATE))
@@ -308,7 +312,11 @@ class _StoreShell(Shell[Store]):
             if (executor := self._executors.get(link)) and executor.is_demoted:
                 self._batches.add(to, len(payload))
                 return
-        elif isinstance(message, Blob) and isinstance(payload, memoryview) and link in self._executors:
+        elif (
+            isinstance(message, Blob | tasks.Table)
+            and isinstance(payload, memoryview)
+            and link in self._executors
+        ):
             to.send(message, payload, self._arena.offset(payload))
         elif isinstance(message, Register) and (known := self._locator.known):
             to.send(replace(message, cluster_in_file=known.cluster))

@@ -173,3 +173,27 @@ def test_a_loop_over_thresholds_gives_each_object_its_own():
     for script["level"] in LEVELS:
         count = count + SIM["x"].map(dask.delayed(make)).apply(test, shape=(), dtype=int)
     assert list(SIM.values(count)) == [1]
+
+
+RAMPED = """RAMP = None
+def ramped(x):
+    global RAMP
+    if RAMP is None:
+        RAMP = np.arange(x.shape[-1])
+    return x * RAMP
+"""
+
+
+@pytest.mark.parametrize(
+    "call",
+    [
+        lambda x, f: x.map_blocks(f),
+        lambda x, f: x.map_blocks(f, dtype=float),
+        lambda x, f: x.map(lambda step: step.map_overlap(f, depth={0: 1}, boundary="periodic")),
+        lambda x, f: x.map(lambda step: np.apply_along_axis(f, 1, step)),
+    ],
+)
+def test_a_trial_with_made_up_data_leaves_nothing_in_a_memo(call):
+    exec(RAMPED, script := {"__name__": "__main__", "np": np})
+    np.testing.assert_array_equal(SIM.values(call(SIM["x"], script["ramped"])), DATA * np.arange(8))
+    assert script["RAMP"] is None

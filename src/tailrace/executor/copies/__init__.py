@@ -12,6 +12,7 @@ compiled     the names of compiled functions, and the variables of Fortran modul
 singletons   the names of installed packages' sentinels and generators
 caches       the entries of a `functools.cache`
 views        arrays that share their memory
+tables       large arrays, which travel once however many copies hold them
 taking       `Copy`, which the analyst's process takes
 opened       `Opened`, which is a copy that has been loaded, and can run
 """

@@ -13,11 +13,13 @@ from cloudpickle.cloudpickle import _DYNAMIC_CLASS_TRACKER_BY_CLASS as CLASS_KEY
 
 from tailrace.executor.copies import caches, compiled, rebuilding
 from tailrace.executor.copies.ownership import import_folder
+from tailrace.executor.copies.tables import Table
 
 
 class Opened:
-    def __init__(self, data: bytes, tables: Sequence[tuple[bytes, bool]]) -> None:
+    def __init__(self, data: bytes, tables: Sequence[tuple[Table, bool]]) -> None:
         """`tables` has the contents of the pickle's large arrays, and whether each is read-only."""
+        self._packed = data, tables
         self.modules: dict[str, ModuleType] = {}
         """The copies of imported modules, by name."""
         self._classes: dict[str, type] = {}
@@ -38,11 +40,14 @@ class Opened:
                 found = super().find_class(module, name)
                 return own.get(found, found) if module in (rebuilding.__name__, compiled.__name__) else found
 
-        buffers = (table if is_fixed else np.frombuffer(table, np.uint8).copy() for table, is_fixed in tables)
+        buffers = (table.contents if is_read_only else table.private() for table, is_read_only in tables)
         try:  # Loading may run the analyst's code, or have Numba compile it. So each module is shown at once.
             self.values: Sequence[Any] = Unpickler(io.BytesIO(data), buffers=buffers).load()
         finally:
             self._hide_modules()
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return Opened, self._packed
 
     def value(self, number: int) -> Any:
         return self.values[number]

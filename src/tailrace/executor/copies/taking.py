@@ -1,16 +1,13 @@
 """Takes the copy for one call, or refuses it with the name of what cannot be copied."""
 
 import builtins
-import hashlib
 import io
 import pickle
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
-from dataclasses import dataclass
 from functools import partial
 from types import FunctionType, ModuleType
 from typing import Any
-from weakref import WeakValueDictionary
 
 import numpy as np
 
@@ -19,11 +16,10 @@ from tailrace.executor.copies import compiled, views
 from tailrace.executor.copies.names import names_in
 from tailrace.executor.copies.opened import Opened
 from tailrace.executor.copies.pickler import Holder
+from tailrace.executor.copies.tables import TABLE_BYTES, Table, number_for
 from tailrace.executor.copies.variables import Variable
 from tailrace.executor.namespaces import closure_of
 
-TABLE_BYTES = 64 << 10
-"""An array of this size is kept beside the pickle, so that all copies with the same contents share them."""
 MOST_NESTED = 40
 """Pickling recurses from each function into those that it names, and would exhaust Python's stack."""
 
@@ -42,25 +38,6 @@ def refusing(what: str, pickler: bytecode.Pickler) -> Iterator[None]:
         raise CopyError(f"{what} cannot be sent to the workers: {pickler.refusal(error)}") from error
 
 
-@dataclass(eq=False)
-class Table:
-    """The contents of a large array. It loads as those bytes."""
-
-    digest: bytes
-    contents: bytes
-
-    def __reduce__(self) -> tuple[Any, ...]:
-        return bytes, (self.contents,)
-
-
-_TABLES: WeakValueDictionary[bytes, Table] = WeakValueDictionary()
-
-
-def _table_of(contents: memoryview) -> Table:
-    digest = hashlib.sha256(contents).digest()
-    return _TABLES.get(digest) or _TABLES.setdefault(digest, Table(digest, bytes(contents)))
-
-
 class Copy:
     """Some values as they are now, with all of the analyst's that they reach. It loads as an `Opened`."""
 
@@ -70,17 +47,17 @@ class Copy:
         if len(written.arrays) > 1 and (shared := views.SharedMemory(written.arrays)).stretches:
             written = _Writer(values, what, shared)
         self.data, self.classes = written.file.getvalue(), written.classes
-        self.tables = [(_table_of(buffer), buffer.readonly) for buffer in written.buffers]
+        self.tables = [(Table.of(buffer), buffer.readonly) for buffer in written.buffers]
         self._what, self._functions = what, written.functions
         self._undefined = set(_undefined(self._functions))
 
     @property
     def digest(self) -> str:
         """Copies with the same one are equal. Equal copies may have different ones."""
-        return hashlib.sha256(b"".join([self.data, *(table.digest for table, _ in self.tables)])).hexdigest()
+        return repr([number_for(self.data), *(table.number for table, _ in self.tables)])
 
     def open(self) -> Opened:
-        return Opened(self.data, [(table.contents, is_read_only) for table, is_read_only in self.tables])
+        return Opened(self.data, self.tables)
 
     def __reduce__(self) -> tuple[Any, ...]:
         if late := self._undefined and self._undefined - set(_undefined(self._functions)):

@@ -5,10 +5,13 @@ graph of tasks or an expression that yields one. An analyst's function gets the 
 """
 
 import operator
-from collections.abc import Iterable, Iterator, Mapping, Sequence
-from contextlib import contextmanager
+import sys
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from contextlib import ExitStack, contextmanager
+from functools import cache, partial
 from importlib import import_module
 from threading import get_ident
+from types import ModuleType
 from typing import Any, NamedTuple, TypeAlias
 
 import dask.array as da
@@ -101,6 +104,34 @@ def sparing_classes() -> Iterator[None]:
         yield
     finally:
         tokens._normalize_pickle = before
+
+
+@contextmanager
+def trying_copies(for_trial: Callable[[Any], Any]) -> Iterator[None]:
+    """Dask calls a function on made-up blocks to learn its result's type. On this thread it calls a stand-in.
+
+    Otherwise the call's copy would hold what the trial has left, such as a memo for a block of one element.
+    """
+    thread = get_ident()
+
+    def trial(dasks: Callable[..., Any], function: Any, /, *args: Any, **options: Any) -> Any:
+        return dasks(for_trial(function) if get_ident() == thread else function, *args, **options)
+
+    with ExitStack() as restoring:
+        for module, name, dasks in _trial_functions():
+            restoring.callback(setattr, module, name, getattr(module, name))
+            setattr(module, name, partial(trial, dasks))
+        yield
+
+
+@cache
+def _trial_functions() -> list[tuple[ModuleType, str, Callable[..., Any]]]:
+    """Several of Dask's modules import them by name."""
+    modules = [module for name, module in sys.modules.copy().items() if name.startswith("dask.array.")]
+    names = "compute_meta", "apply_infer_dtype"
+    return [
+        (module, name, vars(module)[name]) for module in modules for name in names if name in vars(module)
+    ]
 
 
 def graph_of(name: str, tasks: Mapping[Any, Any], inputs: Iterable[Any]) -> HighLevelGraph:

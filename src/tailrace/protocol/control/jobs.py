@@ -71,18 +71,22 @@ class Program(Struct, frozen=True):
     tasks: dict[int, bytes]
     """By partition."""
     uses: dict[int, list[int]]
-    """By partition: the numbers of the shared pickles that its tasks refer to."""
+    """By partition: the numbers of the shared pickles and the tables that its tasks refer to."""
     shared: dict[int, bytes]
     """By number: each function, and each part of a constant."""
+    tables: dict[int, bytes] = {}
+    """By number: the contents of each large array that the analyst's code holds."""
 
     def share(self, partitions: Iterable[int]) -> "Program":
         """What an executor needs to run the tasks of these partitions alone."""
         uses = {partition: self.uses[partition] for partition in partitions if partition in self.tasks}
-        shared = {number: self.shared[number] for numbers in uses.values() for number in numbers}
-        return Program({partition: self.tasks[partition] for partition in uses}, uses, shared)
+        used = dict.fromkeys(number for numbers in uses.values() for number in numbers)
+        shared, tables = ({n: held[n] for n in used if n in held} for held in (self.shared, self.tables))
+        return Program({partition: self.tasks[partition] for partition in uses}, uses, shared, tables)
 
     @property
     def nbytes(self) -> int:
+        """Without the tables."""
         return sum(map(len, [*self.tasks.values(), *self.shared.values()]))
 
     def pack(self) -> bytes:
@@ -97,6 +101,13 @@ class Manifest(Struct, frozen=True):
     nbytes: int
     needs: dict[int, list[int]]
     """By partition: the numbers of the fragments that hold its tasks and what those use."""
+    tables: dict[int, dict[int, int]] = {}
+    """By partition, and by the number of each table that it uses: the fragment that holds that table.
+
+    These are fragments of the job's first analysis, which keeps the tables for all.
+    """
+    table_bytes: int = 0
+    """The size of the tables among its own fragments, which `nbytes` does not count."""
 
 
 class Sharer(Struct, frozen=True):

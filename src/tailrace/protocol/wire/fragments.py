@@ -2,6 +2,7 @@
 
 The document goes through the scheduler to every worker. A large program instead goes in fragments from the
 analyst to its pipeline's coordinators, and each worker asks those for the fragments of its own partitions.
+The tables of the analyst's code go once for the whole job, as further fragments of its first analysis.
 """
 
 from collections.abc import Iterable
@@ -21,7 +22,13 @@ EMPTY = Program({}, {}, {})
 
 def split(job: JobSpec) -> tuple[JobSpec, list[list[bytes]]]:
     """The job without its large programs, and each analysis' fragments."""
-    parts = [_split(each) if each.program.nbytes > INLINE_BYTES else (each, []) for each in job.analyses]
+    tables = {number: table for spec in job.analyses for number, table in spec.program.tables.items()}
+    places = {number: place for place, number in enumerate(tables)}
+    parts: list[tuple[AnalysisSpec, list[bytes]]] = []
+    for spec in job.analyses:
+        kept = [] if parts else list(tables.values())
+        is_apart = kept or spec.program.tables or spec.program.nbytes > INLINE_BYTES
+        parts.append(_split(spec, kept, places) if is_apart else (spec, []))
     return replace(job, analyses=[spec for spec, _ in parts]), [fragments for _, fragments in parts]
 
 
@@ -34,8 +41,10 @@ def join(fragments: Iterable[Payload]) -> Program:
     return whole
 
 
-def _split(analysis: AnalysisSpec) -> tuple[AnalysisSpec, list[bytes]]:
-    """Splits a program into fragments.
+def _split(
+    analysis: AnalysisSpec, kept: list[bytes], table_places: dict[int, int]
+) -> tuple[AnalysisSpec, list[bytes]]:
+    """Splits a program into fragments, which follow the tables that it is to keep.
 
     Neighbouring partitions mostly share a worker, so they share a fragment. It also has the small shared
     pickles that they are the first to use.
@@ -43,6 +52,7 @@ def _split(analysis: AnalysisSpec) -> tuple[AnalysisSpec, list[bytes]]:
     program, bundles = analysis.program, [Program({}, {}, {})]
     place_of_shared: dict[int, int] = {}
     needs: dict[int, list[int]] = {}
+    tables: dict[int, dict[int, int]] = {}
     open_place = open_bytes = 0
     for partition in sorted(program.tasks):
         if open_bytes >= FRAGMENT_BYTES:
@@ -52,7 +62,7 @@ def _split(analysis: AnalysisSpec) -> tuple[AnalysisSpec, list[bytes]]:
         bundle.tasks[partition], bundle.uses[partition] = program.tasks[partition], program.uses[partition]
         open_bytes += len(program.tasks[partition])
         for number in program.uses[partition]:
-            if number in place_of_shared:
+            if number in place_of_shared or number in table_places:
                 continue
             if len(pickled := program.shared[number]) >= FRAGMENT_BYTES:
                 place_of_shared[number] = len(bundles)
@@ -60,6 +70,10 @@ def _split(analysis: AnalysisSpec) -> tuple[AnalysisSpec, list[bytes]]:
             else:
                 place_of_shared[number], bundle.shared[number] = open_place, pickled
                 open_bytes += len(pickled)
-        needs[partition] = sorted({open_place, *map(place_of_shared.__getitem__, program.uses[partition])})
-    manifest = Manifest(len(bundles), program.nbytes, needs)
-    return replace(analysis, program=EMPTY, manifest=manifest), [bundle.pack() for bundle in bundles]
+        uses = program.uses[partition]
+        places = {open_place, *(place_of_shared[number] for number in uses if number in place_of_shared)}
+        needs[partition] = sorted(len(kept) + place for place in places)
+        if used := {number: table_places[number] for number in uses if number in table_places}:
+            tables[partition] = used
+    manifest = Manifest(len(kept) + len(bundles), program.nbytes, needs, tables, sum(map(len, kept)))
+    return replace(analysis, program=EMPTY, manifest=manifest), [*kept, *map(Program.pack, bundles)]

@@ -13,6 +13,12 @@ from tailrace.protocol.state_machine import Message
 from tailrace.protocol.wire.blobs import Blob, BlobId
 
 
+class Table(Message):
+    """Payload: a table of the program that the next `Load` brings."""
+
+    number: int
+
+
 class Load(Message):
     """Forget all steps and inputs, and take on the tasks of some partitions. Payload: the program."""
 
@@ -147,7 +153,7 @@ class Repaid(Message):
     """The batch has ended."""
 
 
-Input: TypeAlias = Load | Begin | Arrived | Timestamp | Blob | Carry | Retain | Value
+Input: TypeAlias = Table | Load | Begin | Arrived | Timestamp | Blob | Carry | Retain | Value
 Output: TypeAlias = Loaded | Value | Blob | Carried | ShardMade | Outcome | Finished
 AboutScratch: TypeAlias = Borrow | Lent | Repaid
 """These pass between the two processes, and reach neither the runner nor the store's state machine."""

@@ -59,7 +59,8 @@ def why_recipe_too_large(size_bytes: int, others_bytes: int, workers: Iterable[M
         return ""
     return (
         f"the recipe and its variables take {size_bytes / 2**20:,.1f} MiB, and the workers have room for "
-        f"{most_bytes / 2**20:,.1f} MiB: load a large constant inside the recipe."
+        f"{most_bytes / 2**20:,.1f} MiB: load a large constant inside the recipe, or keep it in a module "
+        "that you pass to tailrace.import_on_workers."
     )
 
 
@@ -94,6 +95,7 @@ def _fits(analysis: AnalysisSpec, run: Run) -> bool:
         by_partition.append(shards.size_bytes)
     if manifest := analysis.manifest:
         figures += [manifest.nbytes, MAX_FRAGMENTS - manifest.count, manifest.count]
+        figures.append(manifest.table_bytes)
         figures += [min(n, manifest.count - 1 - n) for numbers in manifest.needs.values() for n in numbers]
     partitions = {*analysis.partitions, *(partition for sizes in by_partition for partition in sizes)}
     partitions.update(analysis.loan.partitions if analysis.loan else ())

@@ -154,6 +154,7 @@ class Reservations:
         stored += np.maximum(at_once * self._renewed(spec, 2), restored)
         if spec.manifest:  # The coordinators hold the whole of a program that is too large for its document.
             stored += self.loads.at_coordinators(round(spec.manifest.nbytes, -6))
+            stored += self.loads.everywhere(spec.manifest.table_bytes)
         return stored + document_bytes(spec)
 
     def _in_executor(self, spec: AnalysisSpec) -> Load:

@@ -65,6 +65,8 @@ class TaskDriver:
         self.fetching = False
         """Whether it waits for fragments of the program."""
         self.stuck = False
+        self._tables: dict[int, Payload] = {}
+        """Those that the executor was given. It reads them in this process' memory."""
         self._incoming = blobs.Incoming()
         self._crashes: Counter[int | None] = Counter()
         self.install(view, analysis)
@@ -296,10 +298,13 @@ class TaskDriver:
         self._retained = tasks.Retain(0, [])
         self._carried, self._unchanged, self._in_use = None, set(), {}
         if not self.error:
-            program = self._programs.share_of(analysis)
-            self.fetching = program is None
-            if program is None:
+            share = self._programs.share_of(analysis)
+            self.fetching = share is None
+            if share is None:
                 return
+            program, tables = share
+            for number, contents in tables.items():
+                self._machine.send(self.link, tasks.Table(number), self._tables.setdefault(number, contents))
             partitions = [*range(view.run_of(self._pipeline).size), COORDINATOR]
             primaries = [view.primary(partition, self._pipeline) for partition in partitions]
             # Every worker's executors may send what they make to one and the same coordinator.

@@ -28,24 +28,32 @@ class Programs:
         """Drops the fetched fragments that a new epoch or a change of the jobs has made needless."""
         self._asked = self._asked if view is self._view else set()
         self._view = view
-        needed = {key for analysis in view.analyses.values() for key in self._needs(analysis)}
+        needs = map(self._needs, view.analyses.values())
+        needed = {key for own, tables in needs for key in (*own, *tables.values())}
         self._fetched = {key: payload for key, payload in self._fetched.items() if key in needed}
 
-    def share_of(self, analysis: Analysis) -> bytes | None:
-        """The program for this worker's partitions, or None while it is fetching some of that."""
+    def share_of(self, analysis: Analysis) -> tuple[bytes, dict[int, Payload]] | None:
+        """The program and the tables for this worker's partitions, or None while it is fetching some."""
         program, partitions = analysis.spec.program, [*self._view.ranks_of(analysis.pipeline), COORDINATOR]
         if analysis.spec.manifest is None:
-            return program.share(partitions).pack()
-        held = {key: self._find(key) for key in self._needs(analysis)}
-        if missing := {key for key, payload in held.items() if payload is None}:
-            if (coordinator := analysis.pipeline.coordinators[0]) != self._view.me and missing - self._asked:
-                self._tell(coordinator, m.Want(sorted(missing - self._asked)), b"")
-                self._asked |= missing
+            return program.share(partitions).pack(), {}
+        own, tables = self._needs(analysis)
+        held = {key: payload for key in (*own, *tables.values()) if (payload := self._find(key))}
+        if missing := {*own, *tables.values()} - held.keys():
+            self._ask_for(missing - self._asked)
             return None
         try:
-            return fragments.join(filter(None, held.values())).pack()
+            packed = fragments.join(held[key] for key in own).pack()
         except msgspec.DecodeError:
-            return b""  # The executor reports that it cannot load this.
+            packed = b""  # The executor reports that it cannot load this.
+        return packed, {number: held[key] for number, key in tables.items()}
+
+    def _ask_for(self, keys: set[m.Key]) -> None:
+        for pipeline in sorted({key.pipeline for key in keys}):
+            if (coordinator := self._view.pipelines[pipeline].coordinators[0]) != self._view.me:
+                wanted = sorted(key for key in keys if key.pipeline == pipeline)
+                self._tell(coordinator, m.Want(wanted), b"")
+                self._asked.update(wanted)
 
     def receive(self, copy: m.Copy, payload: Payload) -> bool:
         """Returns whether the fragment is only for this worker to run, and not to keep for others."""
@@ -92,11 +100,17 @@ class Programs:
         count = analysis.spec.manifest.count if analysis.spec.manifest else 0
         return [fragment_key(analysis.pipeline.id, number) for number in range(count)]
 
-    def _needs(self, analysis: Analysis) -> list[m.Key]:
-        needs = analysis.spec.manifest.needs if analysis.spec.manifest else {}
-        view, pipeline = self._view, analysis.pipeline
+    def _needs(self, analysis: Analysis) -> tuple[list[m.Key], dict[int, m.Key]]:
+        """The fragments of this worker's share of the program, and those of its tables by their numbers."""
+        view, pipeline, manifest = self._view, analysis.pipeline, analysis.spec.manifest
+        if manifest is None:
+            return [], {}
         partitions = [*view.ranks_of(pipeline), *[COORDINATOR] * (pipeline.coordinators[0] == view.me)]
-        return [
-            fragment_key(pipeline.id, n)
-            for n in sorted({n for each in partitions for n in needs.get(each, ())})
-        ]
+        own = sorted({place for partition in partitions for place in manifest.needs.get(partition, ())})
+        job = next(job for job in view.placement.running() if any(x.id == pipeline.id for x in job.pipelines))
+        tables = {
+            number: fragment_key(job.pipelines[0].id, place)
+            for partition in partitions
+            for number, place in manifest.tables.get(partition, {}).items()
+        }
+        return [fragment_key(pipeline.id, place) for place in own], tables

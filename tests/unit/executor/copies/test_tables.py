@@ -5,6 +5,8 @@ import pytest
 
 import tailrace
 from tailrace.campaign.recipe_modules import pack_recipe
+from tailrace.graph import compile_job
+from tailrace.protocol.wire import documents, fragments
 from tests.unit.executor.copies.travel import on_a_worker, script, sent
 from tests.unit.harness import Simulation
 
@@ -19,9 +21,19 @@ def test_a_table_that_ten_calls_share_travels_once(module):
     def total(x):
         return sum(x.apply(lambda a, n=n: own.TABLE[n], shape=(), dtype=float) for n in range(10))
 
-    assert TABLE_BYTES < SIM.compile(total(SIM["x"])).program.nbytes < 1.01 * TABLE_BYTES
+    assert TABLE_BYTES < len(SIM.compile(total(SIM["x"])).program.pack()) < 1.01 * TABLE_BYTES
     assert TABLE_BYTES < len(pack_recipe(total)) < 1.01 * TABLE_BYTES
     assert SIM.values(total(SIM["x"])) == [45] * 3
+
+
+def test_so_does_one_that_ten_analyses_share(module):
+    own = module(HEAD)
+    analyses = {
+        f"x{n}": SIM["x"].apply(lambda a, n=n: own.TABLE[n], shape=(), dtype=float) for n in range(10)
+    }
+    job, apart = fragments.split(compile_job("job", analyses, None))
+    sent_bytes = len(documents.pack(job)) + sum(len(fragment) for own in apart for fragment in own)
+    assert TABLE_BYTES < sent_bytes < 1.01 * TABLE_BYTES
 
 
 def test_two_calls_that_are_alike_each_write_to_a_table_of_their_own(module):
