@@ -25,6 +25,16 @@ Runs are no longer judged. Each tree of runs offers a candidate, and the restart
 Even a sole candidate can be contradicted, so every restart now waits for its first time. Reading the state only then would have put the disk into the first step.
 So the workers read and cut it beforehand, as they did, and hold it until the scheduler confirms it. The first step of an analysis with state or lags waits for that exchange, and so for a scheduler.
 
+On a busy machine, two chains of eight runs of 40 steps skipped nothing at 5 ms or 50 ms a step, as in 0.6.0. At 1 ms the four restarts skipped 0, 0, 7 and 12 steps, and 0.6.0's skipped 0, 0, 1 and 5.
+
+The code is no shorter. The 451 lines of `lineage.py` became 202, beside 267 in three new modules, which also hold the names, the restored copies and the spare states of other simulations.
+
+## `adopt`
+
+The adopted state is signed anew with the present definition, and begins a line of its own in the adopting run. Changing the saved entry instead would have taken it from the old definition.
+Nothing records that an adoption has happened. It is over once the analysis has any later state before the first step, so the option can stay in a script after the state has been thinned out.
+A state that does not fit refuses the job, since starting afresh is just what the analyst has asked not to do.
+
 ## What is still inferred
 
 A run that is not known to have reached the first step gives way to one that has. If its cluster was killed just after a checkpoint, it may have reached it after all.
