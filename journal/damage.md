@@ -60,3 +60,17 @@ The confirmation also replaces the native sender's own signal after each piece, 
 
 The difference at 4 MB is noise. Small pieces miss the 2 ms, since each costs 18 µs more for its headers and its confirmation.
 A lone small message costs 3 µs more to send and receive in a hot loop, and 15 µs more over a real socket.
+
+## Files
+
+A saved state's values lie in zip files, and we had believed that their CRCs covered them. They did not, in three ways:
+
+- `zipfile` compares a member's CRC when it reaches the end. If damage shrinks an array's shape or type, NumPy stops before that. We now always read to the end.
+- A pickle ran while it was being read, and so before its check. It is now read first.
+- A damaged name in the zip's directory made a slot vanish, and slots may be optional. The zip's comment now holds a checksum of the names.
+
+The first two also mend formats 1 to 3. One checksum of the whole file would have been simpler, but each worker reads only its own slots of it.
+`states.json` and `parts.json` had no check at all, so a flipped digit could move a chunk or a step. Each now ends with a checksum of its bytes. A test flips every bit of both.
+
+A capture is read by plain xarray, so each chunk gets Zarr's own CRC32C. That is not enough: Zarr does not check its metadata, reads a missing chunk as NaN, and names no file in its error.
+So a capture also lists its files' checksums, and `tailrace.open_capture` compares them.

@@ -18,6 +18,7 @@ if TYPE_CHECKING:
     from tailrace.client import Client as Client
     from tailrace.client import Job as Job
     from tailrace.client import Result as Result
+    from tailrace.client.captures.files import open_capture as open_capture
     from tailrace.errors import CaptureLost as CaptureLost
     from tailrace.errors import ClusterError as ClusterError
     from tailrace.errors import JobRefused as JobRefused
@@ -66,6 +67,7 @@ _MODULES = {
     "evaluate": "offline",
     "LocalCluster": "local",
     "Block": "protocol.arrays.declaration",
+    "open_capture": "client.captures.files",
     "open_results": "recording",
 }
 __all__ = list(_MODULES)

@@ -129,7 +129,7 @@ class _Map(Struct):
     blocks: dict[str, list[list[int]]] = {}
 
 
-class _Parts(Struct):
+class _Parts(formats.Versioned, frozen=True):
     map: _Map
     files: dict[int, str]
 
@@ -173,11 +173,11 @@ def encode_history(history: History) -> bytes:
         )
         for each in history.snapshots
     ]
-    return formats.encode(_Manifest(FORMAT, _History(runs, states)))
+    return formats.with_checksum(formats.encode(_Manifest(FORMAT, _History(runs, states))))
 
 
 def decode_history(text: bytes, path: Path, read_parts: Callable[[Path], Parts]) -> History:
-    manifest = formats.decode(text, _Manifest, FORMAT, path)
+    manifest = formats.decode_checked(text, _Manifest, FORMAT, path)
     segments = [
         Segment(
             run=each.run,
@@ -220,7 +220,7 @@ def decode_history(text: bytes, path: Path, read_parts: Callable[[Path], Parts])
         history = _from_format_1(history)
 
     def read_map(folder: str) -> StateMap | None:
-        with suppress(OSError, msgspec.DecodeError):  # Only its own analysis is to suffer, when it resumes.
+        with suppress(OSError, formats.DamagedError):  # Only its own analysis is to suffer, when it resumes.
             return read_parts(Path(folder)).map
         return None
 
@@ -292,17 +292,19 @@ def encode_parts(parts: Parts) -> bytes:
         states.keys,
         states.blocks,
     )
-    return msgspec.json.encode(_Parts(stored, parts.files))
+    return formats.with_checksum(msgspec.json.encode(_Parts(FORMAT, stored, parts.files)))
 
 
-def decode_parts(text: bytes) -> Parts:
+def decode_parts(text: bytes, path: Path) -> Parts:
     def slot(chunk: _Chunk) -> StateSlot:
         axes = zip(chunk.start, chunk.shape, chunk.strides or (1,) * len(chunk.shape), strict=True)
         box = tuple(boxes.span(range(start, start + n * stride, stride)) for start, n, stride in axes)
         past = chunk.kind, chunk.length, chunk.feeds, chunk.role, chunk.lists
         return StateSlot(chunk.number, chunk.partition, chunk.array, box, *past)
 
-    parts = msgspec.json.decode(text, type=_Parts)
+    if text.startswith(b'{"map":'):  # Up to format 3, this file did not say which format it has.
+        text = b'{"format":3,' + text[1:]
+    parts = formats.decode_checked(text, _Parts, FORMAT, path)
     stored = parts.map
     states = StateMap(
         stored.arrays,

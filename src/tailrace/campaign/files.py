@@ -2,8 +2,11 @@
 
 A folder has `parts.json` and one `.npz` file from each worker, and never changes once `states.json` names it.
 That file is made before any folder and replaced last, so a save that fails leaves the one before it whole.
+Every file has checksums, and reading a damaged one raises `DamagedError` with its path.
 """
 
+import errno
+import io
 import math
 import os
 import pickle
@@ -17,7 +20,7 @@ from pathlib import Path
 from typing import Any
 
 import numpy as np
-from msgspec import DecodeError
+from xxhash import xxh3_64_hexdigest
 
 import tailrace
 from tailrace import storage
@@ -25,6 +28,7 @@ from tailrace.campaign import file_formats
 from tailrace.campaign.file_formats import Parts
 from tailrace.protocol import pythons
 from tailrace.protocol.restarts import adoption
+from tailrace.protocol.state import formats
 from tailrace.protocol.state.snapshots import History, Snapshot
 
 MANIFEST = "states.json"
@@ -94,7 +98,7 @@ def is_whole(folder: Path) -> bool:
     """Whether a state's folder still has all of its files."""
     try:
         names = set(read_parts(folder).files.values())
-    except (FileNotFoundError, DecodeError):
+    except (FileNotFoundError, formats.DamagedError):
         return False
     return all(storage.exists(folder / name) for name in names)
 
@@ -109,7 +113,7 @@ def copy_state(source: Path, folder: Path) -> None:
 
 
 def read_parts(folder: Path) -> Parts:
-    return file_formats.decode_parts((folder / PARTS).read_bytes())
+    return file_formats.decode_parts((folder / PARTS).read_bytes(), folder / PARTS)
 
 
 def write_parts(folder: Path, parts: Parts) -> None:
@@ -122,6 +126,12 @@ def write_parts(folder: Path, parts: Parts) -> None:
 def writing(path: Path) -> Iterator[zipfile.ZipFile]:
     with storage.durable(path) as file, zipfile.ZipFile(file, "w") as archive:
         yield archive
+        archive.comment = _checksum_of_names(archive)
+
+
+def _checksum_of_names(archive: zipfile.ZipFile) -> bytes:
+    """A zip file has a checksum of each member, but none that would show a member to be missing."""
+    return xxh3_64_hexdigest(" ".join(archive.namelist()).encode()).encode()
 
 
 def write_slot(archive: zipfile.ZipFile, number: int, value: Any, is_object: bool = False) -> None:
@@ -143,19 +153,36 @@ def write_slot(archive: zipfile.ZipFile, number: int, value: Any, is_object: boo
 
 
 def read_slots(path: Path, numbers: Iterable[int]) -> dict[int, Any]:
-    """Returns those of the slots that the file holds. The archive's checksums reveal a damaged file."""
-    slots = {}
+    """Returns those of the slots that the file holds."""
     try:
-        archive = zipfile.ZipFile(path)
-    except zipfile.BadZipFile as error:  # It is also raised for a read that has failed, and may yet succeed.
-        raise error.__context__ if isinstance(error.__context__, OSError) else error from None
-    with archive:
+        slots = _read_members(path, set(numbers))
+    except Exception as error:  # Damage can make `zipfile` and NumPy raise almost anything.
+        # `BadZipFile` is also raised for a read that has failed, and may yet succeed.
+        for cause in (error, error.__context__):
+            if isinstance(cause, OSError) and cause.errno not in (None, errno.EINVAL):
+                raise cause from None
+        raise error if isinstance(error, MemoryError) else formats.damaged(path, error) from None
+    for number, stored in slots.items():
+        if isinstance(stored, bytes):
+            slots[number] = _Unpickler(io.BytesIO(stored)).load()
+    return slots
+
+
+def _read_members(path: Path, numbers: set[int]) -> dict[int, Any]:
+    """Returns the slots as arrays, or as pickles, which must not run before they have been checked."""
+    slots: dict[int, Any] = {}
+    with zipfile.ZipFile(path) as archive:
+        if archive.comment not in (b"", _checksum_of_names(archive)):  # Up to format 3 there is none.
+            raise zipfile.BadZipFile("its list of members has changed")
         members = {int(Path(name).stem): name for name in archive.namelist()}
-        for number in members.keys() & set(numbers):
+        for number in members.keys() & numbers:
             with archive.open(name := members[number]) as member:
-                slots[number] = (
-                    np.lib.format.read_array(member) if name.endswith(".npy") else _Unpickler(member).load()
-                )
+                try:
+                    slots[number] = (
+                        np.lib.format.read_array(member) if name.endswith(".npy") else member.read()
+                    )
+                finally:  # The checksum is compared at the end, and a damaged array may stop short of that.
+                    member.read()
     return slots
 
 

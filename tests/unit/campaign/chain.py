@@ -74,7 +74,7 @@ class Chain:
         parts = json.loads((path := Path(state.folder, files.PARTS)).read_text())
         stored, fields = parts["map"], 5 if release == "0.4.0" else 8
         stored |= {key: [chunk[:fields] for chunk in stored[key]] for key in ("slots", "history")}
-        del stored["keys"], stored["blocks"]
+        del stored["keys"], stored["blocks"], parts["format"], parts["checksum"]
         path.write_text(json.dumps(parts))
         if release == "0.4.0":
             old = replace(old, scans="", labels="", whole="")
@@ -83,7 +83,7 @@ class Chain:
         manifest["history"]["snapshots"][-1]["signature"]["coverage"] = (
             "" if stored["is_complete"] else "part"
         )
-        path.write_text(json.dumps(manifest))
+        path.write_text(json.dumps({"format": 3, "history": manifest["history"]}))
         self._write(files.read_history(self.directory))
 
     def _compiled(self, analysis, run):

@@ -46,6 +46,29 @@ def test_a_saved_capture_opens_in_plain_xarray_as_the_sample_does(tmp_path):
     assert [path.name for path in (tmp_path / "new").iterdir()] == ["event"]
 
 
+def test_captures_of_every_format_open_whole():
+    xr.testing.assert_equal(
+        tailrace.open_capture(SAMPLE), tailrace.open_capture(SAMPLE.with_name("capture-1"))
+    )
+
+
+def test_a_damaged_or_missing_file_of_a_capture_is_named(tmp_path):
+    sample().save(store := tmp_path / "event")
+    for path in [path for path in store.rglob("*") if path.is_file()]:
+        intact = path.read_bytes()
+        path.write_bytes(intact[:5] + bytes([intact[5] ^ 4]) + intact[6:])
+        with pytest.raises(ValueError, match=f"{path} is damaged"):
+            tailrace.open_capture(store)
+        if path.suffix != ".json":
+            with pytest.raises(ValueError, match="checksum"):
+                xr.open_zarr(store).load()
+        path.unlink()
+        with pytest.raises(ValueError, match=f"{path} is missing"):
+            tailrace.open_capture(store)
+        path.write_bytes(intact)
+    np.testing.assert_array_equal(tailrace.open_capture(store)["value"], PHI[2:6])
+
+
 def test_a_save_whose_draft_was_swept_away_leaves_no_store(tmp_path, monkeypatch):
     def sweep_and_place(*arguments, place=files.place):
         for draft in tmp_path.iterdir():

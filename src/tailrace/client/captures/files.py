@@ -15,16 +15,19 @@ import dask.array as da
 import numpy as np
 import xarray as xr
 import zarr
+from zarr.codecs import Crc32cCodec
 from zarr.storage import LocalStore
 
 from tailrace import storage
+from tailrace.client.captures import checksums
 from tailrace.client.captures.shards import Sink, place
 from tailrace.client.columns import Axes
 from tailrace.protocol.control.jobs import Part
+from tailrace.protocol.state import formats
 from tailrace.protocol.state.captures import ShardPlan
 from tailrace.protocol.state_machine import Payload
 
-FORMAT = 1
+FORMAT = 4
 CHUNK_BYTES = 8 << 20
 
 
@@ -55,6 +58,7 @@ def writing(path: Path, plan: ShardPlan, event_step: int, steps: Sequence[int]) 
 
         yield sink
         times[:] = np.array([by_step[step] for step in steps])
+        checksums.write(draft, FORMAT)
         for each in (*draft.rglob("*"), draft):
             storage.sync(each)
         marker.unlink()  # This fails if a later recorder swept the draft, and Zarr made part of it again.
@@ -62,6 +66,17 @@ def writing(path: Path, plan: ShardPlan, event_step: int, steps: Sequence[int]) 
         storage.sync(path.parent)
     finally:
         shutil.rmtree(folder)
+
+
+def open_capture(path: str | os.PathLike[str]) -> xr.Dataset:
+    """Checks all files of a saved capture, and opens it. Raises ValueError naming one that is damaged."""
+    store = Path(path).expanduser()
+    if is_listed := storage.exists(store / checksums.LIST):
+        checksums.verify(store, FORMAT)
+    capture: xr.Dataset = xr.open_zarr(LocalStore(store, read_only=True))
+    if not is_listed and capture.attrs.get("tailrace_capture_format") != 1:  # Format 1 has no checksums.
+        raise formats.DamagedError(f"{store / checksums.LIST} is missing")
+    return capture
 
 
 def _chunk_shape(plan: ShardPlan) -> list[int]:
@@ -79,7 +94,7 @@ def _chunk_shape(plan: ShardPlan) -> list[int]:
 def _lay_out(path: Path, plan: ShardPlan, event_step: int, steps: Sequence[int]) -> None:
     """Writes everything but the values and the times.
 
-    Compression is off, because turbulent fields hardly compress.
+    Compression is off, because turbulent fields hardly compress. Each chunk has a checksum in its place.
     """
     axes, shape = Axes(), (len(steps), *plan.shape)
     dims = axes.name("value", plan.shape, plan.labels, reserved={"value", "step", "time"})
@@ -94,9 +109,8 @@ def _lay_out(path: Path, plan: ShardPlan, event_step: int, steps: Sequence[int])
         {"tailrace_capture_format": FORMAT, "event_step": event_step},
     )
     flat = {"name": "default", "separator": "."}  # A slash costs a folder for each axis.
-    encoding = {
-        "value": {"chunks": (1, *_chunk_shape(plan)), "compressors": None, "chunk_key_encoding": flat}
-    }
+    encoding: dict[Any, Any] = {name: {"compressors": [Crc32cCodec()]} for name in dataset.variables}
+    encoding["value"] |= {"chunks": (1, *_chunk_shape(plan)), "chunk_key_encoding": flat}
     with warnings.catch_warnings():
         warnings.filterwarnings("ignore", "Consolidated metadata is currently not part")
         dataset.to_zarr(LocalStore(path), zarr_format=3, encoding=encoding, compute=False, safe_chunks=False)
