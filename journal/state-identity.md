@@ -1,5 +1,7 @@
 # A state's identity, and what a restart keeps
 
+The digests described here still serve. [Observed reads](observed-reads.md) has since replaced the guessing of files, variables and leftovers.
+
 ## The problem
 
 Version 0.4.0 hashed the expressions behind a scan: each field's class name and private attributes, and the bytecode of the analyst's

@@ -1,6 +1,6 @@
 # 1454: A trial call at a recipe's top can still reset its state
 
-State: partly fixed. Harm: lost. Found by the second tester of analysts' code. 0.5.0 does not have this bug, which came with the fix of [813](813-changed-module-setting-is-ignored.md).
+State: fixed. Harm: lost. Found by the second tester of analysts' code. 0.5.0 does not have this bug, which came with the fix of [813](813-changed-module-setting-is-ignored.md).
 
 ## How it showed
 
@@ -12,6 +12,12 @@ With a setting on an object that adds up its own running time, the state started
 The work array counts as a setting, as in [1369](1369-work-array-resets-a-state.md), and settings are part of a definition. An object with one setting counts whole, with all that its methods keep in it.
 
 ## Fix
+
+Nothing tells a leftover from a setting any more. By [the one rule](../observed-reads.md), a state goes on while the recipe's inputs are unchanged, whatever a trial has left. If the trial leaves something else each time, such as a timing or random data, a new recipe is refused with that variable's name, and no state is lost.
+
+## The partial fix of 0.6.0
+
+This section and the cost below describe that release.
 
 `graph/rules/own_code/writes.py` follows the text of the helper's functions over the real objects of the analyst's process: through arguments, results, closures, views, and local names that are assigned once.
 So it knows which array `fill(WORK, x)` writes. `graph/rules/own_code/memos.py` then takes a difference from a fresh import for a memo if those writes can have made it:
@@ -46,8 +52,7 @@ All five that remain did the same before. The two wrong ones take a value from t
 
 ## Test
 
-`test_a_trial_call_adds_nothing_to_a_job` and `test_a_recipe_takes_a_setting_along_without_the_timings_beside_it` in `tests/unit/graph/test_memos.py`.
-`test_a_work_array_that_a_library_fills_is_no_setting` in `tests/unit/graph/test_ties.py` is expected to fail.
+`test_what_a_trial_call_leaves_in_a_helper_resets_no_state` and `test_a_new_state_is_refused_if_two_runs_of_its_file_differ` in `tests/cluster/campaign/test_recognition.py`.
 
 ## Cost
 

@@ -1,6 +1,6 @@
 # 1646: Two scans of one version exchange their states
 
-State: partly fixed. Harm: wrong. Found by the third tester of the operator's tools.
+State: no fix possible. Harm: wrong. Found by the third tester of the operator's tools.
 
 ## How it showed
 
@@ -20,13 +20,14 @@ If an edit under a `version` changes the order of the lags, and two such lags ca
 If the edit also changes all that tells two scans apart ([1779](1779-functions-swapped-with-an-edited-input.md)), they are known by the order in which the analysis' expression uses them. If that has changed too, it starts afresh and says why.
 Two that keep both their lines and their uses have been edited in place, which a `version` promises to outlast.
 
-**What remains:** states of 0.5.0 lack those digests, so on their first restart two like scans or lags can still be exchanged. No fix is possible, since 0.5.0 saves the same signature for either order of the lines.
-Two like lags also go by their order if one edit both swaps them and changes each. That looks like an edit in place, which must cost no step ([1978](1978-factor-under-a-version-drops-a-step.md)).
+**What no fix can reach:** states of 0.5.0 lack those digests, so on their first restart two like scans or lags can still be exchanged. No fix is possible, since 0.5.0 saves the same signature for either order of the lines.
+For scans, the first `reason` after that restart now says that their order is taken on trust.
+Two like lags also go by their order if one edit both swaps them and changes each. That looks like an edit in place, which must cost no step ([1978](1978-factor-under-a-version-drops-a-step.md)). The manual says that a `version` means this.
 
 ## Test
 
-`test_scans_of_one_version_never_exchange_their_states` and the tests after it in `tests/unit/campaign/test_identity.py`. The one for a state of 0.5.0 is expected to fail.
-`test_two_lags_keep_their_own_pasts_when_an_edit_changes_their_order` in `tests/unit/campaign/test_earlier_lags.py`, and `test_two_lags_under_a_version_never_exchange_their_pasts` in `tests/unit/campaign/test_partial_states.py`. There the test of lags that are edited too is expected to fail.
+`test_scans_of_one_version_never_exchange_their_states` and the tests after it in `tests/unit/campaign/test_identity.py`. One checks the `reason` for a state of 0.5.0.
+`test_two_lags_keep_their_own_pasts_when_an_edit_changes_their_order` in `tests/unit/campaign/test_earlier_lags.py`, and `test_two_lags_under_a_version_never_exchange_their_pasts` in `tests/unit/campaign/test_partial_states.py`.
 
 ## Cost
 

@@ -1,6 +1,6 @@
 # 1788: A helper's list that is made from a set resets a state by chance
 
-State: partly fixed. Harm: lost. Found by the third tester of analysts' code. 0.5.0 has it too.
+State: fixed. Harm: lost. Found by the third tester of analysts' code. 0.5.0 has it too.
 
 ## How it showed
 
@@ -15,6 +15,12 @@ If those two agreed on an order, and its own differed, the list was sent as a se
 
 ## Fix
 
+`tailrace submit` runs the file in a child process with the executors' seed, and no longer starts itself again. In a Python program the list is one of the recipe's inputs, by [the one rule](../observed-reads.md). Another order there is another value, which may stack an average's rows differently, so the state starts afresh and says so. The manual says to sort it.
+
+## The partial fix of 0.6.0
+
+This section and the cost below describe that release.
+
 `tailrace submit` starts itself again with the executors' seed, unless the user has chosen one, and the fresh imports get the same. So the command has one order everywhere, and in every batch job.
 
 A Python program that calls `Client.submit` has drawn its hashes already, and no other process can be given those. If a variable there has an import's items in another order, the comparison goes on with up to ten seeds. What differs between any of them is not sent.
@@ -23,7 +29,7 @@ What remains is in such a program: its own variables that were made from a set, 
 
 ## Test
 
-`tests/cluster/campaign/test_order_of_sets.py` for the command, and `tests/unit/graph/test_order_of_sets.py` for a program. Its last test is expected to fail.
+The analysis `set` of `test_another_processor_resets_no_state_and_an_edit_only_those_that_it_reaches` in `tests/cluster/campaign/test_recognition.py`.
 
 ## Cost
 

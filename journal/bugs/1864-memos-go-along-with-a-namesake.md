@@ -1,6 +1,6 @@
 # 1864: A setting with the name of a result takes all memos along
 
-State: partly fixed. Harm: lost. Found by the tester of the late fixes to saved states. The fix of [1786](1786-flag-arrives-without-its-table.md) caused it.
+State: fixed. Harm: lost. Found by the tester of the late fixes to saved states. The fix of [1786](1786-flag-arrives-without-its-table.md) caused it.
 
 ## How it showed
 
@@ -12,6 +12,12 @@ A setting counts as a possible flag if any function stores under its name, in wh
 
 ## Fix
 
+Nothing tells a leftover from a setting any more. By [the one rule](../observed-reads.md), a state goes on while the recipe's inputs are unchanged, whatever a trial has left. If the trial leaves something else each time, such as a timing or random data, a new recipe is refused with that variable's name, and no state is lost.
+
+## The partial fix of 0.6.0
+
+This section and the cost below describe that release.
+
 A store does not count if it goes into a dict that the call makes and only indexes (`Definition.scratch`), since no setting can have come from there. The tester's recipe resumes as it did before the fix of 1786, from states of this release and of 0.5.0. The 31 cases of the third tester of analysts' code that were rerun still pass.
 
 ## What remains
@@ -20,8 +26,7 @@ The memos still go along if the result is handed on whole or is another kind of 
 
 ## Test
 
-`test_a_work_array_stays_behind_though_a_setting_has_the_name_of_a_result` in `tests/unit/graph/test_memos.py`. The case `size_by_way_of_a_new_dict` guards the other side.
-`test_a_work_array_resets_no_state_though_it_goes_along_with_a_setting` in `tests/unit/campaign/test_leftovers.py` is expected to fail for an array that is filled in part.
+`test_what_a_trial_call_leaves_in_a_helper_resets_no_state` and `test_a_new_state_is_refused_if_two_runs_of_its_file_differ` in `tests/cluster/campaign/test_recognition.py`.
 
 ## Cost
 

@@ -1,6 +1,6 @@
 # 1865: A trial call of a helper beside the recipe resets its state
 
-State: partly fixed. Harm: lost. Found by the tester of the late fixes to saved states. 0.5.0 has it too.
+State: fixed. Harm: lost. Found by the tester of the late fixes to saved states. 0.5.0 has it too.
 
 ## How it showed
 
@@ -12,6 +12,12 @@ It goes on without the trial call, or if the workers import the helper from thei
 A helper beside the recipe travels as a copy, with the values that its variables have by then, and those enter the definition. So do the recipe's own variables.
 
 ## Fix
+
+Nothing tells a leftover from a setting any more. By [the one rule](../observed-reads.md), a state goes on while the recipe's inputs are unchanged, whatever a trial has left. If the trial leaves something else each time, such as a timing or random data, a new recipe is refused with that variable's name, and no state is lost.
+
+## The partial fix of 0.6.0
+
+This section and the cost below describe that release.
 
 A function's digest leaves out what its own text proves that it cannot read, of the variables that it writes (`campaign/leftovers.py`):
 
@@ -30,8 +36,7 @@ What remains is a leftover that differs between batch jobs and that the text may
 
 ## Test
 
-`tests/unit/campaign/test_leftovers.py` has ten forms that go on, the changes that must count, the earlier states, and an expected failure for a timing in an object.
-The tester's case is in `tests/unit/campaign/test_needless_fresh_starts.py`.
+`test_what_a_trial_call_leaves_in_a_helper_resets_no_state` and `test_a_new_state_is_refused_if_two_runs_of_its_file_differ` in `tests/cluster/campaign/test_recognition.py`.
 
 ## Cost
 

@@ -1,6 +1,6 @@
 # 2021: A log whose name a function prints resets its state
 
-State: partly fixed. Harm: lost. The lead came from a tester of analysts' code. 0.5.0 does not have this bug, which came with the fix of [318](318-definitions-mixed.md).
+State: fixed. Harm: lost. The lead came from a tester of analysts' code. 0.5.0 does not have this bug, which came with the fix of [318](318-definitions-mixed.md).
 
 ## How it showed
 
@@ -12,13 +12,19 @@ If a call's code reads files and writes none, every string in it is taken for a 
 
 ## Fix
 
+Only a file that the code is seen to read counts ([the one rule](../observed-reads.md)).
+
+## The partial fix of 0.6.0
+
+This section and the cost below describe that release.
+
 A constant names no file if it stands only in calls of `print` that call and assign nothing else.
 
 What remains is a name that the function reaches in any other way without reading that file: in a logger's message, in a variable, or in an object of options.
 
 ## Test
 
-`tests/unit/campaign/test_printed_names.py`, whose last test is expected to fail.
+The analysis `named_only` of `test_a_state_goes_on_whatever_else_has_changed` in `tests/cluster/campaign/test_observed_reads.py`.
 
 ## Cost
 

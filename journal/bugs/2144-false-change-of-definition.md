@@ -1,6 +1,6 @@
 # 2144: After the upgrade, an unedited function is recorded with another definition
 
-State: open. Harm: promise. Found by the tester of the fixes to closures and memory. The fix of [1865](1865-trial-of-a-helper-beside-the-recipe.md) caused it.
+State: fixed. Harm: promise. Found by the tester of the fixes to closures and memory. The fix of [1865](1865-trial-of-a-helper-beside-the-recipe.md) caused it.
 
 ## How it showed
 
@@ -12,8 +12,8 @@ The digest no longer counts that counter. States are matched by the earlier dige
 
 ## Fix
 
-None was tried.
+A row's definition is now known again as a state's is ([the one rule](../observed-reads.md)). The recorder tells the recipe the definitions of its latest rows, and an unchanged analysis keeps that digest, whichever release has made it.
 
 ## Test
 
-`test_a_function_with_a_counter_has_the_definition_that_earlier_releases_gave_it` in `tests/unit/campaign/test_leftovers.py` is expected to fail.
+`tests/cluster/campaign/test_upgrades.py`, on recordings of 0.5.0 and 0.6.0.

@@ -1,6 +1,6 @@
 # 318: States are mixed after a change to a file, an installed helper or the blocks
 
-State: partly fixed. Harm: wrong. Found by the work on identities, whose manual admitted it; the operator's tester wrote the cases.
+State: fixed. Harm: wrong. Found by the work on identities, whose manual admitted it; the operator's tester wrote the cases.
 
 ## How it showed
 
@@ -11,6 +11,12 @@ A sum went on as `ok` after (a) a file that its function opens had changed, (b) 
 None of the three was in the state's signature.
 
 ## Fix
+
+For (a), reads are now observed ([the one rule](../observed-reads.md)), so it does not matter how a path is worked out, or which library opens it. (b) and (c) keep the fixes below.
+
+## The partial fix of 0.6.0
+
+This section and the cost below describe that release.
 
 (a) If a call's functions read files, each file that its [pooled strings](317-environment-through-a-helper.md) name, alone or as folder and name, counts by its content.
 (b) The signature has the version and a digest of each installed package of up to 100 files that is used. Another text under the same version is a change, and a new version is not, as promised.
@@ -24,7 +30,7 @@ Only running the function tells which of those files it reads. Counting all cand
 
 ## Test
 
-`test_what_a_function_reads_from_outside_counts`, `test_a_log_that_a_function_appends_to_does_not_count`, `test_an_installed_helper_counts_by_its_text_until_its_version_changes` and `test_a_state_with_a_value_for_each_block_does_not_serve_other_blocks` in `tests/unit/campaign/test_identity.py`. The later forms have `test_a_file_counts_though_its_function_also_writes_a_log`, `test_a_file_counts_whose_path_is_worked_out` and `test_a_file_that_a_function_writes_does_not_count_though_it_opens_it`. `test_a_file_counts_that_is_found_by_listing_its_folder` and `test_a_file_counts_whose_name_depends_on_the_step` are expected to fail.
+`tests/cluster/campaign/test_observed_reads.py` and `tests/unit/executor/test_reads.py`. For (b) and (c), `test_an_installed_helper_counts_by_its_text_until_its_version_changes` and `test_a_state_with_a_value_for_each_block_does_not_serve_other_blocks` in `tests/unit/campaign/test_identity.py`.
 
 ## Cost
 

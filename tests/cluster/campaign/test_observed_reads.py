@@ -1,8 +1,10 @@
 """A state starts afresh if something that its code has read has changed, and not for anything else."""
 
+import functools
 import shutil
 import sqlite3
 import subprocess
+from contextlib import ExitStack
 
 import h5py
 import numpy as np
@@ -239,3 +241,40 @@ def test_a_file_that_changes_between_runs_resets_a_state_that_is_only_in_memory(
     ((value, said),) = outcomes(job)
     assert (value, said.partition(". It could adopt step-1-")[0]) == (10, reason)
     job.cancel()
+
+
+def remembering(path):
+    """Each executor reads the file once, and only for the last rank's block."""
+
+    def analyses(arrays):
+        gain = functools.cache(lambda: np.loadtxt(path))
+        gains = arrays["u"].map_blocks(lambda block: block * gain() if block.any() else block, dtype=float)
+        return {"sum": tailrace.scan(lambda total, now: (total + now,) * 2, 0.0, gains.sum(axis=1))}
+
+    return analyses
+
+
+def test_a_read_on_any_worker_outlasts_that_worker(tmp_path):
+    def run(step):
+        with ExitStack() as stack:
+            blocks = [{"u": tailrace.Block((3,), (rank,), (1,), "float64")} for rank in range(3)]
+            bridges = [
+                stack.enter_context(
+                    tailrace.Bridge(cluster.address, rank=rank, size=3, arrays=own, first_step=step)
+                )
+                for rank, own in enumerate(blocks)
+            ]
+            assert all(bridge.wait_for_analysis(60) for bridge in bridges)
+            for rank, bridge in enumerate(bridges):
+                bridge.put({"u": np.array([float(rank == 2)])})
+        return outcomes(job)
+
+    with tailrace.LocalCluster(3) as cluster, tailrace.Client(cluster.address) as client:
+        (path := tmp_path / "gain").write_text("1")
+        job = client.submit(remembering(path), name="remembering")
+        assert run(0) == [(1, "")]
+        for step, worker in enumerate(cluster.workers[:2], 1):
+            worker.kill()
+            path.write_text(str(10**step))
+            ((value, reason),) = run(step)
+            assert value == 10**step and "which has changed" in reason
