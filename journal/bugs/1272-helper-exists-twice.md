@@ -1,6 +1,6 @@
 # 1272: A helper beside the recipe exists twice, and one misses its settings
 
-State: partly fixed. Harm: wrong. Found by the comparison with the analyst's own process in `tests/cluster/own_code`.
+State: fixed. Harm: wrong. Found by the comparison with the analyst's own process in `tests/cluster/own_code`.
 
 ## How it showed
 
@@ -12,6 +12,16 @@ A module beside the recipe travels as a copy. Those three reach it by its name, 
 
 ## Fix
 
+It ended with [one copy for each call](../one-copy-for-each-call.md). A helper exists once in a copy, and an import inside a function finds that one.
+
+## Test
+
+`tests/cluster/campaign/test_subfolder_helpers.py`.
+
+## What 0.6.0 did
+
+The rest of this entry describes that release, whose mechanism is gone.
+
 A setting at the top of the recipe travels to that second module as in [bug 813](813-changed-module-setting-is-ignored.md).
 One that `analyses` makes is passed on from the copy before each call, by `campaign/recipe_modules.py`.
 
@@ -19,11 +29,6 @@ That now holds for an object that the recipe took by `from config import OPTIONS
 
 What remains: a change to the second module does not reach the copy ([1784](1784-twin-overwrites-a-later-setting.md)). And changes are passed on only when a function is handed to `map`, `apply` or `scan`. Code that runs in `analyses` itself may still read the other module's value.
 A class of such a module is two classes as well.
-
-## Test
-
-The cases `cached`, `late_import`, `second_module` and `shared_dict` in `tests/cluster/own_code`.
-`tests/cluster/campaign/test_subfolder_helpers.py` has an expected failure for each of the first two remainders.
 
 ## Cost
 

@@ -1,6 +1,6 @@
 # 1367: A helper's setting is missed though no function writes it
 
-State: partly fixed. Harm: wrong. Found by the tester of analysts' code.
+State: fixed. Harm: wrong. Found by the tester of analysts' code.
 
 ## How it showed
 
@@ -12,15 +12,21 @@ The workers computed with the file's value, as `ok`, after each of three changes
 
 ## Fix
 
+It ended with [one copy for each call](../one-copy-for-each-call.md). Objects that a function has made and kept are copied like any other, and so are the entries of a `functools.cache`.
+
+## Test
+
+`tests/unit/executor/copies/test_modules.py`.
+
+## What 0.6.0 did
+
+The rest of this entry describes that release, whose mechanism is gone.
+
 A write now belongs to an object, and not to a name ([1454](1454-trial-call-still-resets-a-state.md)). The variables of a function's closure are compared like its defaults.
 An object that a function has made from no arguments is sent if an attribute has another value than the constants that its class and the functions give it. The tester's three cases pass.
 
 What remains is any other change inside an object that a function has made and kept: under `functools.cache`, from arguments, or in an attribute that is computed.
 A fresh import has no such object to compare with. Sending every one would send each memo of [813](813-changed-module-setting-is-ignored.md), and Python cannot fill a `functools.cache` from outside.
-
-## Test
-
-`test_a_setting_arrives_that_the_function_only_reads` in `tests/unit/graph/test_missed_settings.py`, whose case `cached` is expected to fail.
 
 ## Cost
 

@@ -1,6 +1,6 @@
 # 1452: A copied variable loses a tie that no other variable shows
 
-State: partly fixed. Harm: wrong. Found by the second tester of analysts' code. 0.5.0 does not have this bug, which came with the fix of [813](813-changed-module-setting-is-ignored.md).
+State: fixed. Harm: wrong. Found by the second tester of analysts' code. 0.5.0 does not have this bug, which came with the fix of [813](813-changed-module-setting-is-ignored.md).
 
 ## How it showed
 
@@ -15,6 +15,16 @@ The changed variable is replaced by a copy. Closures, pointers and variables tha
 
 ## Fix
 
+It ended with [one copy for each call](../one-copy-for-each-call.md). All variables are in one pickle, which keeps their ties. A pointer, a C library, and a variable that holds an array's address are refused by name. `import_on_workers` then keeps the tie, since the worker's import makes both ends.
+
+## Test
+
+`tests/unit/executor/copies/test_refusals.py`.
+
+## What 0.6.0 did
+
+The rest of this entry describes that release, whose mechanism is gone.
+
 - A work array that is written through a closure or a view is no setting, and is not sent ([1454](1454-trial-call-still-resets-a-state.md)).
 - A copy refers to the worker's own object, wherever it shares an unchanged one with a variable that stays behind. So `PERIODIC` is still `PERIODIC`.
 - An array whose memory something else holds is set in place while the call runs. That is a closure, a pointer, an object that cannot be pickled, memory that NumPy does not own, or an import that takes `TABLE.ctypes`.
@@ -24,11 +34,6 @@ The tester's cases `closureview`, `ctypesbuf`, `sentinel`, `sentlock` and `seedl
 
 What remains is an array whose bare address a library has kept, if the top of the helper does not spell `TABLE.ctypes`. No Python object shows that tie.
 With a real C library that keeps the address of a work array, a trial call gave 14, 14, 14 as `ok` for 2, 4, 6, or a crash if an object held the array and a handle.
-
-## Test
-
-`test_a_worker_gives_the_answer_of_the_analysts_process` in `tests/unit/graph/test_memos.py`, with and without a trial call.
-`tests/unit/graph/test_ties.py` has two kept addresses, which are expected to fail.
 
 ## Cost
 

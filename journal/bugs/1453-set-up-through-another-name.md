@@ -1,6 +1,6 @@
 # 1453: A trial call breaks a helper that sets itself up through another name
 
-State: partly fixed. Harm: stops. Found by the second tester of analysts' code. 0.5.0 does not have this bug, which came with the fix of [813](813-changed-module-setting-is-ignored.md).
+State: fixed. Harm: stops. Found by the second tester of analysts' code. 0.5.0 does not have this bug, which came with the fix of [813](813-changed-module-setting-is-ignored.md).
 
 ## How it showed
 
@@ -13,6 +13,16 @@ Those writes are not recognised as the function's own, as in [1364](1364-flag-wi
 
 ## Fix
 
+It ended with [one copy for each call](../one-copy-for-each-call.md). A flag and what it stands for are copied together, or the call is refused. So is a call that reaches a `ctypes` library. The variables of the analyst's f2py modules are copied too. What a trial call has set up elsewhere inside a compiled module stays behind, although its Python flag travels. That is cloudpickle's behaviour. The manual says that changes inside such a module do not travel, and `import_on_workers` is the way out.
+
+## Test
+
+`tests/unit/executor/copies/test_refusals.py` and `tests/cluster/own_code/test_compiled_helpers.py`.
+
+## What 0.6.0 did
+
+The rest of this entry describes that release, whose mechanism is gone.
+
 A setter that any helper calls counts as set-up, which mends the first form. Writes through an argument or a local name are now followed to their objects, as in [1454](1454-trial-call-still-resets-a-state.md).
 
 Such a write may also fill in an option that the analyst has set, as in `if options["dx"] is None`. So it is the function's own only with a sign of a set-up:
@@ -23,11 +33,6 @@ The tester's cases `lu_alias`, `lu_dict` and `lu_2mod` pass.
 
 What remains is a set-up with none of those signs, such as `state.handle = library.create()` with a small number for a handle: an index, or an address in a Python that is not position-independent. It is sent, and means nothing on a worker. So is a flag that `setattr` stores under a computed name.
 Its text and its value are those of `options.dx = library.spacing()`, where the analyst may have set the number, and leaving that behind would give a wrong answer.
-
-## Test
-
-The cases `solver_by_...`, `flag_...` and `size_by_argument` in `tests/unit/graph/test_memos.py`.
-`test_an_address_stays_behind_that_was_stored_through_an_argument` in `tests/unit/graph/test_ties.py`. `test_a_librarys_handle_stays_behind_that_was_stored_through_an_argument` there is expected to fail.
 
 ## Cost
 

@@ -1,6 +1,6 @@
 # 1455: An unchanged generator goes along with a setting
 
-State: fixed. Harm: wrong. Found by the second tester of analysts' code. The fix of [1361](1361-setting-cuts-shared-memory.md) caused it, so no release has it.
+State: a limit, which the manual states. Harm: wrong. Found by the second tester of analysts' code. The fix of [1361](1361-setting-cuts-shared-memory.md) caused it, so no release has it.
 
 ## How it showed
 
@@ -25,3 +25,7 @@ Such a variable keeps the worker's own copy of what it shared.
 ## What did not work
 
 Nothing else was tried.
+
+## Since 0.6.0
+
+Now every generator that a function names is copied, as in cloudpickle. See [one copy for each call](../one-copy-for-each-call.md).

@@ -1,6 +1,6 @@
 # 1635: A write through a view inside `map` is dropped
 
-State: partly fixed. Harm: wrong. Found by the third tester of the clients. 0.5.0 has it too.
+State: a limit, which the manual states. Harm: wrong. Found by the third tester of the clients. 0.5.0 has it too.
 
 ## How it showed
 
@@ -29,7 +29,7 @@ Outside `map`, `field -= ...` binds the name anew, as it does for any value that
 
 ## Test
 
-`test_a_write_inside_map_counts_or_is_refused` in `tests/unit/graph/test_writes_and_initials.py` has six spellings. The test of a function that uses both arrays is expected to fail.
+`test_a_write_inside_map_counts_or_is_refused` in `tests/unit/graph/test_writes_and_initials.py` has six spellings. Another test shows that a function which uses both arrays gets exactly plain Dask's answer.
 
 ## Cost
 

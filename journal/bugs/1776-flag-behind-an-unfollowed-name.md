@@ -1,6 +1,6 @@
 # 1776: A flag arrives without its solver if its holder cannot be followed
 
-State: partly fixed. Harm: stops. Found by the third tester of analysts' code. 0.5.0 does not have this bug, which came with the fix of [813](813-changed-module-setting-is-ignored.md).
+State: fixed. Harm: stops. Found by the third tester of analysts' code. 0.5.0 does not have this bug, which came with the fix of [813](813-changed-module-setting-is-ignored.md).
 
 ## How it showed
 
@@ -12,12 +12,17 @@ The write was not followed to its object, so the flag was sent. The factorisatio
 
 ## Fix
 
-If a function has stored something that cannot be pickled, a flag that it tests and sets to True stays behind in every holder. Private names are spelt as Python does. Four of the five cases pass. `setattr` with a computed name remains, as part of [1453](1453-set-up-through-another-name.md).
+It ended with [one copy for each call](../one-copy-for-each-call.md). A flag and what it stands for are copied together, under whatever name they were stored, or the call is refused.
 
 ## Test
 
-The cases `flag_of_an_item` and `private_flag` in `tests/unit/graph/test_memos.py`.
-`test_a_flag_stays_behind_that_is_stored_under_a_computed_name` in `tests/unit/graph/test_ties.py` is expected to fail.
+`tests/unit/executor/copies/test_modules.py`.
+
+## What 0.6.0 did
+
+The rest of this entry describes that release, whose mechanism is gone.
+
+If a function has stored something that cannot be pickled, a flag that it tests and sets to True stays behind in every holder. Private names are spelt as Python does. Four of the five cases pass. `setattr` with a computed name remains, as part of [1453](1453-set-up-through-another-name.md).
 
 ## Cost
 

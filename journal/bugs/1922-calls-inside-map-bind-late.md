@@ -1,6 +1,6 @@
 # 1922: Inside `map`, a NumPy call sees what its arguments become later
 
-State: partly fixed. Harm: wrong. Found by the fourth tester of the clients. 0.5.0 has it for arrays.
+State: fixed. Harm: wrong. Found by the fourth tester of the clients. 0.5.0 has it for arrays.
 
 ## How it showed
 
@@ -12,13 +12,19 @@ Dask keeps a reference to such arguments, and the tracer copied them only once t
 
 ## Fix
 
-A NumPy function or ufunc gets copies of the arrays among its arguments. If one of those is a local function, that keeps what its variables refer to instead (`graph/dask/arguments.py`).
-
-**What remains:** an operator or a method does not pass through NumPy, so `a + z` sees a later change in place to an array `z` of no axes. A function's global variables, its further arguments, and the contents of whatever it refers to are also taken as they are when `map` returns. So are the arguments of Dask's own functions.
+It ended with [one copy for each call](../one-copy-for-each-call.md). A NumPy call that is given a function of the analyst's now copies it whole, with its other arguments. An operator and Dask's own functions take their arguments as they do in plain Dask. The manual says so, and the test compares with Dask's answer.
 
 ## Test
 
-`test_a_call_does_not_see_what_its_arguments_become_later` in `tests/unit/graph/test_calls_inside_map.py`. Five of its calls fail without the fix, and the operator is expected to fail. The tester's case passes.
+`tests/unit/graph/test_calls_inside_map.py`.
+
+## What 0.6.0 did
+
+The rest of this entry describes that release, whose mechanism is gone.
+
+A NumPy function or ufunc gets copies of the arrays among its arguments. If one of those is a local function, that keeps what its variables refer to instead (`graph/dask/arguments.py`).
+
+**What remains:** an operator or a method does not pass through NumPy, so `a + z` sees a later change in place to an array `z` of no axes. A function's global variables, its further arguments, and the contents of whatever it refers to are also taken as they are when `map` returns. So are the arguments of Dask's own functions.
 
 ## Cost
 

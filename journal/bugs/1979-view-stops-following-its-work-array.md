@@ -1,6 +1,6 @@
 # 1979: A view of a work array stops following it
 
-State: open. Harm: wrong. Found by the tester of the fixes to partial states.
+State: fixed. Harm: wrong. Found by the tester of the fixes to partial states.
 
 ## How it showed
 
@@ -12,8 +12,8 @@ A script's function travels with pickled copies of its variables, and a pickle m
 
 ## Fix
 
-None was tried.
+It ended with [one copy for each call](../one-copy-for-each-call.md). Arrays that share memory are found by their addresses, and travel as views of one buffer.
 
 ## Test
 
-`test_a_view_follows_its_work_array` in `tests/unit/graph/test_shared_variables.py` is expected to fail.
+`tests/unit/executor/copies/test_tables.py`.

@@ -1,6 +1,6 @@
 # 2102: Inside `map`, a wrapped helper loses its `nonlocal` tie
 
-State: open. Harm: wrong. Found by the tester of the second fixes. It is a rest of [2201](2201-nonlocal-tie-is-cut.md).
+State: fixed. Harm: wrong. Found by the tester of the second fixes. It is a rest of [2201](2201-nonlocal-tie-is-cut.md).
 
 ## How it showed
 
@@ -12,8 +12,8 @@ The fix of [1922](1922-calls-inside-map-bind-late.md) gives the function cells o
 
 ## Fix
 
-None was tried. Without that fix, every lambda that is made in a loop would again see the last value.
+It ended with [one copy for each call](../one-copy-for-each-call.md). The function and all that it reaches go into one pickle, which keeps the cell that they share.
 
 ## Test
 
-`test_a_function_of_lines_sees_what_a_wrapped_helper_has_set_by_nonlocal` in `tests/unit/graph/test_calls_inside_map.py` is expected to fail.
+`tests/unit/graph/test_calls_inside_map.py`.

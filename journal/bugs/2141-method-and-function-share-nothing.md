@@ -1,6 +1,6 @@
 # 2141: A function and a method each get their own copy of a shared variable
 
-State: open. Harm: wrong. Found by the tester of the fixes to closures and memory. 0.5.0 has it too.
+State: fixed. Harm: wrong. Found by the tester of the fixes to closures and memory. 0.5.0 has it too.
 
 ## How it showed
 
@@ -12,8 +12,8 @@ A call's function is copied with its variables when the call is written, while t
 
 ## Fix
 
-None was tried. The classes are shared so that objects of several calls have one class, and copying them with each call would break `isinstance` between calls.
+It ended with [one copy for each call](../one-copy-for-each-call.md). Classes are in the call's copy too. Objects from other calls are converted to this call's classes, so `isinstance` still holds.
 
 ## Test
 
-`test_a_method_sees_what_a_function_has_stored_in_a_global_dict` in `tests/unit/graph/test_shared_variables.py` is expected to fail.
+`tests/unit/graph/test_shared_variables.py`.

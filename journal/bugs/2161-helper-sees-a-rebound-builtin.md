@@ -1,6 +1,6 @@
 # 2161: A helper sees a builtin that the script rebinds after the call
 
-State: open. Harm: wrong. Found by the tester of the last fixes. The fix of [2142](2142-later-name-cuts-a-global.md) brought it back, and 0.5.0 has it too.
+State: fixed. Harm: wrong. Found by the tester of the last fixes. The fix of [2142](2142-later-name-cuts-a-global.md) brought it back, and 0.5.0 has it too.
 
 ## How it showed
 
@@ -12,8 +12,8 @@ The helper now shares the globals that look later names up, and those do so for 
 
 ## Fix
 
-None was tried, for lack of time to have it tested. They should look up only the names that were neither defined nor builtin at the call. The fix of 2142 stays, since its bug needs no rebound builtin.
+It ended with [one copy for each call](../one-copy-for-each-call.md). Nothing is looked up later any more. A name that gets its value only after the call is refused at the submit.
 
 ## Test
 
-`test_a_helper_keeps_the_builtin_that_the_script_rebinds_after_the_call` in `tests/unit/graph/test_shared_variables.py` is expected to fail.
+`tests/unit/graph/test_shared_variables.py`.

@@ -1,6 +1,6 @@
 # 813: A variable that was set in the analyst's own module is ignored
 
-State: partly fixed. Harm: wrong. Found by the clients' tester.
+State: fixed. Harm: wrong. Found by the clients' tester.
 
 ## How it showed
 
@@ -11,6 +11,16 @@ After `settings.LEVEL = 5`, a function that read it counted 2 in `evaluate`, and
 An importable module is pickled by name, and the workers import its file afresh.
 
 ## Fix
+
+It ended with [one copy for each call](../one-copy-for-each-call.md). Every variable that a function names is copied, so nothing has to be told from a memo. A change inside an installed package still does not travel. That is cloudpickle's behaviour, and the manual says so.
+
+## Test
+
+`tests/unit/executor/copies/test_modules.py`.
+
+## What 0.6.0 did
+
+The rest of this entry describes that release, whose mechanism is gone.
 
 The workers still import the module, and a call takes along just the variables that the analyst has changed.
 
@@ -37,11 +47,6 @@ A value that an import takes from the environment is each worker's own too, as a
 
 A function's new `__defaults__` or `__kwdefaults__` arrive if they differ from the constants in its text (`tests/unit/graph/test_missed_settings.py`). A plain value in place of a computed default is still missed, since seeing that would cost most helpers a second process.
 So is a bare `object()` that the analyst puts in another's place. All such objects have one fingerprint, and no fix was tried.
-
-## Test
-
-`tests/cluster/own_code` compares 60 ways to use a helper, on real executors, with plain NumPy in the analyst's process. `tests/unit/graph/test_memos.py` has some 70 more without a cluster. `tests/unit/graph/test_settings.py` has what must not be sent, and two expected failures for what remains.
-Of the first 44 ways, as a job of analyses, 0.5.0 got 3 right, 39 wrong and 2 failed. With the first fix, 3 were right, 19 wrong and 22 refused or failed.
 
 ## Cost
 

@@ -9,6 +9,7 @@ from typing import TYPE_CHECKING, Any, TypeAlias
 
 from msgspec.structs import replace
 
+from tailrace import storage
 from tailrace.campaign import files
 from tailrace.client import deadlines, saving
 from tailrace.client.captures.handle import Capture
@@ -52,7 +53,7 @@ def propose(
             raise FileNotFoundError(
                 f"{resume} has no {files.MANIFEST}: resume takes a path given to job.save"
             )
-        request = replace(request, resume=str(path), resumed_runs=runs)
+        request = replace(request, resume=storage.text_of(path), resumed_runs=runs)
     if adopt is not None:
         request = replace(request, adopt=state_names(adopt))
         _check_states_exist(directory, request)
@@ -77,7 +78,7 @@ def state_names(adopt: Adopt) -> dict[str, str]:
         )
     paths = {analysis: Path(state) for analysis, state in adopt.items()}
     return {
-        analysis: str(path.expanduser().resolve() if len(path.parts) > 1 else path)
+        analysis: storage.text_of(path.expanduser().resolve() if len(path.parts) > 1 else path)
         for analysis, path in paths.items()
     }
 
@@ -90,7 +91,7 @@ def _check_states_exist(directory: Directory, request: Propose) -> None:
         if any(job.campaign == campaign.id and job.holds_states for job in directory.placement.jobs):
             return  # Only the scheduler knows the states of a running job.
         if campaign.saved and not request.resume:
-            saved = files.await_history(Path(campaign.saved), directory.timeout_s)
+            saved = files.await_history(storage.path_of(campaign.saved), directory.timeout_s)
         held = campaign.history
         saved = History([*held.segments, *saved.segments], [*held.snapshots, *saved.snapshots])
     for analysis, name in request.adopt.items():

@@ -219,7 +219,10 @@ class Keeper:
         """Goes on to each recipe that has replaced the followed one, and so has taken over its directory."""
         listed = {each.id: each for each in placement.campaigns}
         for campaign in placement.campaigns:
-            is_heir = (campaign.cluster, campaign.saved) == (self._campaign.cluster, str(self._states))
+            is_heir = (campaign.cluster, campaign.saved) == (
+                self._campaign.cluster,
+                storage.text_of(self._states),
+            )
             if is_heir and campaign.id not in self._recipes and campaign.revision >= self._campaign.revision:
                 logger.info("Job %r was replaced, and the recording goes on with the new one.", campaign.name)
                 self._recipes[campaign.id] = RecipeJob(self._directory, campaign)

@@ -11,6 +11,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
+from tailrace import storage
 from tailrace.errors import ClusterError
 from tailrace.net import contact, loops
 from tailrace.net.connection import Connection, Traffic
@@ -61,7 +62,7 @@ def serve(
         )
         claim = await loops.in_daemon_thread(partial(succession.claim, path, earlier, leader))
         loopback = hosts.own_loopback() if ipaddress.ip_address(bound_host).is_loopback else ""
-        own = Contact(host, port, token, cluster=claim.cluster, loopback=loopback, path=str(path))
+        own = Contact(host, port, token, cluster=claim.cluster, loopback=loopback, path=storage.text_of(path))
         own = replace(own.at(leader.address), epoch=claim.epoch)
         shell = _SchedulerShell(machine := Scheduler(claim), own, stop)
         # Those who have no contact file cannot know its name.
@@ -105,7 +106,7 @@ class _SchedulerShell(Shell[Scheduler]):
             self.spawn(self._run_on_log(operation))
 
     async def _run_on_log(self, operation: Operation) -> None:
-        folder = LogFolder(Path(self._own.path))
+        folder = LogFolder(storage.path_of(self._own.path))
         self.machine.log.finish(await loops.in_daemon_thread(partial(operation.run, folder)))
         self.flush()
 

@@ -20,7 +20,7 @@ from typing import NamedTuple
 import numpy as np
 from msgspec.structs import replace
 
-from tailrace import preload
+from tailrace import preload, storage
 from tailrace.campaign.identity import sources, work_arrays
 from tailrace.campaign.identity.digests import RECURSION_LIMIT, digest
 from tailrace.campaign.identity.inputs import Inputs
@@ -110,7 +110,10 @@ def _run(
     folder, inputs = path.resolve().parent, Inputs()
     sys.path.insert(0, str(folder))
     if stored:
-        texts = {name: Text(*module) for name, module in stored.modules.items()}
+        texts = {
+            name: Text(str(storage.path_of(place)), source)
+            for name, (place, source) in stored.modules.items()
+        }
         own_modules.install(texts | {MODULE_NAME: Text(file, stored.source)})
     with _blaming(path, file):
         source = stored.source if stored else path.read_bytes()
@@ -128,7 +131,9 @@ def _run(
     sys.setrecursionlimit(RECURSION_LIMIT)
     with inputs.watcher:  # Copying runs the imports inside its functions.
         copy = RecipeCopy.of(recipe)
-    text = RecipeText(source, {name: (module.file, module.source) for name, module in own.items()})
+    text = RecipeText(
+        source, {name: (storage.text_of(Path(module.file)), module.source) for name, module in own.items()}
+    )
     read = inputs.digest()
     copy = copy._replace(inputs=read and digest(text.digest, file, read))
     return _Outcome(copy, text, CapturedValues(copy.texts).of(recipe))

@@ -82,7 +82,7 @@ def mend(own: Contact, entry: Entry) -> None:
 
     A successor claims the cluster before it writes the file, so the file is read before the log.
     """
-    path = Path(own.path)
+    path = storage.path_of(own.path)
     with suppress(ClusterError, OSError):  # The next call tries again.
         is_wrong = storage.exists(path) and read_earlier(path) != own
         if is_wrong and LogFolder(path).catch_up(entry).leader == entry.leader:
