@@ -1,6 +1,6 @@
 # 2482: What a killed model never wrote is read as data
 
-State: partly fixed. Harm: wrong. Found by the tester of endings, files and the dashboard.
+State: fixed. Harm: wrong. Found by the tester of endings, files and the dashboard.
 
 ## How it showed
 
@@ -12,7 +12,8 @@ xarray masks netCDF's default fill value only if the file declares it, and the n
 
 ## Fix
 
-That value is NaN in whatever xarray has read from a file, and in times. `replay` refuses a classic file that is smaller than its variables.
+That value is NaN in whatever xarray has read from a file, and in times. A step of integers that are all the fill value is refused.
+A classic file is opened once more as a buffer in memory, where the library raises beyond the end, and the last element of each variable is read.
 
 ## Test
 
@@ -22,9 +23,10 @@ That value is NaN in whatever xarray has read from a file, and in times. `replay
 
 One more comparison for each element that is read.
 
-This much is still open. The check of the size misses a cut that is shorter than the header and the coordinates, and `evaluate` has no such check, since it does not open the file.
-Unwritten integers, packed ones too, stay as xarray gives them.
+A file of a few hundred bytes cannot be opened as a buffer, and is not checked.
 
 ## What did not work
 
 The first fix refused a step without a time. But a simulation may put NaN as a stray time, and a test of `time_average` does so.
+
+Comparing the file's size with that of its variables missed a cut that was shorter than the header.

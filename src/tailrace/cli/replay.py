@@ -4,7 +4,9 @@ One process reads, and has a bridge for each rank. So a chunk of the file is unp
 share it.
 """
 
+import re
 import time
+from collections import Counter
 from collections.abc import Sequence
 from contextlib import ExitStack
 from itertools import pairwise
@@ -28,6 +30,8 @@ from tailrace.protocol.arrays.labels import TIME_DIM
 PUT_TIMEOUT_S = 60.0
 """No solver waits here, and the timeout also limits how large a rank's block may be."""
 PROGRESS_S = 5.0
+MOST_NUMBERED = 3
+"""So many arrays whose names differ only in numbers may be the components of a vector."""
 
 
 class Choice(NamedTuple):
@@ -76,6 +80,16 @@ def replay(address: str, path: Path, ranks: int, choice: Choice) -> None:
 
 
 def _chosen(stored: Any, choice: Choice) -> tuple[list[SavedArray], NDArray[np.float64]]:
+    numbered = Counter(
+        re.sub(r"[0-9]+", "N", str(name)) for name in stored if not time_axes.axis_names(stored[name])
+    )
+    if choice.time_dim is None and (
+        series := [name for name, count in numbered.items() if count > MOST_NUMBERED]
+    ):
+        raise ValueError(
+            f"the arrays {series[0]!r} may be one step each, which replay cannot play: "
+            "stack them along a time axis, or give --time-dim if each has one"
+        )
     run = SavedRun(stored, choice.static, choice.time_dim)
     clock = choice.time
     if clock is not None and clock not in stored:

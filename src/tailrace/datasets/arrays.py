@@ -8,7 +8,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from tailrace.datasets import time_axes
+from tailrace.datasets import netcdf, time_axes
 from tailrace.graph.rules import labelling
 from tailrace.protocol.arrays import dlpack
 from tailrace.protocol.arrays.boxes import Span
@@ -45,7 +45,18 @@ class SavedArray:
         return labelling.to_plain(axes, stored.attrs.get("units"))
 
     def read(self, step: int, box: tuple[Span, ...]) -> NDArray[Any]:
-        """One step's values, perhaps with a mask. A chunk is unpacked once for all the steps in it."""
+        """One step's values, perhaps with a mask."""
+        values, whole = self._read(step, box), tuple((0, length, 1) for length in self.shape)
+        if netcdf.is_unwritten(self.stored, values) and netcdf.is_unwritten(
+            self.stored, self._load(step, whole)
+        ):
+            raise ValueError(
+                f"step {step} of {self.name!r} has only netCDF's fill value, so it was never written"
+            )
+        return values
+
+    def _read(self, step: int, box: tuple[Span, ...]) -> NDArray[Any]:
+        """A chunk is unpacked once for all the steps in it."""
         if self.time_axis is None or self._chunk_steps == 1:
             return self._load(step, box)
         if box not in self._slabs or step not in self._slabs[box][0]:
@@ -115,6 +126,7 @@ class SavedRun:
             stored = dlpack.readable(self._given[name])
             if not hasattr(stored, "shape") or hasattr(stored, "iloc"):
                 stored = np.ma.asarray(stored)  # The steps of a list may have masks.
+            netcdf.require_whole(stored)
             if (axis := self._time_axis(name, stored)) is not None:
                 self._lengths[name] = stored.shape[axis]
             if len(set(self._lengths.values())) > 1:

@@ -5,8 +5,9 @@ from contextlib import ExitStack, contextmanager
 from pathlib import Path, PurePosixPath
 from typing import Any
 
+from tailrace.datasets.netcdf import CLASSIC_MAGIC
+
 _OPENPMD_SUFFIXES = (".bp", ".bp4", ".bp5")
-_NETCDF_3 = b"CDF"
 
 
 @contextmanager
@@ -33,7 +34,7 @@ def _open(path: Path, stack: ExitStack) -> Mapping[Any, Any]:
     if path.is_dir():
         return _open_zarr(path)
     with path.open("rb") as stream:
-        is_netcdf = stream.read(len(_NETCDF_3)) == _NETCDF_3
+        is_netcdf = stream.read(len(CLASSIC_MAGIC)) == CLASSIC_MAGIC
     if not is_netcdf:
         if not h5py.is_hdf5(path):
             raise ValueError("it is not HDF5, netCDF, Zarr or openPMD")
@@ -45,12 +46,7 @@ def _open(path: Path, stack: ExitStack) -> Mapping[Any, Any]:
             return datasets
         file.close()
     groups = xr.open_groups(path, engine="netcdf4", cache=False, decode_timedelta=False)
-    arrays = _flattened({name: stack.enter_context(group) for name, group in groups.items()})
-    if is_netcdf:  # The library reads zeros beyond the end of a classic file.
-        declared = sum(array.size * array.encoding["dtype"].itemsize for array in arrays.values())
-        if (size := path.stat().st_size) < declared:
-            raise ValueError(f"it is truncated: it has {size} bytes, and its variables need {declared}")
-    return arrays
+    return _flattened({name: stack.enter_context(group) for name, group in groups.items()})
 
 
 def _has_netcdf_axes(datasets: Collection[Any]) -> bool:

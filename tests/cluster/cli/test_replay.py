@@ -127,6 +127,12 @@ def test_a_damaged_chunk_is_named_and_aborts_the_run(cluster, client, tmp_path):
     assert job.latest().ending == "aborted"
 
 
+def group_for_each_step(folder):
+    with h5py.File(folder / "run.h5", "w") as file:
+        file.update({f"step_{step}/phi": values for step, values in enumerate(PHI)})
+    return [folder / "run.h5"]
+
+
 def cut_short(folder, write=netcdf):
     path, *_ = write(folder)
     path.write_bytes(path.read_bytes()[:2000])
@@ -138,6 +144,7 @@ def cut_short(folder, write=netcdf):
     [
         (netcdf_3, "name it with --time-dim"),
         (hdf5, "no time axis with --static"),
+        (group_for_each_step, "may be one step each"),
         (cut_short, "truncated"),
         (lambda folder: cut_short(folder, netcdf_3), "truncated"),
         (lambda folder: [folder / "none.h5"], "No such file"),

@@ -209,3 +209,27 @@ def test_what_a_killed_model_never_wrote_is_not_taken_for_data(tmp_path):
         results = tailrace.evaluate(dict, file)["phi"]
         np.testing.assert_array_equal([result.value for result in results], [5, 6, np.nan])
         np.testing.assert_array_equal([result.time for result in results], [0, 1, np.nan])
+
+
+@pytest.mark.parametrize("form", ["NETCDF3_CLASSIC", "NETCDF3_64BIT_DATA"])
+@pytest.mark.parametrize("unlimited", [[], ["time"]])
+def test_a_classic_file_that_lacks_its_last_bytes_is_refused(form, unlimited, tmp_path):
+    path = tmp_path / "run.nc"
+    model(time=SECONDS).to_netcdf(path, format=form, engine="netcdf4", unlimited_dims=unlimited)
+    with xr.open_dataset(path, engine="netcdf4") as opened:
+        assert_means(opened, SECONDS)
+    path.write_bytes(path.read_bytes()[:-4])
+    with xr.open_dataset(path, engine="netcdf4") as opened, netCDF4.Dataset(path) as plain:
+        for arrays in opened, plain.variables:
+            with pytest.raises(ValueError, match="truncated"):
+                assert_means(arrays)
+
+
+def test_a_packed_step_that_was_never_written_is_refused(tmp_path):
+    with netCDF4.Dataset(tmp_path / "run.nc", "w") as file:
+        file.createDimension("time", 2), file.createDimension("x", 2)
+        packed = file.createVariable("phi", "i2", ("time", "x"))
+        packed.scale_factor, packed.add_offset = 0.01, 280.0
+        packed[0] = [280 - 327.67, 280]
+    with xr.open_dataset(tmp_path / "run.nc") as opened, pytest.raises(ValueError, match="step 1 of 'phi'"):
+        tailrace.evaluate(lambda arrays: {"it": arrays["phi"][:, 0]}, opened)
