@@ -61,6 +61,24 @@ The confirmation also replaces the native sender's own signal after each piece, 
 The difference at 4 MB is noise. Small pieces miss the 2 ms, since each costs 18 µs more for its headers and its confirmation.
 A lone small message costs 3 µs more to send and receive in a hot loop, and 15 µs more over a real socket.
 
+The median `put` of 48 MB in ms, in three alternating runs of 19 steps. The machine had twice as many busy processes as cores, so this shows only that no large cost has come in.
+
+| Solver | 0.6.0 | With checksums |
+|---|---|---|
+| Lets go of the GIL | 2.5, 3.1, 2.4 | 2.8, 2.5, 2.4 |
+| Holds the GIL | 7.1, 4.1, 5.0 | 4.0, 4.4, 3.2 |
+| Holds it, and uses `bridge.buffer` | 3.0, 1.4, 0.8 | 1.2, 2.4, 1.2 |
+
+## Damage that lasts
+
+A proxy on one machine flipped a bit in every read for 18 s, with three workers and five steps a second. The checker found every promise kept.
+
+| What was damaged | Outcome |
+|---|---|
+| Everything on the links that one worker dials | That worker was evicted, and one step was skipped. |
+| Reads of over 3 kB on those links | No step was skipped, at over 1,000 tries a second. |
+| Reads of over 3 kB on all the ranks' links | Steps were skipped until the damage ended. |
+
 ## Files
 
 A saved state's values lie in zip files, and we had believed that their CRCs covered them. They did not, in three ways:
