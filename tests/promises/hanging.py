@@ -29,7 +29,7 @@ FIELD = Field(size=6, chunk_bytes=8_000_000, heavy=1)
 PERIOD_S = 0.5
 LIMITS_BYTES = (530_000_000, 700_000_000, 775_000_000)
 """The two jobs reserve seven steps. Beside those, these limits let none, one and two steps float."""
-CARRYING_BYTES = 60_000_000
+CARRYING_BYTES = 130_000_000
 """What a carried lag adds to the least limit at which both jobs are accepted."""
 
 
