@@ -1,6 +1,7 @@
 """What a rank does when a job comes or goes beside another one's backlog."""
 
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 
 import numpy as np
@@ -51,7 +52,7 @@ def test_a_rank_does_not_wait_for_a_step_that_another_has_skipped(cluster, clien
 
 @pytest.mark.parametrize("is_summarised", [False, True])
 def test_a_static_array_waits_for_the_room_that_a_backlog_of_its_own_run_takes(tmp_path, is_summarised):
-    limit_bytes, gate = 300_000_000, tmp_path / "gate"
+    limit_bytes, gate = 336_000_000, tmp_path / "gate"  # The two jobs' reservations need 334.9 MB.
     arrays = {"x": np.ones(3_000_000), "mesh": np.ones(14_000_000)}
     blocks = {
         name: tailrace.Block(each.shape, [0], each.shape, "float64", static=name == "mesh")
@@ -61,20 +62,22 @@ def test_a_static_array_waits_for_the_room_that_a_backlog_of_its_own_run_takes(t
         tailrace.LocalCluster(1, limit_bytes) as cluster,
         tailrace.Client(cluster.address) as client,
         tailrace.Bridge(cluster.address, rank=0, size=1, arrays=blocks, put_timeout=5) as bridge,
+        ThreadPoolExecutor(1) as pool,
     ):
         submit_held_back(client, gate)
-        for step in range(3):
+        for step in range(4):  # The last is a loan.
             assert bridge.wait_for_analysis(30)
             bridge.put({"x": arrays["x"]} if step else arrays)
         x, mesh = client.array("x"), client.array("mesh")
         scaled = (x.max(axis=1) if is_summarised else x[:, 0]) * mesh.mean()
-        job = client.submit({"scaled": scaled}, priority=int(is_summarised))
+        submitting = pool.submit(client.submit, {"scaled": scaled}, priority=int(is_summarised))
         room_bytes, until = memory.divide(limit_bytes).data_bytes, time.monotonic() + 3
         # No step has been committed, so the worker holds all that was sent.
         while (held_bytes := bridge.statistics().sent_bytes) <= room_bytes and time.monotonic() < until:
             time.sleep(0.05)
         gate.touch()
         assert held_bytes <= room_bytes
+        job = submitting.result(30)
         for _ in range(8):  # Some were promised before the job came.
             assert bridge.wait_for_analysis(30)
             bridge.put({"x": arrays["x"]})

@@ -72,9 +72,14 @@ class Model:
         return reading(reads=reads, depth=self.rng.choice([0, 0, 1, 3]), steps=steps)
 
     def submit(self):
-        job, priority = next(self.numbers), self.rng.choice([-1, 0, 0, 1])
-        numbers = range(job, job + self.rng.choice([1, 1, 2, 3]))
-        claims = {number: Claim(number, priority, self.draw_analysis(), job, str(job)) for number in numbers}
+        priority = self.rng.choice([-1, 0, 0, 1])
+        self.admit([self.draw_analysis() for _ in range(self.rng.choice([1, 1, 2, 3]))], priority)
+
+    def admit(self, analyses, priority):
+        job = next(self.numbers)
+        claims = {
+            number: Claim(number, priority, spec, job, str(job)) for number, spec in enumerate(analyses, job)
+        }
         together = Demand(RUN, list((self.claims | claims).values()))
         if not memory_plan.plan(
             assignment.arrange(self.placement, self.members, together, {}), together
@@ -196,6 +201,20 @@ def test_no_worker_overfills_and_no_job_that_keeps_up_is_refused_a_step(seed):
 @pytest.mark.parametrize("seed", [321, 342])
 def test_that_holds_for_the_loss_of_a_large_worker_beside_small_ones(seed):
     Model(seed).play()
+
+
+def test_a_slow_analysis_cannot_pile_up_tiles_for_free_that_it_shares_with_a_quick_one():
+    model, whole = Model(0), reading(PIECE_BYTES)
+    analyses = [
+        replace(whole, reads={rank: whole.reads[rank] for rank in range(ranks)}) for ranks in (RANKS, 2)
+    ]
+    model.admit(analyses, priority=0)
+    model.start_jobs()
+    model.slow = {max(model.cursors)}
+    for _ in range(200):
+        model.put()
+        model.commit()
+        model.check()
 
 
 def _without_cover(weights, machines):

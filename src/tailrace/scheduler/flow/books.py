@@ -64,11 +64,13 @@ class Account:
         window_room = np.clip(left, least_window, plan.total([window]))
         # Each pipeline has only its first steps in that room, or a small one could fill it and then hang.
         unlagged = [replace(holder, lagged_steps=[]) for holder in active.values()]
-        first = [replace(holder, open_steps=holder.open_steps[: window.steps]) for holder in unlagged]
-        in_window = np.minimum(window_room, self._sum(self._holdings(first)))
-        if cut_for:  # What a step takes beyond its present price is a loan, and leaves the window as it is.
-            in_window = np.minimum(in_window, self._sum(Account(first, plan, {}).holdings) if first else 0)
-        in_lags = np.minimum(lag_room, self._sum(moving) - self._sum(self._holdings(unlagged)))
+        later = [replace(holder, open_steps=holder.open_steps[window.steps :]) for holder in unlagged]
+        under_way = self._sum(self._holdings(unlagged))
+        in_window = np.minimum(window_room, under_way - self._sum(self._holdings(later)))
+        if cut_for and active:  # What a step takes beyond its present price is a loan.
+            first = [replace(holder, open_steps=holder.open_steps[: window.steps]) for holder in unlagged]
+            in_window = np.minimum(in_window, self._sum(Account(first, plan, {}).holdings))
+        in_lags = np.minimum(lag_room, self._sum(moving) - under_way)
         self.active_loans = beyond(moving, in_window + in_lags)
         self.halted_loans = beyond(kept, np.maximum(0, self.room - lag_room - least_window))
         is_provided_for = len(halted) == 1 and len({holder.job.id for holder in holders}) == 1
