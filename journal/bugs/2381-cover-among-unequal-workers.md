@@ -4,7 +4,7 @@ State: open. Harm: promise. Found by the property test of [the ledger](../ledger
 
 ## How it showed
 
-In 2 of 450 random histories, a worker held more pieces than its share after one loss, by 4% and by 55%. Both had workers of half the usual memory.
+In 2 of 950 random histories, a worker held more pieces than its share after one loss, by 4% and by 55%. In two more, a job was refused a step for the same reason. All had workers of half the usual memory.
 
 ## Cause
 

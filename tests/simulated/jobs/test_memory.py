@@ -1,11 +1,13 @@
 """Stories on workers that have room for the jobs' reservations, and little or nothing else."""
 
 from contextlib import contextmanager
+from functools import partial
 from itertools import pairwise
 
 import numpy as np
 import pytest
 
+from tailrace.bridge.outbox import Outbox
 from tailrace.client.cluster_status import degradation_of
 from tailrace.protocol.control.placement import Member, Placement
 from tailrace.scheduler.placement.demand import RESERVED_STEPS, STEPS_BESIDE_A_HANG
@@ -316,17 +318,22 @@ def test_the_last_steps_of_a_hung_analysis_outlive_the_crash_of_a_worker(workers
 @pytest.mark.parametrize("rank", [0, 1])
 @pytest.mark.parametrize("after_s", [0, 0.005, 0.02, 0.05])
 @pytest.mark.parametrize("is_silent", [False, True])
-def test_they_outlive_a_crash_while_the_ranks_close(rank, after_s, is_silent):
+def test_they_outlive_a_crash_while_the_ranks_close(monkeypatch, rank, after_s, is_silent):
     with tight_story(JOB) as story:
         world, simulation = story.world, story.simulation
         world.hung.add(100)
         world.run(STUCK_S + 5)
-        held, outbox = story.cursors[100].uncommitted(), simulation.nodes[0].machine.outbox
+        held, worker, handing_over = story.cursors[100].uncommitted(), story.primary(rank), []
+
+        def hand_over(outbox, usual=Outbox.hand_over):
+            if not handing_over:
+                world.after(after_s, partial(world.kill, worker, silently=is_silent))
+            handing_over.append(outbox)
+            usual(outbox)
+
+        monkeypatch.setattr(Outbox, "hand_over", hand_over)
         simulation.last_step = simulation.position + 1
-        assert world.run(10, lambda: any(entry.replicating for entry in outbox.entries.values()))
-        world.run(after_s)
-        world.kill(worker := story.primary(rank), silently=is_silent)
-        assert world.run(20, lambda: all(simulation.closed))
+        assert world.run(20, lambda: all(simulation.closed) and not worker.alive)
         world.reboot(worker)
         assert_all_are_analysed(story, held)
 

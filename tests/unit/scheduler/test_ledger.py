@@ -208,8 +208,10 @@ def test_a_slow_analysis_cannot_pile_up_tiles_for_free_that_it_shares_with_a_qui
     analyses = [
         replace(whole, reads={rank: whole.reads[rank] for rank in range(ranks)}) for ranks in (RANKS, 2)
     ]
+    model.admit([reading(PIECE_BYTES // 4)], priority=-1)
     model.admit(analyses, priority=0)
     model.start_jobs()
+    assert len(model.cursors) == 3
     model.slow = {max(model.cursors)}
     for _ in range(200):
         model.put()

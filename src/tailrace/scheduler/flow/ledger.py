@@ -14,7 +14,7 @@ import numpy as np
 from tailrace.protocol.control.jobs import FOREVER
 from tailrace.protocol.control.placement import JobEntry, Pieces
 from tailrace.protocol.control.run_state import RunState
-from tailrace.scheduler.flow.books import STATES, Books, Holder, beyond, by_rank
+from tailrace.scheduler.flow.books import STATES, Books, Holder, by_rank
 from tailrace.scheduler.placement.demand import Bytes, Demand, window_of
 from tailrace.scheduler.placement.memory_plan import Reservations
 
@@ -122,10 +122,9 @@ class Ledger:
         if not self._has_balanced:
             return
         accounts = books.accounts().values()
-        unreserved = books.together(
-            part for account in accounts for part in beyond(account.holdings, account.room)
-        )
-        if not plan.loads.fit(books.reserved() + unreserved, plan.capacity):
+        held = books.together(holding for account in accounts for holding in account.holdings)
+        in_use = sum(np.minimum(account.room, books.together(account.holdings)) for account in accounts)
+        if not plan.loads.fit(held + books.reserved() - in_use, plan.capacity):
             yield "some memory is promised twice"
 
         for claims in plan.demand.by_job().values():
