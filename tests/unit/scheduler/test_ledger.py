@@ -238,7 +238,7 @@ def _only_loans(books, *_):
         ("promised twice", [(Books, "_is_ample", lambda books: True)]),
         ("cannot have a step that it has reserved", [(Books, "_allows", _only_loans)]),
         ("overfilled|was refused", [(loads, "shares_after_loss", _without_cover)]),
-        ("promised twice|was refused", [(demand, "STEPS_BESIDE_A_HANG", 0)]),
+        ("overfilled|promised twice", [(demand, "STEPS_BESIDE_A_HANG", 0)]),
     ],
 )
 def test_a_planted_bug_breaks_an_invariant(monkeypatch, words, bugs):
