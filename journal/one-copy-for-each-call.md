@@ -67,6 +67,11 @@ The refusal names `import_on_workers`.
 
 - Dask calls a function on made-up blocks to learn its type. A memo then held a ramp of one element, and was copied. Trials now run on a throwaway copy.
 - Numba pickles its function apart, and merges all copies by an id, so two calls would have shared the first one's constants. A recursive function with a signature did not load.
+  A `jitclass`, a stencil and `register_jitable` each keep something in Numba itself, and are made again on the worker.
 - A `ctypes` library that has not been used yet pickles without an error, and then does not load.
 - `@np.errstate` holds a sentinel of NumPy's, whose copy NumPy does not know. Such objects now go by name. `dataclasses.MISSING` does not, since that reset a state of 0.6.0.
+- Options with `self.__dict__ = self` became two dicts.
 - A chain of 155 functions exhausted the stack.
+
+Three more fail on the workers with an error, and need `import_on_workers`: quantities of a helper's own Pint registry, a class with a private name in its `__slots__`,
+and a class that only a pickled file names.

@@ -54,6 +54,13 @@ def lazy(x): return config.GAIN * weighted(x)
 def eager(x): return 1.0 if x < 1 else 3 * eager(x - 1)
 @numba.vectorize(["f8(f8)"])
 def doubled(x): return 2 * x
+@numba.extending.register_jitable
+def gain(): return config.GAIN
+@numba.experimental.jitclass([("total", numba.float64)])
+class Meter:
+    def __init__(self, x): self.total = gain() * x[0]
+@numba.stencil
+def slope(x): return x[1] - x[0]
 """
 HEAD = """
 import sys, numpy as np, tailrace
@@ -118,10 +125,11 @@ def analyses(arrays):
     return {{
         "a": 1000 * first + number(u, jitted.lazy),
         "b": number(u.map(jitted.doubled, elementwise=True), lambda x: jitted.eager(x[0])),
+        "c": number(u, lambda x: jitted.Meter(x).total + jitted.slope(np.cumsum(x))[0]),
     }}
 print(*run({address!r}, {is_recipe}))
 """
-    assert printed(tmp_path, study) == "100040.0 9.0"
+    assert printed(tmp_path, study) == "100040.0 9.0 3.0"
 
 
 def test_a_notebook_gets_its_cells_and_its_reloaded_helper_as_they_are_now(tmp_path, address):

@@ -9,6 +9,7 @@ variables    the variables that those names lead to
 pickler      writes functions, classes and modules by value
 rebuilding   the functions that such a pickle calls as it loads
 compiled     the names of compiled functions, and the variables of Fortran modules
+jitted       Numba's functions and classes
 singletons   the names of installed packages' sentinels and generators
 caches       the entries of a `functools.cache`
 views        arrays that share their memory

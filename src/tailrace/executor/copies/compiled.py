@@ -5,7 +5,6 @@ import sys
 from functools import cache
 from types import BuiltinFunctionType, ModuleType
 from typing import Any
-from uuid import uuid4
 
 import numpy as np
 
@@ -70,27 +69,3 @@ def set_fortran_variables(module: ModuleType, variables: dict[tuple[str, str], A
 
 def _contents(array: Any) -> tuple[Any, ...]:
     return () if array is None else (array.shape, array.tobytes("F"))
-
-
-def is_numba(item: object) -> bool:
-    return str(type(item).__module__).startswith("numba.") and hasattr(item, "_reduce_states")
-
-
-def reduce_numba(function: Any, with_signatures: bool) -> tuple[Any, ...]:
-    """How a call's copy takes a function under `numba.jit` or `numba.vectorize`."""
-    rebuild, (contents,) = function.__reduce__()
-    states = contents.states
-    if "uuid" in states:  # By this, all copies would share the first one's machine code and constants.
-        states["uuid"] = uuid4().hex
-    if states.get("can_compile", True):
-        return rebuild, (contents,)
-    # Fixed signatures are compiled only once a function that calls itself has been given to its variable.
-    signatures = states["sigs"] if with_signatures else None
-    states.update(sigs=[], can_compile=True)
-    return rebuild, (contents,), signatures, None, None, _compile_only
-
-
-def _compile_only(function: Any, signatures: list[Any]) -> None:
-    for signature in signatures:
-        function.compile(signature)
-    function.disable_compile()

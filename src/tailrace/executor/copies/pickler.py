@@ -92,7 +92,7 @@ class ByValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
             return self._reduce_cell(item)
         if issubclass(kind, ModuleType):
             return self._reduce_module(item)
-        if callable(item) and (home := _importable_from(item)):
+        if callable(item) and (home := importable_from(item)):
             return (rebuilding.attribute, home) if import_folder(vars(home[0])) else NotImplemented
         if kind is FunctionType:
             return self._reduce_function(item)
@@ -149,7 +149,7 @@ class ByValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
         is_importable = is_in_own_module and kind.__module__ != "__main__"
         self.holders.append(Holder(kind.__qualname__, kind.__module__ if is_importable else None, True))
         pythons.note_sent(kind)
-        bases = [base for base in kind.__mro__[1:] if not _importable_from(base)]
+        bases = [base for base in kind.__mro__[1:] if not importable_from(base)]
         watchers = [base for base in bases if "__init_subclass__" in vars(base)]
         enumerated = [(member, vars(member)) for member in kind] if issubclass(kind, Enum) else []
         state = (set_members, members), enumerated, _EndOfHolder()
@@ -169,6 +169,8 @@ class ByValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
             return kind, (), (vars(item), None), None, None, rebuilding.set_attributes
         if kind in (WeakKeyDictionary, WeakValueDictionary):
             return kind, (), None, None, iter(list(item.items()))
+        if issubclass(kind, dict) and kind.__dictoffset__ and vars(item) is item:
+            return rebuilding.new_attribute_dict, (kind,), None, None, iter(item.items())
         if kind is cached_property:
             return kind, (item.func,), {"attrname": item.attrname}
         if kind is caches.CACHE:
@@ -243,7 +245,7 @@ class _Trial(ByValuePickler):
         return "" if value is self.subject else "it is passed over"
 
 
-def _importable_from(item: Any) -> tuple[ModuleType, str] | None:
+def importable_from(item: Any) -> tuple[ModuleType, str] | None:
     """The module and the name that lead to a function or a class, unless that module is copied."""
     for naming in ("__qualname__", "__name__"):
         with suppress(Exception):  # An object may do anything when it is asked for an attribute.

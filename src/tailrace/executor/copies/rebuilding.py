@@ -130,3 +130,10 @@ def fill_class(kind: type, state: tuple[Any, list[tuple[object, dict[str, Any]]]
     pythons.load_class(kind, members)
     for member, attributes in enumerated:
         vars(member).update(attributes | vars(member))
+
+
+def new_attribute_dict(kind: Any) -> Any:
+    """A dict whose items are its attributes too. A plain pickle would make two dicts of it."""
+    options = dict.__new__(kind)
+    options.__dict__ = options
+    return options

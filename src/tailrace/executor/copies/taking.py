@@ -12,10 +12,10 @@ from typing import Any
 import numpy as np
 
 from tailrace.executor import bytecode
-from tailrace.executor.copies import compiled, views
+from tailrace.executor.copies import compiled, jitted, views
 from tailrace.executor.copies.names import names_in
 from tailrace.executor.copies.opened import Opened
-from tailrace.executor.copies.pickler import Holder
+from tailrace.executor.copies.pickler import Holder, importable_from
 from tailrace.executor.copies.tables import TABLE_BYTES, Table, number_for
 from tailrace.executor.copies.variables import Variable
 from tailrace.executor.namespaces import closure_of
@@ -108,6 +108,10 @@ class _Writer(bytecode.Pickler):
                 self.holders.append(holder)
                 raise ValueError("it is the address of an array in this process")
 
+    def reducer_override(self, item: Any) -> Any:
+        is_copied = jitted.is_numbas(item) and not importable_from(item)
+        return (is_copied and jitted.reduce(item, self._jitted)) or super().reducer_override(item)
+
     def _reduce_variable(self, variable: Variable) -> Any:
         if len(self.holders) > MOST_NESTED:
             self._postponed.append(Variable(variable.namespace, variable.name))
@@ -125,7 +129,8 @@ class _Writer(bytecode.Pickler):
 
     def _reduce_function(self, function: FunctionType) -> Any:
         self.functions.append(function)
-        return super()._reduce_function(function)
+        make, arguments, (attributes, needed), *rest = super()._reduce_function(function)
+        return make, arguments, (attributes, [*needed, *jitted.overloads_of(function)]), *rest
 
     def _reduce_class(self, kind: type) -> Any:
         self.classes.append(kind)
@@ -136,10 +141,6 @@ class _Writer(bytecode.Pickler):
         if kind is _Postponed:
             variables, self._postponed = self._postponed, []
             return len, ([*variables, _Postponed()] if variables else [],)
-        if compiled.is_numba(item):
-            is_recursive = id(item) in self._jitted
-            self._jitted.add(id(item))
-            return compiled.reduce_numba(item, with_signatures=not is_recursive)
         if not issubclass(kind, np.ndarray):
             return super()._reduce_object(item)
         if kind is np.memmap or kind.__module__.startswith("tailrace."):  # These travel as plain arrays.

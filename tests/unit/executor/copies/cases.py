@@ -286,6 +286,11 @@ IDIOMS = {
         "    @functools.cache\n    def k(self): return [self.n]\nG = Grid(5)\ndef f(x): return G.k()[0]",
         "G.k()[0] = 2",
     ),
+    "items that are attributes": (
+        "class D(dict):\n    def __init__(self): self.__dict__ = self\nC = D()\n"
+        "def f(x): return C.update(x=x) or C.g * C.x",
+        "C.g, C.x = 2, 0",
+    ),
     "a cached property": (
         "class A:\n    @functools.cached_property\n    def n(self): return 2\ndef f(x): return A().n",
         "",
