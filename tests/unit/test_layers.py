@@ -21,7 +21,7 @@ MAY_IMPORT = {
     "bridge": BASE | {"simd"},
     "worker": BASE | {"preload"},
     "scheduler": BASE | {"storage"},
-    "campaign": {"storage", "preload", "protocol", "executor", "graph", "analyses"},
+    "campaign": {"storage", "preload", "net", "protocol", "executor", "graph", "analyses"},
     "client": BASE | {"storage", "graph", "campaign", "executor"},
     "executor": {"storage", "protocol", "net", "simd"},
     "datasets": {"protocol", "graph"},

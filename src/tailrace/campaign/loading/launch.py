@@ -10,6 +10,7 @@ from typing import NamedTuple
 from tailrace import preload
 from tailrace.campaign.loading.texts import RecipeText
 from tailrace.campaign.submitted import Submitted
+from tailrace.net.system.memfd import memfd
 
 _PROGRAM = "from tailrace.campaign.loading.runs import main; main()"
 
@@ -35,7 +36,7 @@ def load(request: Request) -> Loaded:
     environment = os.environ | preload.environment()
     if (seed := os.environ.get("PYTHONHASHSEED", "")).isdigit():
         environment["PYTHONHASHSEED"] = seed
-    with open(os.memfd_create("tailrace-recipe"), "w+b") as exchange:
+    with open(memfd("tailrace-recipe"), "w+b") as exchange:
         pickle.dump((request, sys.path, sys.argv), exchange)
         exchange.seek(0)
         command = [sys.executable, "-c", _PROGRAM, str(exchange.fileno())]

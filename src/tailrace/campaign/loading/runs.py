@@ -32,6 +32,7 @@ from tailrace.executor import bytecode, own_modules
 from tailrace.executor.copies.ownership import IMPORTED_ON_WORKERS
 from tailrace.executor.own_modules import OwnModules, Text
 from tailrace.executor.reads.events import read_only
+from tailrace.net.system.memfd import memfd
 
 MODULE_NAME = "<run_path>"
 """The file's `__name__`. Saved states know its classes by this."""
@@ -181,7 +182,7 @@ def _quietly(work: Callable[[], _Outcome], patience_s: int) -> _Outcome:
 
 def _in_fork(work: Callable[[], _Outcome]) -> _Outcome:
     """Raises a ValueError if the work fails in any way."""
-    exchange = Path(f"/proc/self/fd/{os.memfd_create('tailrace-recipe')}")
+    exchange = Path(f"/proc/self/fd/{memfd('tailrace-recipe')}")
     if child := os.fork():
         status = os.waitstatus_to_exitcode(os.waitpid(child, 0)[1])
         answer = exchange.read_bytes()

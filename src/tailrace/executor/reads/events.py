@@ -19,6 +19,7 @@ from types import FrameType
 from typing import Any, NamedTuple
 
 from tailrace.executor.copies.ownership import is_library
+from tailrace.net.system.memfd import memfd
 
 
 class Kind(StrEnum):
@@ -64,7 +65,7 @@ class EventLog:
     def __init__(self, switch: ctypes.c_int, is_read_only: ctypes.c_int) -> None:
         """The arguments are the observer's two variables."""
         self.is_read_only = is_read_only
-        self._switch, self._file = switch, os.memfd_create("tailrace-events")
+        self._switch, self._file = switch, memfd("tailrace-events")
         fcntl.fcntl(self._file, fcntl.F_SETFL, os.O_APPEND)
         environ, log = type(os.environ), self
 
