@@ -56,7 +56,7 @@ COMPARED = {
     "np.save('cache', 1); np.load('cache.npy')": [],
     "os.makedirs('plots/today', exist_ok=True)": [],
     "tempfile.TemporaryFile()": [],
-    "import h5py, scipy.signal": [],
+    "import h5py, pandas": [],
     "import beside": [],
     "metadata.entry_points()": [],
     "open('/proc/meminfo')": [],
