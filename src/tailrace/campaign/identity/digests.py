@@ -29,7 +29,7 @@ import numpy as np
 from dask.delayed import Delayed
 
 from tailrace.campaign.identity.sources import SourceFile, Text
-from tailrace.executor.copies import caches, compiled
+from tailrace.executor.copies import caches, compiled, jitted
 from tailrace.executor.copies.ownership import is_compiled, is_library
 from tailrace.executor.copies.pickler import LOCKS
 from tailrace.executor.namespaces import closure_of, nested_code
@@ -151,6 +151,8 @@ class Digests:
         if _is_named_in_library(value):
             return "library", _public_name(value)
         match value:
+            case _ if type(value).__name__ in ("JitClassType", "StencilFunc") and jitted.is_numbas(value):
+                return "numba", jitted.reduce(value, set())
             case partial():
                 return "partial", value.func, value.args, value.keywords
             case MethodType():
