@@ -61,6 +61,8 @@ def measure(
     trouble: str, field: Field, workers: int, steps: int, period_s: float, scale: float
 ) -> dict[str, Any]:
     step_bytes = (field.ranks / (workers - 1) + 1) * np.prod(field.chunk) * 4
+    if trouble.startswith("hung"):  # The second job reserves three steps beside the main job's six.
+        scale *= 1.5
     limit_bytes = int(BASE_BYTES + scale * (HALDEN_LIMIT_BYTES - BASE_BYTES) * step_bytes / HALDEN_STEP_BYTES)
     job = throttled_job(2 * period_s * workers / field.ranks) if trouble in SLOW else main_job
     cores, figures = Cores.plan(workers, pinned=False), {"limit_mb": round(limit_bytes / 1e6)}

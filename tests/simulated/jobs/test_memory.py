@@ -35,10 +35,10 @@ def step_bytes(workers):
 
 
 @contextmanager
-def tight_story(steps, workers=5, buffers=4, spare=0.25, **options):
+def tight_story(steps, workers=5, buffers=4, spare=0.25, period_s=1.0, **options):
     """The workers hold this many steps, with second copies and after a loss. `spare` is for the states."""
     with users.rows_by_rank(PIECE_BYTES // 8), data_room((steps + spare) * step_bytes(workers)):
-        story = Story(workers, period_s=1.0, buffer_bytes=buffers * PIECE_BYTES + 100, **options)
+        story = Story(workers, period_s=period_s, buffer_bytes=buffers * PIECE_BYTES + 100, **options)
         invariants = Invariants(story.cluster, story.simulation, storm=False)
         yield story
         assert invariants.violations == []
@@ -238,6 +238,19 @@ def test_one_hung_analysis_costs_the_others_of_its_job_nothing(hung):
         story.world.run(10)
         story.world.hung.add(readers.pop(hung).pipeline)
         assert goes_on(story, story.reader, *readers)
+
+
+@pytest.mark.parametrize("buffers", [4, 8])
+def test_with_haldens_period_and_21_gb_they_skip_nothing_before_the_suspension_either(buffers):
+    analyses = ("total", "salted", "climb")
+    with tight_story(9.5, buffers=buffers, period_s=5.0, analysis="corner") as story:
+        assert not refusal_of(story, 200, *analyses)
+        *readers, hung = story.cluster.read(200, analyses)
+        assert story.world.run(60, lambda: len(used(hung)) > 1)
+        story.world.hung.add(hung.pipeline)
+        story.world.run(2 * STUCK_S + 10)
+        assert story.cursors[hung.pipeline].suspended
+        assert [statuses(reader) for reader in readers] == [{"ok"}, {"ok"}]
 
 
 def test_two_hung_analyses_cost_only_their_own_job_its_steps():

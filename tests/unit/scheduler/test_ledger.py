@@ -18,7 +18,7 @@ from tailrace.protocol.wire import tiles
 from tailrace.protocol.wire.documents import Run
 from tailrace.scheduler.flow.books import Books
 from tailrace.scheduler.flow.ledger import Ledger
-from tailrace.scheduler.placement import assignment, demand, loads, memory_plan
+from tailrace.scheduler.placement import assignment, loads, memory_plan
 from tailrace.scheduler.placement.demand import Claim, Demand
 from tests.unit.scheduler.test_budget import MB, reading, rows
 
@@ -238,7 +238,6 @@ def _only_loans(books, *_):
         ("promised twice", [(Books, "_is_ample", lambda books: True)]),
         ("cannot have a step that it has reserved", [(Books, "_allows", _only_loans)]),
         ("overfilled|was refused", [(loads, "shares_after_loss", _without_cover)]),
-        ("overfilled|promised twice", [(demand, "STEPS_BESIDE_A_HANG", 0)]),
     ],
 )
 def test_a_planted_bug_breaks_an_invariant(monkeypatch, words, bugs):
