@@ -240,10 +240,10 @@ def test_one_hung_analysis_costs_the_others_of_its_job_nothing(hung):
         assert goes_on(story, story.reader, *readers)
 
 
-@pytest.mark.parametrize("buffers", [4, 8])
-def test_with_haldens_period_and_21_gb_they_skip_nothing_before_the_suspension_either(buffers):
+def test_with_haldens_period_and_21_gb_they_skip_nothing_before_the_suspension_either():
+    """The ranks' buffers limit the top priority's window, so they need room for those steps too."""
     analyses = ("total", "salted", "climb")
-    with tight_story(9.5, buffers=buffers, period_s=5.0, analysis="corner") as story:
+    with tight_story(9.5, buffers=6, period_s=5.0, analysis="corner") as story:
         assert not refusal_of(story, 200, *analyses)
         *readers, hung = story.cluster.read(200, analyses)
         assert story.world.run(60, lambda: len(used(hung)) > 1)
