@@ -42,7 +42,8 @@ The change took 170 lines out of the source, mostly from workers, ranks and admi
 ## Temporary values
 
 No plan knows what an analyst's function allocates. Dividing the kernel's cap among the executors was not built: each cap needs a margin of 104 MiB for address space that is never touched, which is more than the values of [2145](bugs/2145-temporaries-of-several-analyses.md).
-So each executor measures its peak, at 40 µs a step, and one that needs more than an equal part borrows from its store for each batch of tasks. A first step borrows all that it is allowed.
+So each executor measures its peak, at 40 µs a step, and one that needs more than an equal part borrows from its store for each batch of tasks. A first step borrows 16 equal parts, or all that it is allowed if that is less.
+At first it always borrowed all, and the first step of 500 analyses then took 10.2 s in place of 0.5.
 That added about 170 lines. Twelve results of 18 MB now take a worker of 500 MB to about 560 MB, against 981 before.
 
 ## What we got wrong

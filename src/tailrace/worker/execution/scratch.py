@@ -12,11 +12,14 @@ from tailrace.protocol.state_machine import TICK_S, Link
 from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.worker.execution.executors import Executor
 
+FIRST_STEP_PARTS = 16
+"""A first step is taken to need this many equal parts, so hundreds of them still run in a few turns."""
+
 
 class Request(NamedTuple):
     priority: int
     size_bytes: int | None
-    """None for an executor's first step, which may take all that it is allowed."""
+    """None for an executor's first step, whose peak is not known."""
 
 
 class Scratch:
@@ -59,12 +62,13 @@ class Scratch:
 
         None waits for a lower priority, and one that would be alone runs whatever it needs.
         """
-        if not self._waiting:
+        if not (self._waiting and self._executors):
             return []
         free_bytes, granted = measure_room_bytes() - sum(self._held_bytes.values()), []
+        guess_bytes = min(allowed_bytes, FIRST_STEP_PARTS * allowed_bytes // len(self._executors))
         for link, request in sorted(self._waiting.items(), key=lambda item: -item[1].priority):
             ahead = [loan for loan in self._loans.values() if loan.priority >= request.priority]
-            if ahead and sum(loan.size_bytes or allowed_bytes for loan in (*ahead, request)) > free_bytes:
+            if ahead and sum(loan.size_bytes or guess_bytes for loan in (*ahead, request)) > free_bytes:
                 break
             self._loans[link] = self._waiting.pop(link)
             granted.append(link)
