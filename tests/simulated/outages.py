@@ -98,7 +98,7 @@ def kill_behind_a_cut(world, lost, cut_s):
 def machine_with_scheduler(cluster, rng):
     """Returns one machine's workers, and those with the scheduler first. A lone machine loses one worker."""
     workers = cluster.live_workers()
-    victim = rng.choice(workers)
+    victim = rng.choice([node for node in workers if node in cluster.scheduler.keepers] or workers)
     beside = [node for node in workers if node.machine.member.machine == victim.machine.member.machine]
     beside = beside if len(beside) < len(workers) else [victim]
     return beside, [cluster.scheduler, *beside]

@@ -6,6 +6,7 @@ storm faults overlap and may destroy every copy, so losses are allowed, but wron
 Seeds from `EXTENDED` on draw more kinds of trouble. Lower ones make none of those draws, so that a seed which
 once found a fault keeps its story. From `SUMMARISED` on, ranks also send summaries, which pass their other
 tiles. From `SUCCESSIONS` on, the schedulers' clocks disagree, and the living are replaced or refused.
+From `UNATTENDED` on, workers keep stand-ins, and steps must flow while the scheduler's fault lasts.
 """
 
 import random
@@ -20,6 +21,8 @@ from tailrace.protocol.control.jobs import FOREVER
 from tailrace.protocol.control.placement import Member
 from tailrace.protocol.wire import fragments
 from tailrace.scheduler.leadership.entries import Entry, Leader
+from tailrace.scheduler.leadership.heartbeats import Heartbeats
+from tailrace.scheduler.leadership.stand_in import ReplacedScheduler
 from tailrace.scheduler.leadership.succession import LOG_EPOCHS
 from tailrace.scheduler.state_machine import Running, Scheduler
 from tailrace.worker.cluster import relay
@@ -31,12 +34,14 @@ from tests.simulated import users
 from tests.simulated.invariants import Invariants
 from tests.simulated.outages import Outages, machine_with_scheduler
 from tests.simulated.successions import Successions
+from tests.simulated.unattended import Unattended
 from tests.simulated.users import Canceller, Reader, Simulation, Submitter
 from tests.simulated.world import World
 
 EXTENDED = 1_000_000
 SUMMARISED = 1_500_000
 SUCCESSIONS = 1_900_000
+UNATTENDED = 1_950_000
 UNIX_TIME = 1.8e9
 RANK_TIMEOUT_TICKS = 50
 MACHINE_BYTES = 1 << 40
@@ -47,8 +52,11 @@ OF_SUMMARIES = ("peak", "climb", "peaks")
 
 
 class Cluster:
-    def __init__(self, world, workers, machines=None):
-        self.world, self.machines = world, machines
+    def __init__(self, world, workers, machines=None, has_stand_ins=False):
+        """Without stand-ins it is like a cluster whose workers cannot write beside the contact file."""
+        self.world, self.machines, self.has_stand_ins = world, machines, has_stand_ins
+        world.follow_log = self._follow_log
+        self._first_claims, self._led = {}, set()
         self._numbers = count()
         self.workers = []
         self.check_exit = lambda store: None
@@ -66,13 +74,32 @@ class Cluster:
         first = Entry(1, "cluster", leader, 1 + number * LOG_EPOCHS)
         while claim is None or claim.leader != leader:
             claim = folder.append(claim, claim.claimed_by(leader) if claim else first)
-        self.scheduler = self.world.start("scheduler", Scheduler(claim))
-        self.scheduler.machine.unix_time = UNIX_TIME + self.world.now + self.draw_skew_s()
+        self._first_claims[self._lead(claim)] = claim
+
+    def _lead(self, claim):
+        self._led.add(claim.leader.id)
+        self.scheduler = self.world.start("scheduler", machine := Scheduler(claim))
+        machine.unix_time = UNIX_TIME + self.world.now + self.draw_skew_s()
+        if self.has_stand_ins:
+            self.world.start_thread(self.scheduler, "heartbeats", Heartbeats(machine, machine.log, ""))
+        return self.scheduler
+
+    def _follow_log(self, node):
+        world, machine = self.world, node.machine
+        if machine.is_deposed if isinstance(machine, Scheduler) else machine.is_over:
+            world.kill(node)
+            if node in self._first_claims and self.has_stand_ins:
+                world.start_beside(
+                    node, "replaced", ReplacedScheduler(self._first_claims[node], machine.log.latest)
+                )
+        elif not isinstance(machine, Scheduler) and machine.won and machine.won.leader.id not in self._led:
+            world.keep(node, self._lead(machine.won))
 
     def add_worker(self, limit_bytes=MACHINE_BYTES, machine=None):
         number = next(self._numbers)
         machine = machine or f"machine{number % self.machines if self.machines else number}"
         member = Member(f"worker{number}", f"worker{number}", machine, 64 * MACHINE_BYTES, limit_bytes)
+        member = replace(member, stand_in=f"stand-in{number}" if self.has_stand_ins else "")
         self.workers.append(self.world.start(member.address, Store(member)))
 
     def retire(self, node):
@@ -223,22 +250,24 @@ def run(seed, trace=None):
             patches.enter_context(mock.patch.multiple(fragments, INLINE_BYTES=0, FRAGMENT_BYTES=300))
         if seed >= SUMMARISED:
             patches.enter_context(users.in_floats())
-        scenario = _Scenario(rng, trace, seed >= EXTENDED, seed >= SUMMARISED)
+        scenario = _Scenario(rng, trace, seed >= EXTENDED, seed >= SUMMARISED, seed >= UNATTENDED)
         if seed >= EXTENDED and seed % 2:  # Closing ranks wait for the commit, as on slow links.
             scenario.world.intake_s = scenario.simulation.period_s
         if seed >= SUCCESSIONS:
-            scenario.outages = Successions(scenario.cluster, scenario.simulation)
+            scenario.outages = (Unattended if seed >= UNATTENDED else Successions)(
+                scenario.cluster, scenario.simulation
+            )
         return scenario.run()
 
 
 class _Scenario:
-    def __init__(self, rng, trace, extended, summarised):
+    def __init__(self, rng, trace, extended, summarised, has_stand_ins=False):
         self.rng, self.note, self.extended = rng, trace or (lambda *_: None), extended
         with_sparse = self._draws_extra(0.2)
         self.storm = rng.random() < 0.3
         self.world = world = World(rng, rng.choice([0.0005, 0.005, 0.02]), rng.choice([0.001, 0.01, 0.1]))
         world.trace = trace
-        self.cluster = Cluster(world, rng.randint(2, 5), rng.choice([None, None, 2]))
+        self.cluster = Cluster(world, rng.randint(2, 5), rng.choice([None, None, 2]), has_stand_ins)
         self.size = rng.choice([1, 3, 6])
         self.simulation = Simulation(
             world,

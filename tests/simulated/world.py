@@ -19,6 +19,7 @@ from tailrace.net.sockets import PROBE_S
 from tailrace.protocol.state_machine import (
     EXECUTOR,
     SCHEDULER,
+    STAND_IN,
     TICK_S,
     DeferredTask,
     Dial,
@@ -30,6 +31,7 @@ from tailrace.protocol.state_machine import (
 from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire import tasks
 from tailrace.protocol.wire.messages import Assignment, Beat, Died, Probe, Stuck, TileCopy, Unanswered
+from tailrace.scheduler.leadership.stand_in import StandIn, WorkersStandIn
 from tailrace.scheduler.state_machine import Scheduler
 from tailrace.worker.state_machine import Store
 from tests.simulated.folder import MemoryFolder
@@ -43,6 +45,11 @@ OPEN = "open"
 def both_ways(some, others):
     """The cuts between two groups of nodes."""
     return {pair[::way] for pair in product(some, others) for way in (1, -1)}
+
+
+def _between(pairs, sender, receiver):
+    """Whether one of these cuts or walls lies on the way."""
+    return bool(pairs) and not pairs.isdisjoint(product(sender.keepers, receiver.keepers))
 
 
 class End:
@@ -70,10 +77,26 @@ class Node:
         self.ends, self.heard, self.accepted = {}, set(), count(1)
         self.flush_due = False
         self.executors = []
+        self.keepers, self.kept = [self], []
+        """A stand-in or a thread shares the cuts and the death of the nodes that keep it."""
         self.messages = self.bytes = 0
 
     def __repr__(self):
         return self.name
+
+
+class Thread(Node):
+    """A state machine in another's process, with which it is paused."""
+
+    process = None
+
+    @property
+    def paused(self):
+        return self.process.paused
+
+    @paused.setter
+    def paused(self, _):
+        pass
 
 
 class Executor(Machine):
@@ -154,6 +177,8 @@ class World:
         self.trace = None
         self.check = lambda node: None
         """Runs after each batch of events on a node."""
+        self.follow_log = lambda node: None
+        """Starts and ends schedulers, as the log says. It runs on those and on stand-ins."""
         self._events, self._order = [], count()
         self._stalled = []
 
@@ -178,6 +203,22 @@ class World:
         self.after(self.rng.uniform(0, TICK_S), self._tick, node)
         return node
 
+    def start_beside(self, keeper, name, machine):
+        node = Node(self, f"{keeper}/{name}", machine)
+        self.keep(keeper, node)
+        self.after(self.rng.uniform(0, TICK_S), self._tick, node)
+        return node
+
+    def start_thread(self, process, name, machine):
+        thread = Thread(self, f"{process}/{name}", machine)
+        thread.process = process
+        self.keep(process, thread)
+        self.after(0, self._tick, thread)
+
+    def keep(self, keeper, node):
+        node.keepers += keeper.keepers
+        keeper.kept.append(node)
+
     def kill(self, node, silently=False):
         """A machine that loses power closes no link."""
         node.alive, node.powered = False, not silently
@@ -186,6 +227,13 @@ class World:
                 self._close(end)
         for executor in node.executors:
             executor.alive = False
+        for kept in node.kept:
+            self.kill(kept, silently)
+        if isinstance(node.machine, Scheduler) and not node.machine.is_deposed:
+            for stand_in in [
+                keeper for keeper in node.keepers[1:2] if keeper.alive
+            ]:  # It is the same process.
+                self.kill(stand_in, silently)
 
     def lose_power(self, node):
         """Like a silent kill, but its peers' keepalives also end their links in time."""
@@ -266,18 +314,17 @@ class World:
                     end.unsent.append((message, bytes(action.payload)))
             else:
                 self._close(end)
-        if isinstance(node.machine, Scheduler):
+        if isinstance(node.machine, Scheduler | StandIn):
             self._serve_log(node)
         self.check(node)
 
     def _serve_log(self, node):
-        if node.machine.is_deposed:
-            self.kill(node)
-        elif operation := node.machine.log.take_operation():
+        self.follow_log(node)
+        if node.alive and (operation := node.machine.log.take_operation()):
             self.after(self.delay_s, self._when_files_answer, node, self._run_on_log, operation)
 
     def _when_files_answer(self, node, action, argument):
-        is_stalled = node.paused or self.files.paused or self.cuts & both_ways([node], [self.files])
+        is_stalled = node.paused or self.files.paused or self._are_apart(node, self.files)
         if node.alive and is_stalled:
             self.after(TICK_S, self._when_files_answer, node, action, argument)
         elif node.alive:
@@ -322,11 +369,14 @@ class World:
         node.machine.tick(heard)
         self.flush(node)
 
+    def _are_apart(self, one, other):
+        return _between(self.cuts, one, other) or _between(self.cuts, other, one)
+
     def _probe_ranks(self, node):
         """A paused rank's kernel still answers."""
         for end in [end for end in node.ends.values() if end.is_probed]:
             rank, was_unanswered = end.other.node, end.quiet_s > 2 * PROBE_S
-            answers = rank.powered and self.cuts.isdisjoint([(node, rank), (rank, node)])
+            answers = rank.powered and not self._are_apart(node, rank)
             end.quiet_s = 0 if answers else end.quiet_s + 1
             if was_unanswered != (end.quiet_s > 2 * PROBE_S):
                 node.machine.deliver(end.link, Unanswered(not was_unanswered), b"")
@@ -336,15 +386,13 @@ class World:
             target = Node(self, f"{node.name}/executor{link}", Executor(self), host=node)
             target.machine.node = target
             node.executors = [each for each in node.executors if each.alive] + [target]
+        elif address == STAND_IN:
+            target = self.start_beside(node, "stand-in", WorkersStandIn(node.machine.member, 1))
         else:
             target = self.nodes.get("scheduler" if address == SCHEDULER else address)
         mine = node.ends[link] = End(node, link, use)
-        barred = (
-            (node, target) in self.cuts
-            or (target, node) in self.cuts
-            or not (target is None or target.powered)
-        )
-        is_walled = (node, target) in self.walls
+        barred = target and (self._are_apart(node, target) or not target.powered)
+        is_walled = target and _between(self.walls, node, target)
         if target is None or not target.alive or barred:
             barred = barred and not is_walled
             mine.other = End(Node(self, "nowhere", None), 0)
@@ -379,7 +427,7 @@ class World:
         self._post(husk, ending)
 
     def _keep_alive(self, end, stalled_at):
-        if end.stalled_at == stalled_at and (end.other.node, end.node) in self.cuts:
+        if end.stalled_at == stalled_at and _between(self.cuts, end.other.node, end.node):
             for side in (end, end.other):
                 if side.use is not Use.CONTROL_LINK:
                     self._give_up(side)
@@ -420,12 +468,15 @@ class World:
                 return
             if end in self._silenced:
                 return
-            if (end.other.node, node) in self.walls and end.other.node.ends.get(end.other.link) is end.other:
+            if (
+                _between(self.walls, end.other.node, node)
+                and end.other.node.ends.get(end.other.link) is end.other
+            ):
                 del end.other.node.ends[end.other.link]
                 end.inbox.clear()
                 end.inbox.append((self.now, CLOSE))
                 self._end_locally(end.other, CLOSE)
-            if node.paused or (end.other.node, node) in self.cuts:
+            if node.paused or _between(self.cuts, end.other.node, node):
                 if not node.paused and end.stalled_at is None:
                     end.stalled_at = self.now
                     self.after(KEEPALIVE_S, self._keep_alive, end, self.now)

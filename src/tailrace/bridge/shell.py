@@ -155,6 +155,7 @@ class RankShell(Shell[Rank]):
             return
         if type(message) is Route:  # The ticks of the rest must not count against the dials that follow.
             self._end_rest()
+            self._locator.others = message.schedulers or self._locator.others
         super().received(link, message, payload)
 
     def lost(self, link: Link, reason: str, ending: Ending) -> None:

@@ -9,15 +9,18 @@ from msgspec.structs import replace
 
 from tailrace.client import deadlines
 from tailrace.errors import ClusterError
-from tailrace.net.calls import PATIENCE_S, Caller
+from tailrace.net.calls import PATIENCE_S, Caller, HungUpError
 from tailrace.net.waiting import Waiting, logger
 from tailrace.protocol.control.placement import Placement
 from tailrace.protocol.state_machine import SCHEDULER, TICK_S, Message, Payload
 from tailrace.protocol.wire import documents
 from tailrace.protocol.wire import messages as m
+from tailrace.protocol.wire.campaign_messages import Propose
 from tailrace.protocol.wire.documents import Document, Run
 
 M = TypeVar("M", bound=Message)
+MOST_HANGUPS = 3
+"""A job is not sent again once so many schedulers have ended while they had it."""
 
 
 class Directory:
@@ -37,11 +40,17 @@ class Directory:
     ) -> tuple[M, Payload]:
         """Asks the scheduler, again and again until the client's timeout or the call's."""
         deadline, waiting = time.monotonic() + self.timeout_s, Waiting()
+        hangups = 0
         while True:
             patience_s = min(patience_s, max(PATIENCE_S, deadlines.left_s()))
             try:
                 return await self.caller.ask(SCHEDULER, question, kind, payload, patience_s)
             except ClusterError as error:
+                hangups += isinstance(error, HungUpError) and isinstance(question, m.Submit | Propose)
+                if hangups == MOST_HANGUPS:
+                    raise ClusterError(
+                        f"{hangups} schedulers in turn ended as they took this job on"
+                    ) from None
                 deadlines.raise_if_late(f"the scheduler at {self._scheduler} ({error})")
                 if time.monotonic() >= deadline:
                     raise ClusterError(
@@ -124,5 +133,6 @@ class Directory:
             was_overtaken and overview.placement.version <= self.placement.version
         ):
             self.placement = overview.placement
+            self.caller.locator.others = self.placement.schedulers
             self.caller.forget({SCHEDULER, *(member.address for member in self.placement.members)})
         return overview

@@ -97,7 +97,8 @@ class LocalCluster:
         except BaseException:
             self.close()
             raise
-        self.token = contact.read(self.address).token
+        found = contact.read(self.address)
+        self.token, self._port = found.token, found.port
 
     def add_worker(self, machine: str | None = None) -> Process:
         """Returns once it serves. `machine` has it count as being on another machine."""
@@ -106,9 +107,9 @@ class LocalCluster:
         return worker
 
     def restart_scheduler(self) -> None:
-        """Kills the scheduler, and starts an empty one at the same address."""
+        """Kills the scheduler, and starts another at the same address, which takes over from any stand-in."""
         self.scheduler.kill()
-        self.scheduler = self._start_scheduler(contact.read(self.address).port)
+        self.scheduler = self._start_scheduler(self._port)
         self._await([])
 
     def close(self) -> None:
@@ -138,9 +139,12 @@ class LocalCluster:
         self.workers.append(Process("worker", dict(options), self._folder))
         return self.workers[-1]
 
+    def _is_scheduler_announced(self) -> bool:
+        return Path(self.address).exists() and contact.read(self.address).address == self.scheduler.address
+
     def _await(self, workers: list[Process]) -> None:
         deadline = time.monotonic() + START_TIMEOUT_S
-        while not (self.scheduler.address and Path(self.address).exists()) and time.monotonic() < deadline:
+        while not self._is_scheduler_announced() and time.monotonic() < deadline:
             self.scheduler.check()
             time.sleep(TICK_S / 5)
         with Client(self.address) as client:

@@ -22,6 +22,10 @@ class _UnreachedError(ClusterError):
     """The connection never opened, so the peer has not seen the question."""
 
 
+class HungUpError(ClusterError):
+    """The peer's machine closed the link after the question had been sent."""
+
+
 class _Channel:
     def __init__(self, token: str, scheduler: Contact | None, gateway: Contact | None) -> None:
         self.scheduler = scheduler
@@ -31,6 +35,7 @@ class _Channel:
         use = Use.SCHEDULER_LINK if scheduler else Use.ANALYST
         self.connection = Connection(self, token, dialled=True, use=use)
         self.connection.dials_gateway = gateway is not None
+        self.ending = Ending.UNKNOWN
         self.answer: asyncio.Future[tuple[Message, Payload] | str] = (
             asyncio.get_running_loop().create_future()
         )
@@ -44,6 +49,7 @@ class _Channel:
 
     def lost(self, reason: str, ending: Ending) -> None:
         if not self.answer.done():
+            self.ending = ending
             self.answer.set_result(reason)
 
 
@@ -51,7 +57,7 @@ class Caller:
     """Sends questions to the scheduler and the workers. It must be used from one event loop."""
 
     def __init__(self, scheduler: str) -> None:
-        self._locator = Locator(scheduler, longest_pause_s=0)  # Clients are few, and a user is waiting.
+        self.locator = Locator(scheduler, longest_pause_s=0)  # Clients are few, and a user is waiting.
         self._idle: dict[str, list[_Channel]] = defaultdict(list)
         self._within_reach: set[str] = set()
         """The workers that have answered at their own addresses."""
@@ -62,7 +68,7 @@ class Caller:
     @property
     def token(self) -> str:
         """The token that it proves to its peers: that of the contact which it has read last."""
-        return self._locator.known.token if self._locator.known else ""
+        return self.locator.known.token if self.locator.known else ""
 
     async def ask(
         self,
@@ -79,14 +85,7 @@ class Caller:
         if address != SCHEDULER:
             answer, load = await self._ask_worker(address, partial(ask_at, None))
         else:
-            known = await self._locator.find()
-            self._locator.watch()
-            try:
-                answer, load = await ask_at(known)
-            except _UnreachedError as error:
-                if (found := await self._locator.find_again()) == known:
-                    raise ClusterError(self._locator.explain(str(error))) from None
-                answer, load = await ask_at(found)
+            answer, load = await self._ask_scheduler(ask_at)
         assert isinstance(answer, kind)
         return answer, load
 
@@ -99,6 +98,21 @@ class Caller:
         self.is_closed = True
         self.forget(set())
 
+    async def _ask_scheduler(
+        self, ask_at: Callable[[Contact], Awaitable[tuple[Message, Payload]]]
+    ) -> tuple[Message, Payload]:
+        """Tries each address at which the scheduler may be, until one is reached."""
+        known, errors = await self.locator.find(), dict[Contact, str]()
+        self.locator.watch()
+        while known not in errors:
+            try:
+                return await ask_at(known)
+            except _UnreachedError as error:
+                errors[known] = str(error)
+            self.locator.pass_over(known)
+            known = await self.locator.find_again()
+        raise ClusterError(self.locator.explain(errors[max(errors, key=self.locator.is_given)]))
+
     async def _ask_worker(
         self, address: str, ask: Callable[[Contact | None], Awaitable[tuple[Message, Payload]]]
     ) -> tuple[Message, Payload]:
@@ -106,7 +120,7 @@ class Caller:
         if address in self._within_reach:
             gateways: list[Contact | None] = [None]
         else:
-            gateways = [self._locator.known, None] if self._prefers_gateway else [None, self._locator.known]
+            gateways = [self.locator.known, None] if self._prefers_gateway else [None, self.locator.known]
         reason = ""
         for gateway in gateways:
             try:
@@ -150,7 +164,7 @@ class Caller:
             answer = channel.answer.result()
             if isinstance(answer, str):
                 if channel.connection.proven:
-                    raise ClusterError(answer)
+                    raise (HungUpError if channel.ending is Ending.CLOSED else ClusterError)(answer)
                 raise _UnreachedError(answer)
         except BaseException:
             channel.connection.close()
@@ -166,9 +180,9 @@ class Caller:
 
     async def _end_once_replaced(self, channel: _Channel) -> None:
         """A scheduler that is paused or cut off would keep a patient question waiting to the end."""
-        while self._locator.known == channel.scheduler:
+        while self.locator.known == channel.scheduler:
             await asyncio.sleep(WATCH_S)
-            await self._locator.find_again()
+            await self.locator.find_again()
         channel.lost("another scheduler has taken its place", Ending.UNKNOWN)
 
     def _reuse(self, address: str, scheduler: Contact | None, gateway: Contact | None) -> _Channel | None:

@@ -31,6 +31,8 @@ class Locator:
         self._address = address
         self._longest_pause_s = longest_pause_s
         self.known: Contact | None = None
+        self.others: list[str] = []
+        """The addresses at which a scheduler may lead, as the cluster has last named them."""
         self._last_read: Contact | None = None
         """Only a change of this replaces `known`, since the file may lag behind what peers have said."""
         self._unreadable = ""
@@ -56,6 +58,17 @@ class Locator:
         """Notes that the scheduler has said where it is."""
         if self.known and self.known.address != address:
             self.known = self.known.at(address)
+
+    def pass_over(self, unreached: Contact | None) -> None:
+        """Goes on to the next address, since the file may be stale or a copy, or there may be none."""
+        if unreached and self._last_read and unreached == self.known:
+            addresses = list(dict.fromkeys([self._last_read.address, *self.others, unreached.address]))
+            following = addresses[addresses.index(unreached.address) + 1 :]
+            self.known = self._last_read.at(following[0]) if following else self._last_read
+
+    def is_given(self, tried: Contact | None) -> bool:
+        """Whether this is the address that the user gave, so that its trouble is the one to tell of."""
+        return not (tried and self._last_read) or tried.address == self._last_read.address
 
     def reached(self) -> None:
         """Notes that the scheduler was reached, so that the next failure leads to a read at once."""

@@ -7,9 +7,9 @@ import resource
 import signal
 import socket
 import threading
-from collections.abc import Callable, Coroutine
+from collections.abc import Callable, Coroutine, Iterator
 from concurrent.futures import Future
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from functools import cache
 from importlib import import_module
 from typing import Any, TypeVar
@@ -119,9 +119,23 @@ def ignore_warnings() -> None:
 
 
 def listen(host: str, port: int) -> socket.socket:
-    try:
-        family = socket.getaddrinfo(host, port)[0][0]
+    with _binding(host, port) as family:
         return socket.create_server((host, port), family=family, backlog=BACKLOG, dualstack_ipv6=host == "::")
+
+
+def reserve(host: str, port: int) -> socket.socket:
+    """Holds a port for a later `listen`, which may be another process'. Until then it refuses connections."""
+    with _binding(host, port) as family:
+        reserved = socket.socket(family)
+        reserved.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        reserved.bind((host, port))
+        return reserved
+
+
+@contextmanager
+def _binding(host: str, port: int) -> Iterator[socket.AddressFamily]:
+    try:
+        yield socket.getaddrinfo(host, port)[0][0]
     except OSError as error:
         raise ClusterError(f"cannot listen on {host} port {port}: {error.strerror}") from None
     except ValueError:

@@ -143,7 +143,8 @@ class Shell(Generic[M]):
         self._reread_contact(link)
         if link < 0 and reason == connection.REJECTED:  # A restarted scheduler may have changed the token.
             self._locator.failed()
-        if link == self._scheduler_link and reason != self.trouble:
+        is_news = reason != self.trouble and (not self.trouble or self._locator.is_given(self._contact))
+        if link == self._scheduler_link and is_news:
             self.trouble = reason
             self._log.info("waiting for the scheduler at %s: %s", self._scheduler, reason)
         self._close(link)
@@ -269,6 +270,7 @@ class Shell(Generic[M]):
         """Rereads the contact file after a dial that never reached the scheduler, which may have moved."""
         if link in self._unproven:
             self._unproven.remove(link)
+            self._locator.pass_over(self._contact)
             self._locator.failed()
 
 

@@ -17,7 +17,8 @@ TICK_S = 0.1
 
 SCHEDULER = "scheduler"
 EXECUTOR = "executor"
-"""Addresses that the shell resolves: the current scheduler, and a new executor process."""
+STAND_IN = "stand-in"
+"""Addresses that the shell resolves: the current scheduler, a new executor, and a new stand-in scheduler."""
 
 Link: TypeAlias = int
 Payload: TypeAlias = bytes | memoryview

@@ -62,6 +62,8 @@ class Timeouts:
     """The longest that a worker is benched, or that ranks are kept away from it, before another try."""
     calm: int = 600
     """The timeouts that a storm has lengthened return to normal after this."""
+    hung_scheduler: int = 600
+    """A scheduler that has been busy with one event for this long lets a stand-in take over."""
     drain: int = 6000
     """A closing rank gives up its pending steps even though a worker is still taking them."""
 

@@ -26,7 +26,7 @@ from tailrace.scheduler.broadcast import Broadcast
 from tailrace.scheduler.jobs.recipes import Campaigns
 from tailrace.scheduler.jobs.registry import JobRegistry
 from tailrace.scheduler.jobs.requests import RequestHandler
-from tailrace.scheduler.leadership.entries import Entry
+from tailrace.scheduler.leadership.entries import Entry, stand_in_hosts
 from tailrace.scheduler.leadership.log import Log
 from tailrace.scheduler.membership.absent_workers import AbsentWorkers, departed_workers
 from tailrace.scheduler.membership.applicants import Applicants, refusal_of
@@ -36,6 +36,7 @@ from tailrace.scheduler.phases import Appending, Running
 from tailrace.scheduler.rebalance import Balance, StepBoundaries
 from tailrace.scheduler.recovery.reports import installed_epochs
 from tailrace.scheduler.recovery.sealing import Sealing
+from tailrace.scheduler.recovery.suspect_jobs import CRASHES_BEFORE_REQUESTS_WAIT
 from tailrace.scheduler.recovery.takeover import Takeover
 
 
@@ -63,7 +64,7 @@ class Scheduler(Machine):
             Rendezvous(self),
             RequestHandler(self, self.registry, self._campaigns),
         )
-        self._takeover = Takeover(self, self.membership, self.registry)
+        self._takeover = Takeover(self, self.membership, self.registry, self._campaigns)
         self.phase: Sealing | Appending | Running = Sealing(self, self.membership, self.absences, self.log)
         self._balance, self._boundaries = Balance(self.registry), StepBoundaries()
         self._applicants = Applicants(self)
@@ -168,6 +169,7 @@ class Scheduler(Machine):
         elif isinstance(self.phase, Running):
             self.phase = Sealing(self, self.membership, self.absences, self.log)
             self._ask_all(self.phase)
+            self.log.read_soon()  # The workers may have left for a successor.
 
     def _ask_all(self, phase: Sealing) -> None:
         self._epoch = self.log.latest.epoch
@@ -360,7 +362,11 @@ class Scheduler(Machine):
             self._is_run_forming = False
         admission.give_up_ranks(self._ranks_given_up)
         registry.end_jobs()
-        self._request_handler.serve(self.placement)
+        has_recovered = admission.run_state.complete or not registry.run or self.ticks > TIMEOUTS.rejoin
+        if self.log.latest.crashes and has_recovered and not self.log.pending:
+            self.log.append(replace(self.log.latest.next(), crashes=0))
+        if self.log.latest.crashes < CRASHES_BEFORE_REQUESTS_WAIT:
+            self._request_handler.serve(self.placement)
         self._campaigns.serve(self.placement, self.ticks)
         if registry.table.revision != self.placement.revision:
             if registry.needs_new_epoch(self.placement):
@@ -395,7 +401,7 @@ class Scheduler(Machine):
         if self._epoch < entry.epoch:
             self._ask_all(phase)
         if (reports := self.membership.reports()) and (
-            inherited := takeover.catch_up(reports, self.placement, self._run_state, entry.cluster)
+            inherited := takeover.catch_up(reports, self.placement, self._run_state, entry)
         ):
             self.placement, self._run_state = inherited
             self.absences.inherit(self.placement)
@@ -454,6 +460,7 @@ class Scheduler(Machine):
             departed=departed_workers(before, placement),
             former_holders=sorted(self.absences.pairs),
             cluster=self.log.latest.cluster,
+            schedulers=[self.leader.address, *(host.stand_in for host in stand_in_hosts(placement.members))],
         )
         of_run = (report for report in reports.values() if report.placement.run == placement.run)
         closed = frozenset[int]().union(*(report.closed for report in of_run))

@@ -10,11 +10,14 @@ import signal
 import socket
 import time
 from contextlib import suppress
+from functools import partial
 from typing import Any
 
 import psutil
 from msgspec.structs import replace
 
+from pathlib import Path
+from tailrace import storage
 from tailrace.errors import ClusterError
 from tailrace.net import contact, loops
 from tailrace.net.connection import Connection
@@ -25,7 +28,7 @@ from tailrace.net.system import hosts, limits
 from tailrace.protocol.control import memory
 from tailrace.protocol.control.placement import ONE_THREAD, Member
 from tailrace.protocol.control.run_state import Schedule
-from tailrace.protocol.state_machine import EXECUTOR, TICK_S, Ending, Link, Message, Payload, Use
+from tailrace.protocol.state_machine import EXECUTOR, STAND_IN, TICK_S, Ending, Link, Message, Payload, Use
 from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire import tasks
 from tailrace.protocol.wire.blobs import Blob
@@ -50,6 +53,7 @@ from tailrace.protocol.wire.messages import (
     Wait,
     WorkerStats,
 )
+from tailrace.worker.cluster import stand_in_process
 from tailrace.worker.execution import cpu_shares, executors, memory_shares, scratch, starting
 from tailrace.worker.execution.batches import Batches
 from tailrace.worker.execution.executors import Executor
@@ -101,8 +105,9 @@ def serve(
         route = host if host and host not in hosts.WILDCARDS else await _route_to(scheduler, stop)
         if not route:
             return
-        listener = loops.listen(host or route, port)
-        own = contact.join(hosts.advertised(host or route, route), listener.getsockname()[1])
+        listener, reserved = loops.listen(host or route, port), loops.reserve(host or route, 0)
+        advertised = hosts.advertised(host or route, route)
+        own = contact.join(advertised, listener.getsockname()[1])
         member = Member(
             secrets.token_hex(8),
             own,
@@ -110,8 +115,9 @@ def serve(
             psutil.virtual_memory().total,
             memory_limit_bytes,
             limits.ceilings(),
+            stand_in=contact.join(advertised, reserved.getsockname()[1]),
         )
-        shell = _StoreShell(Store(member), scheduler=scheduler, token=secrets.token_hex())
+        shell = _StoreShell(Store(member), host or route, scheduler=scheduler, token=secrets.token_hex())
         shell.names = [own]
         shell.start()
         server = await asyncio.get_running_loop().create_server(
@@ -123,6 +129,7 @@ def serve(
         stopping.cancel()
         failure = await shell.hand_over(stop) if stop.is_set() else ""
         server.close()
+        reserved.close()
         shell.stop()
         if shell.cluster_ended.done() and isinstance(shell.cluster_ended.result(), Stop):
             stop.set()
@@ -148,9 +155,9 @@ async def _route_to(scheduler: str, stop: asyncio.Event) -> str | None:
 class _StoreShell(Shell[Store]):
     longest_pause_s = 0.8  # A new scheduler waits only a few seconds for the workers that know the jobs.
 
-    def __init__(self, machine: Store, *, scheduler: str, token: str) -> None:
+    def __init__(self, machine: Store, host: str, *, scheduler: str, token: str) -> None:
         super().__init__(machine, scheduler=scheduler, token=token)
-        member = machine.member
+        member, self._host = machine.member, host
         self.cluster_ended = asyncio.Future[Dismissed | Stop]()
         """Done once the cluster is stopped, or the scheduler of another has dismissed this worker."""
         self._arena = Arena(limits.arena_span_bytes(member.memory_limit_bytes or member.most_bytes))
@@ -272,6 +279,7 @@ class _StoreShell(Shell[Store]):
         if (view := self.machine.view).placement is not placement:
             if serving != view.serving:
                 logger.info("benched" if serving else "serving")
+            self._locator.others = view.placement.schedulers
             self._intake.expect(sizes := view.piece_sizes())
             self._step_timer.install(view, sum(sizes))
             self.spawn(self._arena.prepare(sizes, view.steps_kept, self._idle_room_bytes))
@@ -284,12 +292,21 @@ class _StoreShell(Shell[Store]):
     def dial(self, link: Link, address: str, use: Use) -> None:
         if address == HELPER:
             self._fork(link, None, executors.HELPER_MODULE)
+        elif address == STAND_IN:
+            self._start_stand_in(link)
         elif address != EXECUTOR:
             super().dial(link, address, use)
         elif driver := next(
             (each for each in self.machine.pipelines.drivers.values() if each.link == link), None
         ):
             self._fork(link, driver.analysis.deadline_s, executors.MODULE)
+
+    def _start_stand_in(self, link: Link) -> None:
+        own_end, its_end = socket.socketpair()
+        self.spawn(self.connect(link, None, dialled=True).adopt(own_end))
+        contact_files = [self.machine.stand_in.leading.contact_file, storage.text_of(Path(self._scheduler))]
+        run = partial(stand_in_process.run, its_end, self.machine.member, self._host, contact_files)
+        self.spawn(loops.in_daemon_thread(run))
 
     def _fork(self, link: Link, deadline_s: float | None, module: str) -> None:
         try:

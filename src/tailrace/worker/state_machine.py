@@ -26,6 +26,7 @@ from tailrace.worker.cluster.peers import Peers
 from tailrace.worker.cluster.reconnection import Reconnection
 from tailrace.worker.cluster.relay import Relay
 from tailrace.worker.cluster.scheduler_link import SchedulerLink
+from tailrace.worker.cluster.stand_in_link import StandInLink
 from tailrace.worker.execution.helpers import HelperManager
 from tailrace.worker.execution.task_driver import Services
 from tailrace.worker.ingest.control_links import ControlLinks
@@ -51,6 +52,7 @@ class Store(Machine):
         self.member = member
         self.view = View(Placement(), RunState(), member.id, {}, {})
         self.departure = Departure()
+        self.stand_in = StandInLink(self, member)
         self.timing: StepTiming | None = None
         """How long this worker takes over a step. The shell measures and sets it."""
         self.refusal = ""
@@ -170,6 +172,7 @@ class Store(Machine):
         self._results.closed(link)
         self._helpers.closed(link)
         self._downloads.closed(link)
+        self.stand_in.closed(link, ending)
 
     def watch(self, heard: Set[Link]) -> None:
         self._dirty = True
@@ -179,6 +182,7 @@ class Store(Machine):
         self._downloads.watch(heard)
         self.departure.watch(is_drained=self.is_drained)
         self._reconnection.watch()
+        self.stand_in.watch(self.view.placement)
         for link in self._peers.watch(heard):
             self.hangup(link)
             self.closed(link, Ending.UNKNOWN)
@@ -338,6 +342,8 @@ class Store(Machine):
         match message:
             case m.Hello():
                 self._peers.greet(link, message, self._sealed)
+            case m.Leading():
+                self.stand_in.hear(link, message)
             case m.Attach():
                 self._ranks.attach(link, message)
             case m.Pull():
@@ -379,6 +385,8 @@ class Store(Machine):
             stale=self._scheduler_link.stale_ticks > TIMEOUTS.retry,
             silent_ranks=self._ranks.silent(),
             checkpoint=self._timestamps.latest_checkpoint,
+            heard_leader=self.stand_in.heard_leader,
+            hears_ranks=self.ticks < self._hears_ranks_until,
             ending_run=self.view.placement.run if self._ranks.has_any_left else "",
         )
 

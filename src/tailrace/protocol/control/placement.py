@@ -28,6 +28,8 @@ class Member(Struct, frozen=True):
     ceilings: dict[str, int] = {}
     """Its other limits on memory in bytes, such as control groups. All that name one share it."""
     python: str = pythons.VERSION
+    stand_in: str = ""
+    """The address that it has reserved for a stand-in scheduler."""
 
     @property
     def most_bytes(self) -> int:
@@ -386,6 +388,8 @@ class Placement(Struct, frozen=True):
     """As in `Status`, the earliest first."""
     cluster: str = ""
     """The id of the cluster. Epochs order only the placements of one."""
+    schedulers: list[str] = []
+    """The addresses of the scheduler and of its stand-ins. Only the one that leads listens."""
 
     @property
     def version(self) -> tuple[int, int]:

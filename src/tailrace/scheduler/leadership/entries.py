@@ -6,12 +6,21 @@ an epoch, and the latest entry names the only workers that can have anything new
 with the shared file system as its master. `tests/model/leadership.py` checks it.
 """
 
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 
 from msgspec import Struct
 from msgspec.structs import replace
 
 from tailrace.protocol.control.placement import Member, Placement
+
+STAND_INS = 3
+
+
+def stand_in_hosts(members: Sequence[Member]) -> list[Member]:
+    """The serving workers that keep stand-ins: one on each of a few machines, or two on a lone machine."""
+    able = sorted((member for member in members if member.stand_in), key=lambda member: member.id)
+    by_machine = {member.machine: member for member in able}
+    return [by_machine[name] for name in sorted(by_machine)[:STAND_INS]] if len(by_machine) > 1 else able[:2]
 
 
 class Leader(Struct, frozen=True):
@@ -22,6 +31,8 @@ class Leader(Struct, frozen=True):
     address: str
     lost_timeout_ticks: int | None
     rank_timeout_ticks: int
+    is_stand_in: bool = False
+    """Whether a worker keeps it. It has the options of the scheduler that it replaced."""
 
 
 class Roster(Struct, frozen=True):
@@ -55,6 +66,8 @@ class Entry(Struct, frozen=True):
     """The latest earlier epoch that may have begun."""
     has_ended_another: bool = False
     """Whether this cluster took the place of an earlier one in the same log, which is then over for good."""
+    crashes: int = 0
+    """How many schedulers have ended since one last had the cluster running."""
 
     def follows(self, known: "Entry") -> bool:
         """Whether this is news to a reader of the known entry. A stale read or an old copy is none."""

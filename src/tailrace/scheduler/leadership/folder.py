@@ -24,10 +24,10 @@ class LogFolder:
     def __init__(self, contact_file: Path) -> None:
         self.path = contact_file.with_name(f".{contact_file.name}.log")
 
-    def read(self, at_least: int = 0) -> Entry | None:
-        """Returns the latest entry, if there is one. `at_least` is a number that a stale listing may lack."""
+    def read(self, *expected: int) -> Entry | None:
+        """Returns the latest entry, if there is one. `expected` has numbers that a stale listing may lack."""
         try:
-            numbers = sorted({at_least, *self.list_numbers()}, reverse=True)
+            numbers = sorted({*expected, *self.list_numbers()}, reverse=True)
             content = next((found for found in map(self.read_file, numbers) if found is not None), None)
             return None if content is None else msgspec.json.decode(content, type=Entry)
         except (OSError, msgspec.DecodeError) as error:
@@ -35,7 +35,7 @@ class LogFolder:
 
     def catch_up(self, known: Entry) -> Entry:
         """Returns the latest entry, which is the known one unless another follows it."""
-        found = self.read(known.number + 1)
+        found = self.read(known.number, known.number + 1)
         return found if found and found.follows(known) else known
 
     def append(self, known: Entry | None, entry: Entry) -> Entry:

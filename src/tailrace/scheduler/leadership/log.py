@@ -33,6 +33,7 @@ class Log:
         self._machine = machine
         self._running: Operation | None = None
         self._began_at = 0
+        self._read_at = TIMEOUTS.log_read
 
     @property
     def is_stalled(self) -> bool:
@@ -43,13 +44,16 @@ class Log:
         assert self.pending is None
         self.pending = entry
 
+    def read_soon(self) -> None:
+        self._read_at = self._machine.ticks
+
     def take_operation(self) -> Operation | None:
         """For the shell, after each flush. It runs the operation, and gives the outcome to `finish`."""
-        retry_ticks = TIMEOUTS.retry if self.error else 0
-        pause_ticks = retry_ticks if self.pending else TIMEOUTS.log_read
-        if self._running or self._machine.ticks - self._began_at < pause_ticks:
+        ticks, retry_at = self._machine.ticks, self._began_at + TIMEOUTS.retry if self.error else 0
+        if self._running or ticks < (retry_at if self.pending else self._read_at):
             return None
-        self._running, self._began_at = Operation(self.latest, self.pending), self._machine.ticks
+        self._running = Operation(self.latest, self.pending)
+        self._began_at, self._read_at = ticks, ticks + TIMEOUTS.log_read
         return self._running
 
     def finish(self, outcome: Entry | str) -> None:

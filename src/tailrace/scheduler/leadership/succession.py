@@ -39,7 +39,9 @@ def read_earlier(contact_file: Path) -> Contact | None:
 
 
 async def check_vacant(contact_file: Path) -> None:
-    """Raises ClusterError if the scheduler that the file names answers, since it needs no successor."""
+    """Raises ClusterError if the scheduler that the file names answers, unless it is a stand-in."""
+    if (latest := LogFolder(contact_file).read()) and latest.leader.is_stand_in:
+        return
     try:
         with closing(Caller(str(contact_file))) as caller:
             await caller.ask(SCHEDULER, Count(), Counted)
@@ -86,5 +88,4 @@ def mend(own: Contact, entry: Entry) -> None:
     with suppress(ClusterError, OSError):  # The next call tries again.
         is_wrong = storage.exists(path) and read_earlier(path) != own
         if is_wrong and LogFolder(path).catch_up(entry).leader == entry.leader:
-            logger.info("%s did not name this scheduler, and is written again", path)
             contact.write(path, own, is_update=True)

@@ -17,7 +17,7 @@ from tailrace.protocol.wire.messages import Ping, Report, Seal
 from tailrace.scheduler.leadership.log import Log
 from tailrace.scheduler.membership.absent_workers import AbsentWorkers
 from tailrace.scheduler.membership.workers import Membership, Worker
-from tailrace.scheduler.recovery.reports import installed_epochs, is_majority, may_miss_results
+from tailrace.scheduler.recovery.reports import installed_epochs, is_majority, lacks_half, may_miss_results
 
 
 class Sealing:
@@ -79,7 +79,7 @@ class Sealing:
             # The accusations date from the same trouble. Any that still holds will be made again.
             self._membership.drop_charges()
         side = self._membership.likely_to_serve(placement, self._machine.ticks)
-        if has_ranks and self._lacks_half(placement, side):
+        if has_ranks and lacks_half([worker.member for worker in side], self._missing(placement.members)):
             for link in sorted({worker.link for worker in side} - self._pinged):
                 self._pinged.add(link)
                 self._machine.send(link, Ping())
@@ -100,7 +100,7 @@ class Sealing:
         if ahead := self._silent(self._ahead_of(placement)):
             return ahead
         silent = self._silent(placement.members)
-        are_most = placement.documents() and is_majority(placement, {member.id for member in silent})
+        are_most = placement.documents() and is_majority(placement.members, {member.id for member in silent})
         return silent if are_most or may_miss_results(placement, self._membership.reports().keys()) else []
 
     def may_miss_verdicts(self, placement: Placement) -> bool:
@@ -125,11 +125,6 @@ class Sealing:
         roster = self._log.latest.in_force(installed)
         return roster.members if roster.epoch > max([placement.epoch, *installed.values()]) else []
 
-    def _lacks_half(self, placement: Placement, side: list[Worker]) -> bool:
-        """Whether as many machines would be left out as go on."""
-        here = {worker.member.machine for worker in side}
-        return len({member.machine for member in self._missing(placement.members)} - here) >= len(here)
-
     def _may_be_walled_off(self, placement: Placement, rank_machines: Set[str]) -> bool:
         """Whether most machines are missing, and no link shows that any other can reach the remaining ones.
 
@@ -139,7 +134,7 @@ class Sealing:
         reports = self._membership.reports()
         here = {worker.member.machine for worker in self._membership.workers.values() if worker.report}
         missing = {member.id for member in placement.members if member.machine not in here}
-        if not (placement.documents() and is_majority(placement, missing)):
+        if not (placement.documents() and is_majority(placement.members, missing)):
             return False
         inside = {member.machine for member in placement.members if member.id in reports}
         return here | rank_machines <= inside or self._quiet_ticks <= TIMEOUTS.reminder + TIMEOUTS.beat
@@ -151,4 +146,4 @@ class Sealing:
             {member.id for member in self._silent(placement.members)},
         )
         is_borne_out = any(not silent.isdisjoint(report.suspects) for report in reports.values())
-        return bool(silent) and not (is_borne_out or is_majority(placement, reports.keys()))
+        return bool(silent) and not (is_borne_out or is_majority(placement.members, reports.keys()))

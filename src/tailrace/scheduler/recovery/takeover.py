@@ -10,14 +10,20 @@ from tailrace.protocol.control.run_state import RunState
 from tailrace.protocol.state_machine import Link, Machine
 from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire.messages import Fetch, Report
+from tailrace.scheduler.jobs.recipes import Campaigns
 from tailrace.scheduler.jobs.registry import JobRegistry
+from tailrace.scheduler.leadership.entries import Entry
 from tailrace.scheduler.membership.workers import Membership
+from tailrace.scheduler.recovery import suspect_jobs
 from tailrace.scheduler.recovery.reports import age, newest_of
 
 
 class Takeover:
-    def __init__(self, machine: Machine, membership: Membership, registry: JobRegistry) -> None:
+    def __init__(
+        self, machine: Machine, membership: Membership, registry: JobRegistry, campaigns: Campaigns
+    ) -> None:
         self._machine, self._membership, self._registry = machine, membership, registry
+        self._campaigns = campaigns
         self._is_inherited = False
         """Whether the sealed placement is an earlier scheduler's."""
         self._asked: dict[str, Link] = {}
@@ -29,14 +35,14 @@ class Takeover:
         return bool(self._asked)
 
     def catch_up(
-        self, reports: Mapping[str, Report], placement: Placement, run_state: RunState, cluster: str
+        self, reports: Mapping[str, Report], placement: Placement, run_state: RunState, entry: Entry
     ) -> tuple[Placement, RunState] | None:
         """Returns the workers' placement and run state if those are newer, once it has their documents."""
-        source, newest, its_run_state = newest_of(reports, cluster)
+        source, newest, its_run_state = newest_of(reports, entry.cluster)
         if newest.epoch == placement.epoch:  # What an earlier report has taught may be the newer half.
             newest = max(placement, newest, key=lambda each: each.revision)
             its_run_state = max(run_state, its_run_state, key=lambda each: each.schedule.version)
-        if age(newest, its_run_state, cluster) <= age(placement, run_state, cluster):
+        if age(newest, its_run_state, entry.cluster) <= age(placement, run_state, entry.cluster):
             self._asked.clear()
             return None
         missing = newest.documents() - self._registry.documents.keys()
@@ -49,7 +55,13 @@ class Takeover:
         if missing:
             return None
         self._is_inherited = True
-        self._registry.restore(newest, its_run_state)
+        suspects = suspect_jobs.suspects(newest, entry.crashes)
+        self._registry.restore(suspect_jobs.without(newest, suspects), its_run_state)
+        for job in suspects:
+            self._campaigns.cancel(job.id)
+            self._membership.news.append(
+                f"job {job.name!r} is cancelled, since {entry.crashes} schedulers in turn have crashed"
+            )
         return newest, its_run_state
 
     def watch(self, heard: Set[Link]) -> None:

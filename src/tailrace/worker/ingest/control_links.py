@@ -130,7 +130,8 @@ class ControlLinks:
             self._machine.send(link, m.Route(view.epoch, None, replaced))
             return False
         holders = view.placement.holders(attach.rank)
-        self._machine.send(link, m.Route(view.epoch, [view.workers[worker].address for worker in holders]))
+        addresses = [view.workers[worker].address for worker in holders]
+        self._machine.send(link, m.Route(view.epoch, addresses, schedulers=view.placement.schedulers))
         return holders[0] == view.me
 
     def complain(self, link: Link, complaint: m.Complaint) -> None:

@@ -16,6 +16,7 @@ from tailrace.protocol.wire.messages.ranks import *
 from tailrace.protocol.wire.messages.reading import *
 from tailrace.protocol.wire.messages.requests import *
 from tailrace.protocol.wire.messages.shell import *
+from tailrace.protocol.wire.messages.stand_ins import *
 
 Wire: TypeAlias = (
     AboutCopies
@@ -25,6 +26,7 @@ Wire: TypeAlias = (
     | AboutMembers
     | AboutRequests
     | AboutReading
+    | AboutStandIns
     | Schedule
     | RunState
     | ProgressReport

@@ -44,6 +44,8 @@ class Route(Message):
     holders: list[str] | None
     replaced: bool = False
     """Another run has taken the place of the rank's own."""
+    schedulers: list[str] = []
+    """As in `Placement`."""
 
 
 class Assignment(Message):

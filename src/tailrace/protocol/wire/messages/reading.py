@@ -108,6 +108,10 @@ class WorkerStats(Message):
     ending_run: str = ""
     """Its run, once one of its own ranks has left that."""
     damaged_frames: int = 0
+    heard_leader: str = ""
+    """The id of the scheduler whose heartbeats it gets, if it gets any."""
+    hears_ranks: bool = False
+    """As in `Report`."""
 
 
 AboutReading: TypeAlias = Poll | Records | Upload | Uploaded | Take | Slice | Probe | WorkerStats

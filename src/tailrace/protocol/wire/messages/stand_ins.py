@@ -1,0 +1,29 @@
+"""From the scheduler to the workers that keep stand-ins, and from each of those to its own."""
+
+from typing import TypeAlias
+
+from tailrace.protocol.state_machine import Message
+
+
+class Leading(Message):
+    """The scheduler's heartbeat."""
+
+    leader: str
+    """The id of its claim in the log."""
+    epoch: int
+    """The epoch of that claim, which orders the schedulers."""
+    contact_file: str
+
+
+class Vacancy(Message):
+    """The heartbeats have stopped. The worker repeats this for as long as it hears none."""
+
+    leader: str
+    """The id of the scheduler that was heard last."""
+    has_ended: bool
+    """Whether its machine closed the link, so that it is not merely paused or cut off."""
+    epoch: int
+    """That of the worker's placement."""
+
+
+AboutStandIns: TypeAlias = Leading | Vacancy

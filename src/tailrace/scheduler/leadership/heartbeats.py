@@ -1,0 +1,51 @@
+"""The scheduler's heartbeats to the workers that keep stand-ins.
+
+They are a state machine of their own, which runs in another thread. A scheduler that takes seconds over a
+large job is therefore not replaced, since its successor would be just as slow.
+"""
+
+from collections.abc import Set
+
+from tailrace.protocol.state_machine import Ending, Link, Machine, Message, Payload
+from tailrace.protocol.timeouts import TIMEOUTS
+from tailrace.protocol.wire.messages import Leading
+from tailrace.scheduler.leadership.entries import stand_in_hosts
+from tailrace.scheduler.leadership.log import Log
+
+
+class Heartbeats(Machine):
+    def __init__(self, scheduler: Machine, log: Log, contact_file: str) -> None:
+        """It only reads the scheduler's ticks and the log's latest entry, and so needs no lock."""
+        super().__init__()
+        self._scheduler, self._log = scheduler, log
+        self._leading = Leading(log.latest.leader.id, log.latest.epoch, contact_file)
+        self._links: dict[str, Link] = {}
+        """By the address of each worker that keeps a stand-in."""
+        self._scheduler_ticks = self._hung_ticks = 0
+
+    def receive(self, link: Link, message: Message, payload: Payload) -> None:
+        """Workers send nothing on these links."""
+
+    def closed(self, link: Link, ending: Ending) -> None:
+        self._links = {address: other for address, other in self._links.items() if other != link}
+
+    def watch(self, heard: Set[Link]) -> None:
+        ticks = self._scheduler.ticks
+        self._hung_ticks = self._hung_ticks + 1 if ticks == self._scheduler_ticks else 0
+        self._scheduler_ticks = ticks
+        hosts = (
+            stand_in_hosts(self._log.latest.roster.members)
+            if self._hung_ticks < TIMEOUTS.hung_scheduler
+            else []
+        )
+        addresses = [host.address for host in hosts]
+        for address in sorted(self._links.keys() - addresses):
+            self.hangup(self._links.pop(address))
+        for address in addresses:
+            if is_new := address not in self._links:
+                self._links[address] = self.dial(address)
+            if is_new or self.ticks % TIMEOUTS.beat == 0:
+                self.send(self._links[address], self._leading)
+
+    def advance(self, now: float) -> None:
+        """Everything happens on a tick."""

@@ -1,0 +1,173 @@
+"""The shells of a scheduler that leads, and of one that stands by. Both also run the log's operations."""
+
+import asyncio
+import logging
+import socket
+import time
+from functools import partial
+from pathlib import Path
+from typing import TypeVar
+
+from msgspec.structs import replace
+
+from tailrace import storage
+from tailrace.net import loops
+from tailrace.net.connection import Connection, Traffic
+from tailrace.net.contact import Contact
+from tailrace.net.gateway import Gateway
+from tailrace.net.locator import WATCH_S
+from tailrace.net.shell import Shell
+from tailrace.protocol.state_machine import SCHEDULER, TICK_S, Ending, Link, Message, Payload
+from tailrace.protocol.timeouts import TIMEOUTS
+from tailrace.protocol.wire.messages import Answer, Counted, Join, Stop, Wait
+from tailrace.scheduler.audit import AuditLog
+from tailrace.scheduler.leadership import succession
+from tailrace.scheduler.leadership.entries import Entry
+from tailrace.scheduler.leadership.folder import LogFolder
+from tailrace.scheduler.leadership.heartbeats import Heartbeats
+from tailrace.scheduler.leadership.log import Operation
+from tailrace.scheduler.leadership.stand_in import StandIn
+from tailrace.scheduler.state_machine import Scheduler
+
+logger = logging.getLogger("tailrace")
+
+SPARE_FILES = 64
+
+
+M = TypeVar("M", bound=Scheduler | StandIn)
+
+
+class _LogShell(Shell[M]):
+    def __init__(self, machine: M, contact_file: Path, token: str) -> None:
+        super().__init__(machine, scheduler=str(contact_file), token=token)
+        self._folder = LogFolder(contact_file)
+
+    def flush(self) -> None:
+        super().flush()
+        if self._timer and (operation := self.machine.log.take_operation()):
+            self.spawn(self._run_on_log(operation))
+
+    async def _run_on_log(self, operation: Operation) -> None:
+        self.machine.log.finish(await loops.in_daemon_thread(partial(operation.run, self._folder)))
+        self.flush()
+
+
+class StandInShell(_LogShell[StandIn]):
+    def __init__(self, machine: StandIn, contact_file: Path, token: str, ended: asyncio.Event) -> None:
+        """`ended` is set once the process should end."""
+        super().__init__(machine, contact_file, token)
+        self._ended, self._flushed = ended, asyncio.Event()
+
+    async def next_claim(self, last: Entry | None) -> Entry | None:
+        """Returns the next claim that it wins, or None if the process should end."""
+        while not self._ended.is_set():
+            if self.machine.won not in (None, last):
+                return self.machine.won
+            self._flushed.clear()
+            await self._flushed.wait()
+        return None
+
+    def tick(self) -> None:
+        self._locator.watch()  # A scheduler that somebody starts may change the token.
+        if (known := self._locator.known) and known.cluster == self.machine.log.latest.cluster:
+            self.token = known.token
+        super().tick()
+
+    def flush(self) -> None:
+        super().flush()
+        self._flushed.set()
+        if self.machine.is_over:
+            self._ended.set()
+
+
+class SchedulerShell(_LogShell[Scheduler]):
+    def __init__(self, machine: Scheduler, own: Contact, ended: asyncio.Event) -> None:
+        super().__init__(machine, storage.path_of(own.path), own.token)
+        self._own, self._ended, self._file_limit = own, ended, loops.raise_file_limit()
+        self._traffic = Traffic()
+        self._gateway = Gateway(
+            lambda: [worker.member.address for worker in machine.membership.workers.values()]
+        )
+        self._audit = AuditLog(machine)
+        self._said = ""
+        # Those who have no contact file cannot know its name.
+        self.names = [own.name, own.address, SCHEDULER]
+
+    async def lead(self, listener: socket.socket) -> None:
+        """Returns once the process should end, or another scheduler has claimed the cluster."""
+        machine = self.machine
+        heartbeats = Shell(Heartbeats(machine, machine.log, self._own.path), token=self.token)
+        loops.background().call_soon_threadsafe(heartbeats.start)
+        self.start()
+        self.spawn(self._keep_contact_file())
+        server = await self._loop.create_server(self.accept, sock=listener, backlog=loops.BACKLOG)
+        logger.info("listening at %s", self._own.address)
+        while not (self._ended.is_set() or machine.is_deposed or machine.is_stopping):
+            await asyncio.sleep(TICK_S / 2)
+        if machine.is_stopping:
+            await self._stop_cluster()
+        loops.background().call_soon_threadsafe(heartbeats.stop)
+        server.close()
+        self.stop()
+
+    async def _keep_contact_file(self) -> None:
+        while self._timer:
+            await loops.in_daemon_thread(partial(succession.mend, self._own, self.machine.log.latest))
+            await asyncio.sleep(WATCH_S)
+
+    def connect(self, link: Link, token: str | None, *, dialled: bool) -> Connection:
+        made = super().connect(link, token, dialled=dialled)
+        made.traffic, made.gateway = self._traffic, self._gateway
+        return made
+
+    def received(self, link: Link, message: Message, payload: Payload) -> None:
+        if isinstance(message, Stop):
+            self.machine.send(link, Answer())
+            self.machine.is_stopping = True
+        if isinstance(message, Join):
+            needed = message.size + len(self.machine.membership.workers) + SPARE_FILES
+            if needed > self._file_limit:
+                reason = f"the scheduler's `ulimit -n` is {self._file_limit}, and this run needs {needed}"
+                self._say(reason)
+                self.machine.send(link, Wait(reason, fatal=True))
+                return
+            self.watch_peers_machine(link)
+            self.connections[link].limit_retries()  # Keepalive never runs while a reminder is unanswered.
+        self._audit.received(link, message, payload)
+        super().received(link, message, payload)
+
+    async def _stop_cluster(self) -> None:
+        """The scheduler goes last, so that no worker takes its end for a fault."""
+        for _ in range(TIMEOUTS.failover):
+            for link in self.machine.membership.workers:
+                self.machine.send(link, Stop())
+            self.flush()
+            await asyncio.sleep(TICK_S)
+            if not (self.machine.membership.workers or self.machine.log.pending):
+                break
+        self._ended.set()
+
+    def lost(self, link: Link, reason: str, ending: Ending) -> None:
+        self._audit.lost(link)
+        super().lost(link, reason, ending)
+
+    def send(self, link: Link, to: Connection, message: Message, payload: Payload) -> None:
+        if isinstance(message, Counted):
+            message = replace(message, statistics=replace(message.statistics, **vars(self._traffic)))
+        self._audit.sent(link, message)
+        to.send(message, payload)
+
+    def tick(self) -> None:
+        self.machine.unix_time = time.time()
+        super().tick()
+        self._audit.tick()
+        while self.machine.membership.news:
+            logger.warning("%s", self.machine.membership.news.pop(0))
+        if self.machine.ticks % 10 == 1:
+            waiting_for, workers = self.machine.waiting_for, len(self.machine.placement.members)
+            self._say(f"waiting for {waiting_for}" if waiting_for else f"running on {workers} workers")
+
+    def _say(self, text: str) -> None:
+        if text != self._said:
+            self._said = text
+            logger.info("%s", text)

@@ -1,0 +1,56 @@
+"""A worker keeping a stand-in scheduler running, and telling it when the scheduler's heartbeats stop."""
+
+from tailrace.protocol.control.placement import Member, Placement
+from tailrace.protocol.state_machine import STAND_IN, Ending, Link, Machine
+from tailrace.protocol.timeouts import TIMEOUTS
+from tailrace.protocol.wire.messages import Leading, Vacancy
+
+
+class StandInLink:
+    def __init__(self, machine: Machine, member: Member) -> None:
+        self.leading = Leading("", 0, "")
+        """The heartbeat of the latest scheduler that has sent one."""
+        self._machine, self._member = machine, member
+        self._placement = Placement()
+        self._link: Link | None = None
+        """It leads to the stand-in's process, which ends when it closes."""
+        self._start_at = 0
+        self._heartbeat_link: Link | None = None
+        self._silent_ticks = 0
+        self._has_ended = False
+
+    @property
+    def heard_leader(self) -> str:
+        """The id of the scheduler whose heartbeats are coming, if any are."""
+        is_silent = self._silent_ticks >= TIMEOUTS.suspect * self._placement.timeout_factor
+        return "" if is_silent or self._has_ended else self.leading.leader
+
+    def hear(self, link: Link, leading: Leading) -> None:
+        if leading.epoch >= self.leading.epoch or not self.heard_leader:
+            self.leading, self._heartbeat_link = leading, link
+            self._silent_ticks, self._has_ended = 0, False
+
+    def closed(self, link: Link, ending: Ending) -> None:
+        if link == self._link:
+            self._link = None
+        elif link == self._heartbeat_link and ending is Ending.CLOSED:
+            self._has_ended = True
+            self._report_vacancy()
+
+    def watch(self, placement: Placement) -> None:
+        self._placement, ticks = placement, self._machine.ticks
+        self._silent_ticks += 1
+        is_wanted = self._member.stand_in in placement.schedulers and bool(self.leading.leader)
+        if is_wanted and self._link is None and ticks >= self._start_at:
+            self._link, self._start_at = self._machine.dial(STAND_IN), ticks + TIMEOUTS.failover
+        elif not is_wanted and self._link is not None:
+            self._machine.hangup(self._link)
+            self._link = None
+        if not self.heard_leader:
+            self._report_vacancy()
+
+    def _report_vacancy(self) -> None:
+        if self._link is not None:
+            self._machine.send(
+                self._link, Vacancy(self.leading.leader, self._has_ended, self._placement.epoch)
+            )

@@ -1,0 +1,114 @@
+"""A lost scheduler is replaced with nobody there, and a healthy one is left alone."""
+
+from unittest import mock
+
+import pytest
+
+from tailrace.scheduler.jobs.registry import JobRegistry
+from tailrace.scheduler.leadership.heartbeats import Heartbeats
+from tests.simulated.recovery.test_takeover import flows, on_machine, serving
+from tests.simulated.scenario import LONG_S
+from tests.simulated.story import Story
+from tests.simulated.unattended import WAYS, befall
+from tests.simulated.world import both_ways
+
+
+def leader(story):
+    return story.cluster.scheduler.machine.leader
+
+
+@pytest.mark.parametrize("way", WAYS)
+@pytest.mark.parametrize(("machines", "with_workers"), [(1, False), (2, True), (3, True)])
+def test_no_step_is_skipped_and_no_result_is_over_four_seconds_late(way, machines, with_workers):
+    story = Story(workers=2 * machines, machines=machines, period_s=1.0, has_stand_ins=True)
+    world, cluster = story.world, story.cluster
+    undo = befall(world, [cluster.scheduler, *on_machine(cluster, 0) * with_workers], way)
+    world.run(0.1)
+    assert flows(story, 4)
+    world.run(20)
+    assert leader(story).is_stand_in
+    assert {got.status for got in story.results[3:]} == {"ok"}
+    undo()
+    world.run(15)
+    assert cluster.is_repaired()
+    assert leader(story).is_stand_in == (way in ("crash", "power"))
+    assert story.finish() == []
+    assert not cluster.scheduler.machine.registry.admission.run_state.schedule.aborted
+
+
+@pytest.mark.parametrize("way", WAYS)
+def test_the_other_of_two_machines_does_not_take_the_cluster_with_it(way):
+    story = Story(has_stand_ins=True)
+    befall(story.world, story.cluster.workers[1:], way)
+    story.world.run(LONG_S)
+    assert serving(story.cluster) == {"worker0"}
+    assert not leader(story).is_stand_in
+    assert story.finish() == []
+
+
+def test_a_stand_in_that_alone_misses_the_scheduler_leaves_it_alone():
+    story = Story(workers=3, has_stand_ins=True)
+    other = next(node for node in story.cluster.workers if node is not story.primary(0))
+    story.world.cuts |= both_ways([story.cluster.scheduler], [other])
+    story.world.run(20)
+    assert story.cluster.scheduler.machine is story.scheduler
+
+
+def test_stand_ins_replace_each_other_and_give_way_to_a_scheduler_that_somebody_starts():
+    story = Story(has_stand_ins=True)
+    for _ in range(8):
+        story.world.kill(story.cluster.scheduler)
+        story.world.run(0.5)
+        assert story.world.run(10, lambda: story.cluster.scheduler.alive and story.cluster.is_repaired())
+        story.world.run(0.5)
+    story.cluster.restart_scheduler()
+    story.world.run(20)
+    assert not leader(story).is_stand_in
+    assert story.finish() == []
+
+
+def test_accepted_steps_are_published_although_every_rank_was_on_the_schedulers_machine():
+    story = Story(waits=True, has_stand_ins=True)
+    world, simulation = story.world, story.simulation
+    world.task_s = 0.5
+    world.run(2)
+    accepted = {put.step for put in simulation.logs()[0].puts if put.final == "accepted"}
+    befall(world, [story.cluster.scheduler, story.cluster.workers[0], *simulation.nodes], "power")
+    assert world.run(LONG_S, lambda: accepted <= {got.step for got in story.results})
+
+
+def test_a_takeover_waits_for_a_stalled_file_system():
+    story = Story(has_stand_ins=True)
+    story.world.files.paused = True
+    story.world.kill(story.cluster.scheduler)
+    assert not story.world.run(20, lambda: story.cluster.scheduler.alive)
+    story.world.files.paused = False
+    assert flows(story, 4)
+    assert story.finish() == []
+
+
+def test_a_busy_scheduler_is_replaced_only_after_a_minute():
+    story = Story(has_stand_ins=True)
+    (heartbeats,) = (node for node in story.cluster.scheduler.kept if isinstance(node.machine, Heartbeats))
+    heartbeats.process, story.cluster.scheduler.paused = story.cluster.workers[0], True
+    assert not story.world.run(55, lambda: leader(story).is_stand_in)
+    assert story.world.run(10, lambda: leader(story).is_stand_in)
+
+
+@pytest.mark.parametrize("deadly", [200, 300])
+def test_a_job_that_kills_each_scheduler_is_cancelled_and_the_others_go_on(deadly):
+    story = Story(workers=3, has_stand_ins=True)
+    world, cluster, install = story.world, story.cluster, JobRegistry.install
+    for job in (200, 300):
+        story.submit(job, "corner")
+
+    def crash_over_the_job(registry, placement):
+        if any(job.id == deadly for job in placement.running()):
+            world.kill(cluster.scheduler)
+        return install(registry, placement)
+
+    with mock.patch.object(JobRegistry, "install", crash_over_the_job):
+        story.scheduler.seal()
+        world.run(LONG_S)
+    assert {job.id for job in cluster.scheduler.machine.placement.running()} == {100, 200, 300} - {deadly}
+    assert story.finish() == []
