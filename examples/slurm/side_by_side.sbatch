@@ -151,15 +151,15 @@ on_analysis_node() {
             if has_lost "$node" || [[ $(about_job %T) != RUNNING ]]; then break; fi
             say "the $name was killed, and starts again"
         done
-        if [[ $name == analyst || ($name == recorder && -e $recorded) ]] || ! has_lost "$node"; then break; fi
+        if [[ $name == analyst || $name == scheduler || ($name == recorder && -e $recorded) ]] || ! has_lost "$node"; then break; fi
         say "node $node is lost, and the $name with it"
     done
     return "$exit_code"
 }
 
-# A recorder's own errors are final. So are a scheduler's, until it has written the contact file.
+# A recorder's own errors are final. A scheduler is replaced by the workers' stand-ins.
 must_start_again() {
-    [[ ! -e $stopping && ($1 == recorder && $2 == 137 || $1 == scheduler && $2 != 0 && -s $contact) ]]
+    [[ ! -e $stopping && $1 == recorder && $2 == 137 ]]
 }
 
 # Whether Slurm says that the job runs on without this node. No answer is no evidence of that.

@@ -11,6 +11,7 @@ import numpy as np
 import psutil
 
 import tailrace
+from tests.promises.harness.processes import paused
 from tests.system import eventually, wait_to_join
 
 MARK = "TAILRACE_TEST_MARK"
@@ -59,6 +60,27 @@ class Command:
     def family(self):
         processes = psutil.process_iter(["environ"])
         return [process for process in processes if (process.info["environ"] or {}).get(MARK) == self._mark]
+
+
+def stand_ins(cluster):
+    """The process ids of a local cluster's two stand-in schedulers, once they are there."""
+
+    def find():
+        children = (
+            child for worker in cluster.workers for child in psutil.Process(worker.pids[0]).children()
+        )
+        pids = [child.pid for child in children if "tailrace.scheduler" in child.cmdline()]
+        return len(pids) == min(2, len(cluster.workers)) and pids
+
+    return eventually(find)
+
+
+@contextmanager
+def without_scheduler(cluster):
+    """Kills a local cluster's scheduler, and keeps the stand-ins from replacing it."""
+    with paused(stand_ins(cluster)):
+        cluster.scheduler.kill()
+        yield
 
 
 def run(*arguments, **options):

@@ -1,12 +1,12 @@
 """A recorder and its job that are apart for a while."""
 
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, nullcontext
 
 import pytest
 
 import tailrace
 from tests.cluster.batch_jobs import RECIPE, bridge_at, put, simulate
-from tests.cluster.commands import Command, run
+from tests.cluster.commands import Command, run, without_scheduler
 from tests.promises.harness.processes import paused
 from tests.system import PATIENCE_S, eventually
 
@@ -83,9 +83,10 @@ def test_an_unsaved_capture_keeps_its_room_and_the_next_run_starts_once_it_is_sa
 def test_a_job_goes_on_without_a_recorder_that_was_stopped_on_purpose(
     cluster, client, tmp_path, lacks_scheduler
 ):
-    with recorder(cluster, tmp_path) as first:
-        if lacks_scheduler:
-            cluster.scheduler.kill()
+    with (
+        recorder(cluster, tmp_path) as first,
+        without_scheduler(cluster) if lacks_scheduler else nullcontext(),
+    ):
         first.process.terminate()
         first.wait()
     if lacks_scheduler:

@@ -172,9 +172,9 @@ def test_a_chain_goes_on_after_its_recorder_its_scheduler_and_then_its_script_ha
     first = start_chain(slurm, folder)
     wait_for_recorded_steps(folder)
     steps = slurm.run("squeue", "--noheader", "--steps", f"--jobs={first}", "--format=%j %i")
-    for name in "recorder", "scheduler":
+    for name, news in ("recorder", "recorder was killed"), ("scheduler", "taking over as the scheduler"):
         slurm.run("scancel", "--signal=KILL", dict(line.split() for line in steps.splitlines())[name])
-        eventually(lambda name=name: f"{name} was killed" in (folder / f"slurm-{first}.out").read_text())
+        eventually(lambda news=news: news in (folder / f"slurm-{first}.out").read_text())
         wait_for_recorded_steps(folder)
     slurm.run("scancel", "--batch", "--signal=KILL", first)
     eventually(lambda: slurm.jobs()[first] not in ("RUNNING", "COMPLETING"), "the job's end")

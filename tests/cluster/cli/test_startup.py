@@ -28,7 +28,7 @@ import sys
 from tailrace.worker import process
 
 Member = process.Member
-process.Member = lambda name, address, *rest: Member(name, sys.argv[2], *rest)
+process.Member = lambda name, address, *rest, **named: Member(name, sys.argv[2], *rest, **named)
 process.serve(sys.argv[1])
 """
 

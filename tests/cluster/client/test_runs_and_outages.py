@@ -11,7 +11,7 @@ import numpy as np
 import pytest
 
 import tailrace
-from tests.cluster.commands import Command
+from tests.cluster.commands import Command, without_scheduler
 from tests.promises.harness.company import gated
 from tests.system import PATIENCE_S, eventually
 
@@ -66,8 +66,8 @@ def test_a_job_knows_that_its_run_was_aborted_unread_and_without_the_scheduler(c
             cancelled.cancel()
             bridge.close(failure="blew up")
             eventually(lambda: all("blew up" in job.aborted for job in jobs))
-            cluster.scheduler.kill()
-            assert len(list(unread.results("u", timeout=PATIENCE_S))) == 2
+            with without_scheduler(cluster):
+                assert len(list(unread.results("u", timeout=PATIENCE_S))) == 2
     assert "blew up" in unread.aborted and not cancelled.aborted
 
 

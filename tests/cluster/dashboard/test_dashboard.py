@@ -24,7 +24,7 @@ from tailrace.dashboard.monitor import Monitor
 from tailrace.dashboard.server import link, viewing_token
 from tailrace.net import contact
 from tests.cluster.browser import card, drag, hover, open_page, point, save, saved_table
-from tests.cluster.commands import Command, one_rank, run
+from tests.cluster.commands import Command, one_rank, run, without_scheduler
 from tests.system import eventually
 
 DASH = "\N{EN DASH}"
@@ -179,13 +179,13 @@ def test_a_dead_scheduler_turns_the_page_and_the_metrics(live, page):
         live.client.submit({"hot": tailrace.alert(live.client.array("phi"), above=1)})
         put_until_green(page, put)
         height = page.locator("#alarm").bounding_box()["height"]
-        live.cluster.scheduler.kill()
-        expect(page.locator("#cluster-state")).to_have_text("no scheduler")
-        expect(page.locator("#alarm.warning")).to_contain_text("Alerts unknown")
-        assert scrape(live) == {("tailrace_up",): 0}
-        assert page.locator("#alarm").bounding_box()["height"] == height
-        live.dashboard.process.terminate()
-        expect(page.locator("#alarm.warning")).to_contain_text("server does not answer")
+        with without_scheduler(live.cluster):
+            expect(page.locator("#cluster-state")).to_have_text("no scheduler")
+            expect(page.locator("#alarm.warning")).to_contain_text("Alerts unknown")
+            assert scrape(live) == {("tailrace_up",): 0}
+            assert page.locator("#alarm").bounding_box()["height"] == height
+            live.dashboard.process.terminate()
+            expect(page.locator("#alarm.warning")).to_contain_text("server does not answer")
 
 
 def test_exploring_shows_and_saves_the_true_values(live, page):

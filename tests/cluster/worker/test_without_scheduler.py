@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 
 import tailrace
+from tests.cluster.commands import without_scheduler
 from tests.cluster.playing import run
 from tests.system import PATIENCE_S, eventually
 
@@ -25,11 +26,11 @@ def test_old_results_give_way_while_the_scheduler_is_away_and_the_job_goes_on_wh
         job = client.submit({"large": client.array("x").apply(large, shape=(LENGTH,), dtype=float)})
         first, last = (job.results("large", start=start, timeout=PATIENCE_S) for start in (0, 7))
         ranks.put(8)
-        cluster.scheduler.kill()
-        gate.touch()
-        assert next(last).value[0] == 7
-        with pytest.raises(tailrace.ResultsMissed):
-            next(first)
+        with without_scheduler(cluster):
+            gate.touch()
+            assert next(last).value[0] == 7
+            with pytest.raises(tailrace.ResultsMissed):
+                next(first)
         cluster.restart_scheduler()
         ranks.put()
         assert next(last).value[0] == 8

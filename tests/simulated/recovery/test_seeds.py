@@ -36,6 +36,11 @@ def test_the_promises_hold_through_successions(first):
     assert {seed: found for seed in range(first, first + 10) if (found := scenario.run(seed))} == {}
 
 
+@pytest.mark.parametrize("first", range(scenario.UNATTENDED, scenario.UNATTENDED + 20, 10))
+def test_the_promises_hold_with_stand_ins(first):
+    assert {seed: found for seed in range(first, first + 10) if (found := scenario.run(seed))} == {}
+
+
 def test_a_rank_that_is_dismissed_from_a_replaced_run_finds_the_one_that_it_has_joined():
     assert scenario.run(8526) == []
 

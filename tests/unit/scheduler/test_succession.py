@@ -83,3 +83,20 @@ def test_nobody_leaves_a_scheduler_for_one_on_another_machines_loopback(tmp_path
     locator = Locator(str(path))
     locator.known = first
     assert asyncio.run(locator.find_again()) == (second if is_here else first)
+
+
+def test_a_stale_contact_file_does_not_undo_what_the_cluster_has_said(tmp_path):
+    given = contact.Contact("head", 1, "token").at("tcp://head:1")
+    contact.write(path := tmp_path / "contact.json", given)
+    locator = Locator(str(path), longest_pause_s=0)
+    locator.others = ["tcp://head:1", "tcp://a:2", "tcp://b:3"]
+
+    async def try_in_turn():
+        tried = []
+        for _ in range(5):
+            locator.pass_over(known := await locator.find_again())
+            tried.append(known.host)
+        contact.write(path, given.at("tcp://next:4"))
+        return [*tried, (await locator.find_again()).host]
+
+    assert asyncio.run(try_in_turn()) == ["head", "a", "b", "head", "a", "next"]

@@ -40,14 +40,14 @@ def read_earlier(contact_file: Path) -> Contact | None:
 
 async def check_vacant(contact_file: Path) -> None:
     """Raises ClusterError if the scheduler that the file names answers, unless it is a stand-in."""
-    if (latest := LogFolder(contact_file).read()) and latest.leader.is_stand_in:
-        return
     try:
         with closing(Caller(str(contact_file))) as caller:
             await caller.ask(SCHEDULER, Count(), Counted)
     except ClusterError as error:
         if OTHER_VERSION not in str(error):
             return
+    if (latest := LogFolder(contact_file).read()) and latest.leader.is_stand_in:
+        return
     raise ClusterError(
         f"the scheduler of {contact_file} is still running: stop it, or choose another contact file"
     )

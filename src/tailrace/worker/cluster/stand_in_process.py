@@ -1,6 +1,7 @@
 """Starting the process of a worker's stand-in scheduler."""
 
 import logging
+import signal
 import socket
 import subprocess
 import sys
@@ -16,7 +17,7 @@ MODULE = "tailrace.scheduler"
 
 
 def run(link: socket.socket, member: Member, host: str, contact_files: list[str]) -> None:
-    """Returns once the process has ended, which it does when the other end of `link` is closed."""
+    """Runs the process, from a thread of its own. It ends when the other end of `link` is closed."""
     options = {"link_fd": link.fileno(), "worker": member, "host": host, "contact_files": contact_files}
     command = [
         sys.executable,
@@ -26,11 +27,11 @@ def run(link: socket.socket, member: Member, host: str, contact_files: list[str]
         str(logger.getEffectiveLevel()),
         msgspec.json.encode(options).decode(),
     ]
+    # The process inherits this thread's mask, and so outlasts the signal that has its worker retire.
+    signal.pthread_sigmask(signal.SIG_BLOCK, {signal.SIGINT, signal.SIGTERM})
     try:
-        with link:  # In a session of its own, Ctrl-C does not end it before its worker has retired.
-            process = subprocess.Popen(
-                command, stdin=subprocess.DEVNULL, pass_fds=[link.fileno()], start_new_session=True
-            )
+        with link:
+            process = subprocess.Popen(command, stdin=subprocess.DEVNULL, pass_fds=[link.fileno()])
     except OSError as error:
         logger.warning("no stand-in for the scheduler could be started: %s", error)
     else:

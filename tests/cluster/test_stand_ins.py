@@ -1,0 +1,106 @@
+"""Workers replace a lost scheduler by themselves."""
+
+import os
+
+import psutil
+import pytest
+
+import tailrace
+from tailrace.net import contact
+from tests.cluster.commands import one_rank, run, stand_ins
+from tests.promises.harness.processes import paused
+from tests.system import PATIENCE_S, eventually
+
+PLANTED = """
+import os, sys, time
+
+if {"scheduler", "tailrace.scheduler"} & set(sys.orig_argv):
+    from tailrace.scheduler.jobs.recipes import Campaigns
+
+    def propose(campaigns, request, *rest, propose=Campaigns.propose):
+        if request.name == "deadly at once":
+            os._exit(9)
+        busy_until = time.monotonic() + 3 * (request.name == "slow")
+        while time.monotonic() < busy_until:
+            pass
+        return propose(campaigns, request, *rest)
+
+    def serve(campaigns, placement, *rest, serve=Campaigns.serve):
+        if placement.run and any(job.is_active and job.name == "deadly later" for job in placement.campaigns):
+            os._exit(9)
+        return serve(campaigns, placement, *rest)
+
+    Campaigns.propose, Campaigns.serve = propose, serve
+"""
+
+
+def submit(client, name):
+    return client.submit(lambda arrays: {"peak": arrays["phi"].max(axis=(1, 2))}, name=name)
+
+
+def assert_flows(job, put, value):
+    assert next(job.results("peak", start=put(value), timeout=PATIENCE_S)).value == value
+
+
+def await_leader_other_than(cluster, address):
+    eventually(lambda: contact.read(cluster.address).address != address)
+
+
+@pytest.fixture
+def cluster(tmp_path, monkeypatch):
+    (tmp_path / "sitecustomize.py").write_text(PLANTED)
+    monkeypatch.syspath_prepend(tmp_path)
+    with tailrace.LocalCluster(workers=2) as cluster:
+        yield cluster
+
+
+def test_those_who_were_given_an_address_follow_a_stand_in_and_stop_ends_it(cluster, monkeypatch):
+    monkeypatch.setenv("TAILRACE_TOKEN", cluster.token)
+    address, processes = cluster.scheduler.address, [*map(psutil.Process, stand_ins(cluster))]
+    with tailrace.Client(address) as client, one_rank(address) as put:
+        assert_flows(before := submit(client, "before"), put, 1)
+        cluster.scheduler.kill()
+        assert_flows(submit(client, "after"), put, 2)
+        assert_flows(before, put, 3)
+    assert run("stop", cluster.address)[0] == 0
+    eventually(
+        lambda: not any(process.is_running() and process.status() != "zombie" for process in processes)
+    )
+
+
+def test_a_paused_scheduler_is_replaced_and_takes_the_lead_back(cluster):
+    address = cluster.scheduler.address
+    os.chmod(cluster.address, 0o640)
+    with tailrace.Client(cluster.address) as client, one_rank(cluster.address) as put:
+        with paused(cluster.scheduler.pids):
+            await_leader_other_than(cluster, address)
+            assert_flows(job := submit(client, "meanwhile"), put, 1)
+        eventually(lambda: contact.read(cluster.address).address == address)
+        eventually(lambda: client.status().epoch >= contact.read(cluster.address).epoch)
+        assert_flows(job, put, 2)
+    assert os.stat(cluster.address).st_mode & 0o777 == 0o640
+
+
+def test_a_scheduler_that_is_busy_with_a_job_is_not_replaced(cluster):
+    before = contact.read(cluster.address)
+    stand_ins(cluster)
+    with tailrace.Client(cluster.address) as client:
+        submit(client, "slow")
+    assert contact.read(cluster.address) == before
+
+
+def test_a_job_that_kills_each_scheduler_as_it_comes_is_refused(cluster):
+    with tailrace.Client(cluster.address) as client, one_rank(cluster.address) as put:
+        assert_flows(job := submit(client, "harmless"), put, 1)
+        with pytest.raises(tailrace.ClusterError, match="3 schedulers in turn ended"):
+            submit(client, "deadly at once")
+        assert_flows(job, put, 2)
+
+
+def test_a_job_that_kills_each_scheduler_later_is_cancelled(cluster):
+    with tailrace.Client(cluster.address) as client:
+        job = submit(client, "harmless")
+        submit(client, "deadly later")
+        with one_rank(cluster.address) as put:
+            assert_flows(job, put, 1)
+        assert {job.name: job.state for job in client.status().jobs}["deadly later"] == "cancelled"
