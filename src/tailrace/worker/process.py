@@ -11,12 +11,12 @@ import socket
 import time
 from contextlib import suppress
 from functools import partial
+from pathlib import Path
 from typing import Any
 
 import psutil
 from msgspec.structs import replace
 
-from pathlib import Path
 from tailrace import storage
 from tailrace.errors import ClusterError
 from tailrace.net import contact, loops

@@ -112,7 +112,7 @@ def test_a_calls_timeout_holds_while_the_scheduler_is_away(cluster):
         u, job = client.array("u"), client.submit(field)
         put(7)
         next(job.results("u"))
-        with paused([cluster.scheduler]):
+        with paused_processes(stand_ins(cluster)), paused([cluster.scheduler]):
             assert next(job.results("u", timeout=PATIENCE_S)).value.tolist() == [7, 7]
             for call in client.array, lambda _, timeout: client.peek(u, timeout), job.results:
                 with pytest.raises(TimeoutError):

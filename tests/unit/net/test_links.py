@@ -28,6 +28,7 @@ from tailrace.net.system import pages
 from tailrace.net.system.pool import Pool
 from tailrace.protocol.state_machine import SCHEDULER, Ending, Use
 from tailrace.protocol.wire.messages import Beat, Count, Counted, Wait
+from tests.cluster.commands import stand_ins
 from tests.promises.harness.processes import paused
 from tests.system import eventually
 from tests.unit.wires import USES
@@ -174,7 +175,10 @@ def test_a_patient_question_fails_once_the_scheduler_takes_no_bytes(monkeypatch)
         monkeypatch.setattr(sockets, "DEAD_PEER_S", 2)
         caller = Caller(cluster.address)
         loops.call(caller.ask(SCHEDULER, Count(), Counted, patience_s=WAIT_S))
-        with paused(cluster.scheduler.pids), pytest.raises(ClusterError, match="the connection broke"):
+        with (
+            paused(cluster.scheduler.pids + stand_ins(cluster)),
+            pytest.raises(ClusterError, match="the connection broke"),
+        ):
             loops.call(caller.ask(SCHEDULER, Count(), Counted, bytes(BIG_BYTES), patience_s=WAIT_S))
 
 

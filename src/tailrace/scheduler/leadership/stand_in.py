@@ -19,7 +19,7 @@ from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire.messages import Probe, Vacancy, WorkerStats
 from tailrace.scheduler.leadership.entries import Entry, Leader, stand_in_hosts
 from tailrace.scheduler.leadership.log import Log
-from tailrace.scheduler.recovery.reports import is_majority, lacks_half
+from tailrace.scheduler.leadership.sides import is_majority, lacks_half
 
 NO_ENTRY = Entry(0, "", Leader("", "", None, 0), 0)
 

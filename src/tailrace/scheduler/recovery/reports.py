@@ -1,10 +1,8 @@
 """What the workers' reports on a sealed epoch add up to. These functions change nothing."""
 
-from collections import Counter
-from collections.abc import Mapping, Sequence, Set
-from fractions import Fraction
+from collections.abc import Mapping, Set
 
-from tailrace.protocol.control.placement import Member, Placement
+from tailrace.protocol.control.placement import Placement
 from tailrace.protocol.control.run_state import RunState
 from tailrace.protocol.wire.messages import Report
 
@@ -37,23 +35,6 @@ def newest_of(reports: Mapping[str, Report], cluster: str) -> tuple[str, Placeme
 
 def installed_epochs(reports: Mapping[str, Report]) -> dict[str, int]:
     return {worker: report.placement.epoch for worker, report in reports.items()}
-
-
-def is_majority(members: Sequence[Member], workers: Set[str]) -> bool:
-    """Whether these workers are more than half of the members.
-
-    Each machine counts as one, split evenly among its workers, so the loss of one machine is never a majority
-    unless it is the only one.
-    """
-    sizes = Counter(member.machine for member in members)
-    here = Counter(member.machine for member in members if member.id in workers)
-    return 2 * sum(Fraction(count, sizes[machine]) for machine, count in here.items()) > len(sizes)
-
-
-def lacks_half(side: Sequence[Member], others: Sequence[Member]) -> bool:
-    """Whether the others are on as many further machines as this side has."""
-    here = {member.machine for member in side}
-    return len({member.machine for member in others} - here) >= len(here)
 
 
 def may_miss_results(placement: Placement, reported: Set[str]) -> bool:

@@ -15,9 +15,10 @@ from tailrace.protocol.state_machine import Link, Machine
 from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire.messages import Ping, Report, Seal
 from tailrace.scheduler.leadership.log import Log
+from tailrace.scheduler.leadership.sides import is_majority, lacks_half
 from tailrace.scheduler.membership.absent_workers import AbsentWorkers
 from tailrace.scheduler.membership.workers import Membership, Worker
-from tailrace.scheduler.recovery.reports import installed_epochs, is_majority, lacks_half, may_miss_results
+from tailrace.scheduler.recovery.reports import installed_epochs, may_miss_results
 
 
 class Sealing:
