@@ -362,7 +362,7 @@ class Scheduler(Machine):
             self._is_run_forming = False
         admission.give_up_ranks(self._ranks_given_up)
         registry.end_jobs()
-        has_recovered = admission.run_state.complete or not registry.run or self.ticks > TIMEOUTS.rejoin
+        has_recovered = admission.run_state.complete or self.ticks > TIMEOUTS.rejoin
         if self.log.latest.crashes and has_recovered and not self.log.pending:
             self.log.append(replace(self.log.latest.next(), crashes=0))
         if self.log.latest.crashes < CRASHES_BEFORE_REQUESTS_WAIT:

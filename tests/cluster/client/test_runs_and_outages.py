@@ -11,8 +11,9 @@ import numpy as np
 import pytest
 
 import tailrace
-from tests.cluster.commands import Command, without_scheduler
+from tests.cluster.commands import Command, stand_ins, without_scheduler
 from tests.promises.harness.company import gated
+from tests.promises.harness.processes import paused as paused_processes
 from tests.system import PATIENCE_S, eventually
 
 

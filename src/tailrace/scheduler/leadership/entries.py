@@ -42,6 +42,7 @@ class Roster(Struct, frozen=True):
     members: list[Member] = []
     benched: list[Member] = []
     standbys: list[int] = []
+    run: str = ""
 
     def never_began(self, installed: Mapping[str, int]) -> bool:
         """Whether the epoch cannot have published or confirmed anything, now or later.
@@ -69,6 +70,11 @@ class Entry(Struct, frozen=True):
     crashes: int = 0
     """How many schedulers have ended since one last had the cluster running."""
 
+    @property
+    def is_idle(self) -> bool:
+        """Whether its leader has begun an epoch without a run, so that no job is to blame if it ends."""
+        return self.epoch == self.roster.epoch + 1 and not self.roster.run
+
     def follows(self, known: "Entry") -> bool:
         """Whether this is news to a reader of the known entry. A stale read or an old copy is none."""
         return self.epoch > known.epoch or self.cluster != known.cluster
@@ -88,7 +94,9 @@ class Entry(Struct, frozen=True):
         return Entry(self.number + 1, cluster, leader, self.epoch + 1, has_ended_another=True)
 
     def installing(self, placement: Placement, installed: Mapping[str, int]) -> "Entry":
-        roster = Roster(placement.epoch, placement.members, placement.benched, placement.standbys)
+        roster = Roster(
+            placement.epoch, placement.members, placement.benched, placement.standbys, placement.run
+        )
         return replace(self.next(), roster=roster, base=self.in_force(installed))
 
     def stopping(self) -> "Entry":

@@ -175,9 +175,8 @@ class WorkersStandIn(StandIn):
             address=self._worker.stand_in,
             is_stand_in=True,
         )
-        return replace(
-            entry.claimed_by(leader), crashes=entry.crashes + (was_heard and self._vacancy.has_ended)
-        )
+        has_crashed = was_heard and self._vacancy.has_ended and not entry.is_idle
+        return replace(entry.claimed_by(leader), crashes=entry.crashes + has_crashed)
 
 
 class ReplacedScheduler(StandIn):
