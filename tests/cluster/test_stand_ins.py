@@ -62,6 +62,7 @@ def test_those_who_were_given_an_address_follow_a_stand_in_and_stop_ends_it(clus
         cluster.scheduler.kill()
         assert_flows(submit(client, "after"), put, 2)
         assert_flows(before, put, 3)
+    assert contact.read(cluster.address).token == cluster.token
     assert run("stop", cluster.address)[0] == 0
     eventually(
         lambda: not any(process.is_running() and process.status() != "zombie" for process in processes)

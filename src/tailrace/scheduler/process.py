@@ -82,7 +82,7 @@ def stand_in_for(worker: Member, link_fd: int, host: str, contact_files: list[st
 
     async def main(_: asyncio.Event) -> None:
         ended = asyncio.Event()
-        shell = StandInShell(WorkersStandIn(worker, WORKER_LINK), path, "", ended)
+        shell = StandInShell(WorkersStandIn(worker, WORKER_LINK), path, secrets.token_hex(), ended)
         shell.start()
         await shell.connect(WORKER_LINK, None, dialled=False).adopt(socket.socket(fileno=link_fd))
         await _stand_by(shell, host, path, ended)

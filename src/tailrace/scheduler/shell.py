@@ -58,6 +58,11 @@ class StandInShell(_LogShell[StandIn]):
         super().__init__(machine, contact_file, token)
         self._ended, self._flushed = ended, asyncio.Event()
 
+    def opened(self, link: Link) -> None:
+        """A stand-in leads only with a token that a worker has accepted."""
+        self.token = self.connections[link].token or self.token
+        super().opened(link)
+
     async def next_claim(self, last: Entry | None) -> Entry | None:
         """Returns the next claim that it wins, or None if the process should end."""
         while not self._ended.is_set():
@@ -69,8 +74,6 @@ class StandInShell(_LogShell[StandIn]):
 
     def tick(self) -> None:
         self._locator.watch()  # A scheduler that somebody starts may change the token.
-        if (known := self._locator.known) and known.cluster == self.machine.log.latest.cluster:
-            self.token = known.token
         super().tick()
 
     def flush(self) -> None:
