@@ -11,13 +11,11 @@ import socket
 import time
 from contextlib import suppress
 from functools import partial
-from pathlib import Path
 from typing import Any
 
 import psutil
 from msgspec.structs import replace
 
-from tailrace import storage
 from tailrace.errors import ClusterError
 from tailrace.net import contact, loops
 from tailrace.net.connection import Connection
@@ -304,7 +302,7 @@ class _StoreShell(Shell[Store]):
     def _start_stand_in(self, link: Link) -> None:
         own_end, its_end = socket.socketpair()
         self.spawn(self.connect(link, None, dialled=True).adopt(own_end))
-        contact_files = [self.machine.stand_in.leading.contact_file, storage.text_of(Path(self._scheduler))]
+        contact_files = [self.machine.stand_in.leading.contact_file, self._scheduler]
         run = partial(stand_in_process.run, its_end, self.machine.member, self._host, contact_files)
         self.spawn(loops.in_daemon_thread(run))
 

@@ -1,5 +1,6 @@
 """Starting the process of a worker's stand-in scheduler."""
 
+import json
 import logging
 import signal
 import socket
@@ -25,7 +26,7 @@ def run(link: socket.socket, member: Member, host: str, contact_files: list[str]
         "-m",
         MODULE,
         str(logger.getEffectiveLevel()),
-        msgspec.json.encode(options).decode(),
+        json.dumps(options, default=msgspec.to_builtins),
     ]
     # The process inherits this thread's mask, and so outlasts the signal that has its worker retire.
     signal.pthread_sigmask(signal.SIG_BLOCK, {signal.SIGINT, signal.SIGTERM})
