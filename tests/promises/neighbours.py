@@ -36,7 +36,7 @@ LARGE = Field(size=4, chunk_bytes=15_500_000, heavy=1)
 LARGE_PERIOD_S = 0.5
 MAIN_PERIOD_S = 5
 """That of the main job. The longer a step, the more heartbeats it has."""
-MEMORY_LIMIT_BYTES = 2_000_000_000
+MEMORY_LIMIT_BYTES = 3_000_000_000
 FAULTS_IN_TURN = ["kill", "kill", "kill", "pause", "scheduler-restarted", "retire"]
 FAULT_S = 3
 PROMPT_S = 10

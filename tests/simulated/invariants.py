@@ -5,6 +5,7 @@ from collections import defaultdict
 from tailrace.bridge.state_machine import Rank
 from tailrace.protocol.control import memory
 from tailrace.protocol.wire.messages import Kind
+from tailrace.scheduler.flow import invariants as flow_invariants
 from tailrace.scheduler.state_machine import Scheduler
 from tailrace.worker.state_machine import Store
 from tests.checker.judge import Violation
@@ -34,7 +35,11 @@ class Invariants:
         self._committed = {}
         """By pipeline: the furthest that any coordinator has committed."""
         self._judged = [0] * simulation.size
-        self._watermarks, self._cancelled, self._withheld = {}, set(), {}
+        self._watermarks, self._cancelled = {}, set()
+        self._leases = set()
+        """Each pipeline and step that has ever been admitted for it."""
+        self._run_states = {}
+        """By scheduler's admission: its run state after the last event."""
         self._checks = {Rank: self._check_rank, Store: self._check_store, Scheduler: self._check_scheduler}
         cluster.world.check = self._check
 
@@ -90,7 +95,7 @@ class Invariants:
             if pipeline < 200
             and pipeline in pipelines
             and pipeline not in self._cancelled
-            and pipeline not in self._withheld.get(step, ())
+            and (pipeline, step) in self._leases
             and watermark <= step
             if step in pipelines[pipeline].steps and (rank in reads or kind is not Kind.PIECE)
             if len(self._holders[kind, step, rank]) < 2
@@ -154,8 +159,9 @@ class Invariants:
         """A step is decided when it is offered, and when the ranks pass it unadmitted. So not in order."""
         old, new = self._schedule or run_state.schedule, run_state.schedule
         self._schedule = new
-        passed = range(min(old.reached, old.decided), min(new.reached, new.decided))
-        decided = {*new.offers} - {*old.offers} | {*passed} - {*old.admitted, *new.admitted}
+        passed = range(old.decided, new.decided)
+        offered = {offer.step for offer in {*new.offers} - {*old.offers}}
+        decided = offered | {*range(old.reached, new.reached)} | {*passed} - {*old.admitted, *new.admitted}
         for pipeline, cursor in run_state.cursors.items():
             if not (cursor.suspended or cursor.is_draining):
                 self.awake[pipeline] |= decided
@@ -164,22 +170,17 @@ class Invariants:
         run_state = scheduler.registry.admission.run_state
         schedule = run_state.schedule
         self.last_copies.follow(scheduler)
-        self._withheld |= {step: schedule.withheld.get(step, ()) for step in schedule.offers}
-        for step in schedule.offers:
+        self._leases.update((n, step) for n, cursor in run_state.cursors.items() for step in cursor.leased)
+        for step in (offer.step for offer in schedule.offers):
             self._workers_at_offer.setdefault(step, scheduler.placement.members)
             for pipeline in (each for job in scheduler.placement.fed() for each in job.pipelines):
                 self._offers.setdefault(
                     (pipeline.id, step), (scheduler.placement.members, run_state.is_covered)
                 )
-        self._require(
-            set(schedule.offers).isdisjoint(schedule.admitted),
-            "bounded",
-            None,
-            "an admitted step is on offer",
-        )
-        self._require(
-            set(schedule.leased) <= set(schedule.admitted), "saved", None, "a leased step is not admitted"
-        )
+        admission = scheduler.registry.admission
+        before, self._run_states[admission] = self._run_states.get(admission, run_state), run_state
+        for what in flow_invariants.broken(before, run_state, scheduler.placement.fed(), admission.progress):
+            self._require(False, "bounded", None, what)
         self._cancelled.update(
             n.id for job in scheduler.placement.jobs if job.state != "running" for n in job.pipelines
         )

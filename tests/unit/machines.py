@@ -9,7 +9,7 @@ from tailrace.protocol.arrays.declaration import Block, assemble
 from tailrace.protocol.control.jobs import COORDINATOR, AnalysisSpec, JobSpec, Program, Read, Steps
 from tailrace.protocol.control.placement import JobEntry, Member, Pipeline, Placement, Watermark
 from tailrace.protocol.control.progress_report import ProgressReport, RankSummary
-from tailrace.protocol.control.run_state import Cursor, RunState, Schedule
+from tailrace.protocol.control.run_state import Cursor, Offer, RunState, Schedule
 from tailrace.protocol.state_machine import EXECUTOR, SCHEDULER, Dial, Hangup, Machine, Send
 from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire import documents
@@ -171,14 +171,20 @@ class DrivenStore(Driver):
         self.placement = replace(self.placement, jobs=list(jobs), revision=self.placement.revision + 1)
         self.hear(SCHEDULER, m.Amend(self.placement.epoch, self.placement.revision, list(jobs)))
 
-    def follow(self, leased, reached, watermark=Watermark(), offers=(), **changes):  # noqa: B008
+    def follow(self, leased, reached, watermark=Watermark(), offers=(), skips=(), **changes):  # noqa: B008
         """Brings a run state in which job 1 has started at step 0, and leases these steps."""
         self.serial += 1
         leased = list(leased)
-        schedule = Schedule(self.placement.epoch, self.serial, reached, list(offers), leased, leased=leased)
+        offers = [Offer(step, step, (1,)) for step in offers]
+        schedule = Schedule(self.placement.epoch, self.serial, reached, offers, leased, leased=leased)
         self.hear(
             SCHEDULER,
-            RunState(schedule, self.placement.revision, {1: Cursor(0, watermark, leased)}, **changes),
+            RunState(
+                schedule,
+                self.placement.revision,
+                {1: Cursor(0, watermark, leased, skips=[*skips])},
+                **changes,
+            ),
         )
 
     def put(self, step):

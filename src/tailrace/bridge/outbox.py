@@ -36,6 +36,9 @@ class OutboxEntry:
     """The keys of the copies that the primary is not yet known to hold."""
     admitted: bool = False
     sent: bool = False
+    unsent: list[Key] = field(default_factory=list)
+    undecided: frozenset[int] = frozenset()
+    """The readers whose tiles stay unsent, because their offer gives way and has yet to be agreed to."""
     replicating: bool = False
     """The primary has been asked to pass it on to the standby."""
     is_wanted: bool = False
@@ -75,7 +78,8 @@ class Outbox:
     @property
     def is_confirmed(self) -> bool:
         """Whether the primary is known to hold all that was sent."""
-        return not any(entry.sent and entry.copies and entry.unconfirmed for entry in self.entries.values())
+        sent = (entry for entry in self.entries.values() if entry.sent and entry.copies)
+        return all(entry.unconfirmed.issubset(entry.unsent) for entry in sent)
 
     def held(self) -> list[int]:
         """The steps that it still holds copies of, oldest first."""
@@ -110,11 +114,14 @@ class Outbox:
             entry.copies = {copy.key: (copy, payload) for copy, payload in copies}
             entry.unconfirmed = {key for key in entry.copies if key.kind is not Kind.EMPTY}
             entry.kinds = frozenset(key.kind for key in entry.copies)
+            entry.unsent = [] if entry.sent else list(entry.copies)
 
     def judge(self, schedule: Schedule) -> None:
         """Applies the verdicts and the commits, and drops what has expired."""
         for step, entry in list(self.entries.items()):
             entry.admitted = entry.admitted or step in schedule.admitted
+            if entry.receipt and entry.unsent:
+                self._judge_tiles(step, entry, schedule)
             if entry.receipt is None or entry.copies is None or not schedule.is_past(step):
                 continue
             if not entry.admitted:
@@ -144,7 +151,7 @@ class Outbox:
         """Sends the admitted and the due steps in order, and has those replicated that need it."""
         for step, entry in sorted(self.entries.items()):
             if (entry.admitted or step < self.due_before) and not entry.is_empty:
-                self._send(entry)
+                self._send(entry, but_for=entry.undecided)
             if step <= self.awaited or entry.receipt is None or entry.kinds == {Kind.TIMESTAMP}:
                 self.replicate([step])
 
@@ -168,7 +175,8 @@ class Outbox:
         """
         for entry in self.entries.values():
             entry.replicating = False
-        return [key for entry in self.entries.values() if entry.sent for key in entry.copies or ()]
+        sent = (entry for entry in self.entries.values() if entry.sent)
+        return [key for entry in sent for key in entry.copies or () if key not in entry.unsent]
 
     def confirm(self, keys: list[Key]) -> None:
         """Notes what the primary holds. The payloads of static arrays go, since they can be cut again."""
@@ -194,7 +202,7 @@ class Outbox:
         """
         moving_bytes = 0
         for step, entry in sorted(self.entries.items(), reverse=True):
-            if entry.is_empty or (entry.sent and entry.admitted and moving_bytes < HANDOVER_BYTES):
+            if entry.is_empty or (entry.admitted and moving_bytes < HANDOVER_BYTES):
                 self.replicate([step])
                 moving_bytes += entry.size_bytes
 
@@ -215,10 +223,23 @@ class Outbox:
             if (entry := self.parked.pop(step, None)) and entry.is_pending:
                 self.abandoned.append(step)
 
-    def _send(self, entry: OutboxEntry) -> None:
-        if entry.copies and not entry.sent:
-            entry.sent = True
-            self.supply(list(entry.copies))
+    def _judge_tiles(self, step: int, entry: OutboxEntry, schedule: Schedule) -> None:
+        """Drops the unsent tiles that were cut for declined offers alone."""
+        assert entry.copies
+        giving_way = (offer for offer in schedule.offers if offer.step == step and offer.gives_way)
+        declined = frozenset(schedule.declined.get(step, ()))
+        entry.undecided = declined.union(*(offer.readers for offer in giving_way))
+        for key in [key for key in entry.unsent if _is_only_for(key, declined) and schedule.is_past(step)]:
+            del entry.copies[key]
+            entry.unsent.remove(key)
+            entry.unconfirmed.remove(key)
+            if not (entry.copies or entry.sent):
+                self.fill(step, [(Copy(Key(Kind.EMPTY, step, key.partition)), b"")])
+
+    def _send(self, entry: OutboxEntry, but_for: frozenset[int] = frozenset()) -> None:
+        if keys := [key for key in entry.unsent if not _is_only_for(key, but_for)]:
+            entry.sent, entry.unsent = True, [key for key in entry.unsent if _is_only_for(key, but_for)]
+            self.supply(keys)
 
     def _holding(self, key: Key) -> OutboxEntry | None:
         entry = self.entries.get(key.step)
@@ -235,6 +256,10 @@ class Outbox:
             else:
                 self.abandoned.append(entry.receipt.step)
             entry.receipt.settle(status or "pending")
+
+
+def _is_only_for(key: Key, pipelines: frozenset[int]) -> bool:
+    return bool(key.readers) and pipelines.issuperset(key.readers)
 
 
 def _has_lasting_verdict(step: int, entry: OutboxEntry, schedule: Schedule) -> bool:

@@ -89,8 +89,9 @@ class Rank(Machine):
 
     @property
     def is_ready(self) -> bool:
-        """Whether the next step is admitted, and no recipe is about to ask for it too."""
-        return self.admitted and self.session is not None and not self.session.schedule.preparing
+        """Whether the next step is admitted, and no further job is about to be promised it too."""
+        session = self.session
+        return self.admitted and not (session and (session.schedule.preparing or session.voter.is_busy))
 
     @property
     def is_passed_over(self) -> bool:
@@ -105,11 +106,11 @@ class Rank(Machine):
 
     @property
     def needs_news(self) -> bool:
-        """Whether the next step's offer, or its recall, may be lying unread.
-
-        Only a step that is withheld from some pipeline can be recalled.
-        """
-        return self.session is None or not self.has_voted or self.position in self.session.schedule.withheld
+        """Whether an offer of the next step may be lying unread, because some pipeline still lacks it."""
+        if self.session is None or (held := self.session.buffers.reserved.get(self.position)) is None:
+            return True
+        terms = self.session.buffers.terms
+        return any(term.pipeline not in held.readers and self.position in term.steps for term in terms)
 
     def may_rest(self, heard_on: Link | None = None) -> bool:
         """Whether the shell may stop its clock, because only the primary's next heartbeat is awaited.
@@ -202,7 +203,7 @@ class Rank(Machine):
             timestamp = m.TimestampCopy(m.Key(m.Kind.TIMESTAMP, step, 0), time, marked)
             tiles = [(timestamp, b""), *tiles]
         self.outbox.fill(step, tiles or [(m.Copy(m.Key(m.Kind.EMPTY, step, self.join.rank)), b"")])
-        if self.session and step not in self.session.schedule.uncommitted:
+        if self.session and (tiles or step not in self.session.schedule.uncommitted):
             self.outbox.judge(self.session.schedule)
 
     def prepare_for_pause(self) -> None:

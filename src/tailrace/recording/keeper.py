@@ -313,7 +313,7 @@ class Keeper:
         run_state, jobs = self._run_state, self._jobs(self._placement.run)
         cursors = [run_state.cursors.get(each.id) for job in jobs for each in job.pipelines if each.past]
         open_steps = [step for each in cursors if each and not each.suspended for step in each.uncommitted()]
-        settled = min([run_state.schedule.reached, run_state.schedule.decided, *open_steps])
+        settled = min([run_state.schedule.decided, *open_steps])
         # The root knows only the latest, and several may have come since the last look.
         known = {mark.step - 1 for each in cursors if each for mark in each.watermark.checkpoints}
         known |= set() if latest is None else {latest}

@@ -321,8 +321,6 @@ class Scheduler(Machine):
             return True
         if self.membership.blocklist.has_detour_begun(self.ticks):
             return True
-        if self.registry.admission.needs_new_epoch:
-            return True
         if self.log.is_stalled:  # A seal would stop all work until the file system answers.
             return False
         moving = self._balance.wants_move
@@ -340,11 +338,11 @@ class Scheduler(Machine):
         """Applies the progress reports and the analysts' requests, and sends a run state if one is due."""
         registry, admission = self.registry, self.registry.admission
         cursors, awaited = admission.run_state.cursors, self._awaited()
-        admission.awaited = name_workers(awaited) if awaited else ""
+        admission.reasons.awaited = name_workers(awaited) if awaited else ""
         for progress in phase.progress_reports if registry.run else ():
             if admission.progress and progress.serial > admission.progress.serial:
                 phase.deaf_ticks = 0
-            admission.bottleneck = self._balance.hear(progress.timings, self.placement)
+            admission.reasons.bottleneck = self._balance.hear(progress.timings, self.placement)
             admission.absorb(progress, now)
         phase.progress_reports.clear()
         if any(

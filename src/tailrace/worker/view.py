@@ -198,11 +198,11 @@ class View:
         return False
 
     def _was_sent_in_vain(self, key: Key) -> bool:
-        """Whether a piece came before its verdict, for jobs that have since been cancelled.
+        """Whether a piece is only for jobs that have been cancelled since its step was offered.
 
         Their room goes to the others at once, while a paused rank may hold the verdict up for any time.
         """
-        return key.step in self.run_state.schedule.offers and all(
+        return not self.run_state.schedule.is_past(key.step) and all(
             pipeline in self.pipelines and pipeline not in self.analyses for pipeline in key.readers
         )
 

@@ -38,9 +38,9 @@ def test_a_rank_does_not_wait_for_a_step_that_another_has_skipped(cluster, clien
         for bridge in 80 * bridges:  # That is more steps than any window has.
             assert bridge.wait_for_analysis(30)
             bridge.put(arrays)
-        alert.cancel()
-        while first.wait_for_analysis(0):
-            time.sleep(0.02)
+        for bridge in (alert.cancel() + 1 - 80) * bridges:  # The alert was promised these.
+            bridge.put(arrays)
+        assert not first.wait_for_analysis(0)
         first.put(arrays)
         began = time.monotonic()
         second.wait_for_analysis(patience_s)

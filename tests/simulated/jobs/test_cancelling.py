@@ -1,9 +1,10 @@
-"""A step that was promised for a cancelled job alone is not accepted, unless a rank had already put it."""
+"""A cancel takes no offer back. It ends the job's further offers, and costs the other jobs nothing."""
 
 import random
 
 import pytest
 
+from tailrace.scheduler.flow.rate import AHEAD_S
 from tailrace.worker.pipelines import Pipelines
 from tests.checker.judge import USED
 from tests.simulated.story import SIZE, Story
@@ -16,8 +17,7 @@ def behind_an_alert(seed=0, **options):
     story.world.rng.seed(seed)
     story.submit(200, "corner", priority=1)
     story.world.hung.add(100)
-    admission = story.scheduler.registry.admission
-    assert story.world.run(19, lambda: story.simulation.position in admission.run_state.schedule.withheld)
+    assert story.world.run(19, lambda: story.simulation.position > max(story.cursors[100].leased))
     return story
 
 
@@ -36,30 +36,18 @@ def finish(story):
     return {got.step for got in story.results if got.status in USED}
 
 
-@pytest.mark.parametrize("waits", [False, True])
-def test_no_step_is_accepted_for_its_sake_once_cancel_has_returned(waits):
-    story = behind_an_alert(waits=waits, period_s=0.1)
-    story.cancel(200)
-    position = story.simulation.position
+@pytest.mark.parametrize("rank", ["is quick", "waits", "holds the GIL", "is cut off"])
+def test_no_step_is_accepted_for_its_sake_after_the_one_that_cancel_names(rank):
+    story = behind_an_alert(period_s=0.1, waits=rank == "waits", holds_gil=rank == "holds the GIL")
+    world, simulation = story.world, story.simulation
+    if rank == "is cut off":
+        world.cuts |= (cuts := both_ways(simulation.nodes[3:4], story.cluster.workers))
+        world.after(0.4, world.heal, cuts)
+    position, last_step = simulation.position, story.cancel(200).last_step
     used = finish(story)
     accepted = {step for step, told in enumerate(verdicts(story)) if told == {"accepted"}}
-    assert {step for step in accepted if step >= position} == {step for step in used if step >= position}
-    assert max(used) > position
-
-
-def test_a_step_that_one_rank_has_put_unseen_stays_accepted_on_all():
-    story = behind_an_alert(period_s=0.1)
-    simulation, ahead = story.simulation, story.simulation.nodes[3]
-    assert story.world.run(5, lambda: {*map(len, simulation.receipts)} == {simulation.position})
-    simulation.halted, ahead.paused, step = {0, 1, 2}, True, simulation.position
-    assert story.world.run(1, lambda: simulation.position > step)
-    simulation.halted.add(3)
-    story.cancel(200)
-    story.world.resume(ahead)
-    story.world.run(0.1)
-    simulation.go_on()
-    finish(story)
-    assert verdicts(story)[step : step + 2] == [{"accepted"}, {"skipped"}]
+    assert {step for step in accepted if step > last_step} == {step for step in used if step > last_step}
+    assert last_step < min(max(used), position + AHEAD_S / 0.1)
 
 
 @pytest.mark.parametrize("seed", range(12))
@@ -75,50 +63,22 @@ def test_all_ranks_get_one_verdict_though_the_schedulers_machine_is_lost_meanwhi
     finish(story)
 
 
-def test_a_simulation_that_waits_at_a_recalled_step_gets_it_admitted_for_a_new_job():
-    story = Story(buffer_bytes=300)
-    story.world.hung.add(100)
-    story.submit(200, "corner", priority=1)
-    story.world.run(15)
-    story.simulation.halted = set(range(SIZE))
-    story.world.run(1)
-    story.cancel(200)
-    ranks = [node.machine for node in story.simulation.nodes]
-    assert story.world.run(1, lambda: not any(rank.admitted for rank in ranks))
-    story.submit(300, "corner", priority=1)
-    assert story.world.run(3, lambda: all(rank.admitted for rank in ranks))
-
-
 @pytest.mark.parametrize("analysis", ["total", "change"])
 @pytest.mark.parametrize("has_new_job", [False, True])
-def test_a_recalled_step_is_offered_again_though_a_later_one_has_begun(analysis, has_new_job):
+def test_the_steps_that_it_was_promised_still_go_to_a_job_that_finds_room(analysis, has_new_job):
     story = behind_an_alert(analysis=analysis)
-    simulation = story.simulation
-    story.world.hung.clear()
-    assert story.world.run(19, lambda: max(story.cursors[100].leased, default=0) > simulation.position + 2)
-    simulation.halted = set(range(SIZE))
+    story.simulation.halted = set(range(SIZE))
     story.world.run(1)
-    step = simulation.position
+    step = story.simulation.position
     assert step not in story.cursors[100].leased
     story.cancel(200)
     reader = story.submit(300, "corner", priority=1) if has_new_job else story.reader
-    assert story.world.run(3, lambda: all(node.machine.admitted for node in simulation.nodes))
-    simulation.go_on()
-    # The checker has not read job 200, for which alone some earlier steps were accepted.
-    assert [each for each in story.finish() if each.step >= step] == []
-    assert {got.status for got in reader.reading.results if got.step >= step} == {"ok"}
-
-
-def test_no_step_is_accepted_for_its_sake_after_cancel_if_the_solver_holds_the_gil():
-    story = behind_an_alert(period_s=0.1, holds_gil=True)
-    story.simulation.halted = set(range(SIZE))
-    story.world.run(0.3)
-    story.cancel(200)
-    position = story.simulation.position
+    story.world.hung.clear()
+    assert story.world.run(3, lambda: step in story.cursors[100].leased)
     story.simulation.go_on()
-    used = finish(story)
-    accepted = {step for step, told in enumerate(verdicts(story)) if told == {"accepted"}}
-    assert {step for step in accepted if step >= position} <= used
+    # The checker has not read job 200, for which alone some earlier steps were accepted.
+    assert [violation for violation in story.finish() if violation.step >= step] == []
+    assert {got.status for got in reader.reading.results if got.step >= step} == {"ok"}
 
 
 def test_a_step_that_is_offered_again_after_a_cancel_is_not_lost():

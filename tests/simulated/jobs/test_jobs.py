@@ -14,7 +14,7 @@ from tailrace.protocol.state_machine import TICK_S
 from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire import documents, tasks
 from tailrace.protocol.wire import messages as m
-from tailrace.scheduler.flow.credit import SUSPENDED
+from tailrace.scheduler.flow.skips import SUSPENDED
 from tests.checker.judge import USED
 from tests.simulated import users
 from tests.simulated.scenario import Cluster
@@ -68,6 +68,7 @@ def test_jobs_of_one_priority_share_their_verdicts():
     story.world.pipeline_task_s[200] = 0.5
     slow = story.submit(200, "total")
     story.world.run(60)
+    story.world.run(60, lambda: "skipped" in statuses(slow) and slow.reading.results[-1].status == "ok")
     (first, *_, last), fast = used(slow), used(story.reader)
     assert "skipped" in statuses(slow)
     assert used(slow) == [step for step in fast if first <= step <= last]
@@ -88,7 +89,7 @@ def test_a_hung_analysis_is_suspended_only_once_others_would_skip_and_keeps_its_
     world.hung.clear()
     world.run(30)
     assert used(hung)[: len(kept)] == kept
-    assert SUSPENDED.reason in {got.reason for got in hung.reading.results}
+    assert SUSPENDED in {got.reason for got in hung.reading.results}
     assert used(hung)[-1] > simulation.position - 5
     assert sums_are_right(hung)
 

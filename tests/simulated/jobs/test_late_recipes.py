@@ -8,7 +8,8 @@ import pytest
 from tailrace.campaign import recipes
 from tailrace.protocol.state_machine import SCHEDULER
 from tailrace.protocol.wire.campaign_messages import Propose
-from tailrace.scheduler.flow.admission import MIN_AHEAD, PREPARING_S
+from tailrace.scheduler.flow.newcomers import PREPARING_S
+from tailrace.scheduler.flow.rate import FIRST_AHEAD
 from tailrace.scheduler.jobs.recipes import Campaigns
 from tests.simulated.campaign import LENGTH, PLACES, Run, WorldWithHelpers
 from tests.simulated.jobs.test_neighbours import data_room
@@ -91,7 +92,7 @@ def test_it_gets_the_first_step_on_the_least_memory(monkeypatch):
 
 
 @pytest.mark.parametrize("fault", [None, "scheduler", "worker"])
-def test_the_steps_that_were_promised_without_it_are_skipped(monkeypatch, fault):
+def test_it_skips_only_the_step_that_was_put_before_it_was_ready(monkeypatch, fault):
     late = Late(monkeypatch, 4)
     late.run.put()
     late.world.run(0.5)
@@ -106,26 +107,20 @@ def test_the_steps_that_were_promised_without_it_are_skipped(monkeypatch, fault)
     assert [got.status for got in alert] == ["ok"] * STEPS
     assert [got.step for got in total] == [*range(STEPS)]
     skipped = [got for got in total if got.status != "ok"]
-    assert 2 < len(skipped) <= MIN_AHEAD + 1
+    assert [got.step for got in skipped] == [0]
     assert all("before the recipe was ready" in got.reason for got in skipped)
     assert all(got.value == late.run.weights[got.step] * PLACES @ PLACES for got in total[len(skipped) :])
 
 
-@pytest.mark.parametrize(("slots", "promised"), [(4, 2), (64, MIN_AHEAD)])
-def test_the_alert_is_promised_as_many_steps_as_it_would_be_beside_the_recipe(monkeypatch, slots, promised):
-    late = Late(monkeypatch, slots)
-    late.world.run(0.1)
-    assert late.run.nodes[0].machine.session.schedule.admitted == [*range(promised)]
+@pytest.mark.parametrize("slots", [2, 4, 64])
+@pytest.mark.parametrize("room_steps", [1.5, 100])
+def test_the_alert_has_all_its_promises_at_once(monkeypatch, slots, room_steps):
+    with data_room(room_steps * 8 * LENGTH):
+        late = Late(monkeypatch, slots)
+        late.world.run(0.1)
+    assert late.run.nodes[0].machine.session.schedule.admitted == [*range(FIRST_AHEAD)]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 2122")
-def test_the_alert_has_all_its_promises_once_the_wait_for_the_recipe_is_over(monkeypatch):
-    late = Late(monkeypatch, 4)
-    late.world.run(2 * PREPARING_S)
-    assert late.run.nodes[0].machine.session.schedule.admitted == [*range(MIN_AHEAD)]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 2121")
 def test_no_step_that_it_asks_for_is_accepted_for_nobody(monkeypatch):
     late = Late(monkeypatch, 4, stride=10)
     late.run.put()

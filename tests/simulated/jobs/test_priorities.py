@@ -6,7 +6,7 @@ from tests.simulated import priorities, users
 from tests.simulated.story import Story
 
 
-@pytest.mark.parametrize("number", [*range(6), 10, 36, 73, 104, 114, 250, 477, 587, 703])
+@pytest.mark.parametrize("number", [*range(6), 10, 36, 73, 104, 114, 250, 326, 477, 587, 703])
 def test_the_top_alert_gets_every_step_and_no_job_loses_one(number):
     assert priorities.run(priorities.FIRST_SEED + number) == []
 

@@ -2,6 +2,7 @@
 
 import pytest
 
+from tailrace.scheduler.flow.rate import AHEAD_S
 from tailrace.scheduler.jobs import registry
 from tests.simulated import users
 from tests.simulated.jobs.test_jobs import statuses
@@ -41,7 +42,7 @@ def test_its_wait_costs_an_alert_no_step(story, priority, needs):
     story.world.run(10)
     assert (statuses(alert), statuses(newcomer)) == ({"ok"}, set())
     story.world.hung.clear()
-    assert story.world.run(5, lambda: "ok" in statuses(newcomer))
+    assert story.world.run(5 + AHEAD_S, lambda: "ok" in statuses(newcomer))
     assert statuses(alert) == {"ok"}
 
 

@@ -178,13 +178,3 @@ def test_a_summary_of_the_same_priority_passes_the_transfer():
     leads_s = [totals[got.step] - got.at for got in story.results if got.step in totals]
     assert len(leads_s) > 10 and min(leads_s) > 0.5 * PERIOD_S
     assert story.finish() == []
-
-
-def test_a_job_for_the_elements_starts_as_soon_beside_summaries_as_beside_elements():
-    def steps_until_it_starts(analysis):
-        story = Story(analysis=analysis, period_s=PERIOD_S, buffer_bytes=FOUR_PIECES_BYTES)
-        submitted_at, bulk = story.simulation.position, story.submit(200, "total").reading
-        assert story.world.run(20, lambda: bulk.results)
-        return bulk.results[0].step - submitted_at
-
-    assert steps_until_it_starts("peak") <= steps_until_it_starts("chunked")

@@ -79,7 +79,7 @@ def test_nothing_moves_for_small_differences_or_for_ranks_that_send_slowly(run):
     run.world.run(20)
     assert run.moves == 0
     machine = run.scheduler.registry.run.machines[5]
-    assert run.scheduler.registry.admission.bottleneck == f"the ranks on {machine} send too slowly"
+    assert run.scheduler.registry.admission.reasons.bottleneck == f"the ranks on {machine} send too slowly"
 
 
 def test_a_worker_that_is_slow_only_under_load_is_tried_ever_more_rarely(run, monkeypatch):

@@ -52,7 +52,7 @@ def test_ranks_agree_on_a_verdict_that_only_the_schedulers_machine_has_heard(wai
 
     def miss_run_states_after_an_offer(run_state):
         if not offers:
-            offers.extend(step for step in run_state.schedule.offers[-1:] if step % 3 == 0)
+            offers.extend(offer.step for offer in run_state.schedule.offers[-1:] if offer.step % 3 == 0)
             follow(run_state)
 
     with mock.patch.object(survivor, "_follow", miss_run_states_after_an_offer):

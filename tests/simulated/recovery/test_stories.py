@@ -12,8 +12,8 @@ from tailrace.protocol.state_machine import TICK_S
 from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire import tasks
 from tailrace.protocol.wire.messages import Died, Got, Hello, Key, Kind
-from tailrace.scheduler.flow.admission import RECOVERY
-from tailrace.scheduler.flow.rate import Pace
+from tailrace.scheduler.flow.rate import AHEAD_S, Pace
+from tailrace.scheduler.flow.skips import RECOVERY
 from tailrace.scheduler.jobs.registry import RETAINED_JOBS
 from tailrace.scheduler.placement import assignment
 from tailrace.worker.results.coordinator import Coordinator
@@ -194,8 +194,8 @@ def test_news_that_comes_in_a_burst_after_a_stall_does_not_send_offers_far_ahead
         pace.passed(step, now=step / 10)
     for step in range(50, 90):  # Four seconds' steps, heard of at once, and each offer late.
         pace.passed(step, now=9 + step / 1e4)
-        pace.voted(admitted=0, late=True)
-    assert pace.lead(now=9.01) <= 20
+        pace.voted(0, agreed=0, is_late=True)
+    assert pace.lead(0, now=9.01) <= 20
 
 
 def unpublished_result_returns():
@@ -320,7 +320,9 @@ def test_a_verdict_that_only_the_root_passed_on_is_not_turned_into_a_skip():
     world.trace = cut_as_a_verdict_reaches_the_root
     assert world.run(5, lambda: heard)
     (step,) = heard
-    assert world.run(5, lambda: getattr(simulation.nodes[0].machine.outbox.entries.get(step), "sent", False))
+    assert world.run(
+        AHEAD_S + 1, lambda: getattr(simulation.nodes[0].machine.outbox.entries.get(step), "sent", False)
+    )
     world.kill(root)
     world.kill(simulation.nodes[3])
     cluster.restart_scheduler()
@@ -351,7 +353,11 @@ def test_close_does_not_wait_for_the_votes_of_a_paused_rank():
     world, simulation, paused = story.world, story.simulation, story.simulation.nodes[2]
     simulation.halted, paused.paused = {2}, True
     assert world.run(
-        10, lambda: simulation.receipts[0][-1][0].step in simulation.nodes[0].machine.session.schedule.offers
+        10,
+        lambda: (
+            simulation.receipts[0][-1][0].step
+            in [offer.step for offer in simulation.nodes[0].machine.session.schedule.offers]
+        ),
     )
     simulation.last_step = simulation.position + 1
     assert world.run(5, lambda: sum(map(bool, simulation.closed)) == SIZE - 1)

@@ -7,6 +7,7 @@ import pytest
 
 from tailrace.protocol.wire import messages as m
 from tailrace.scheduler.flow.admission import Admission
+from tailrace.scheduler.flow.rate import AHEAD_S
 from tests.checker.judge import judge
 from tests.checker.records import Record
 from tests.simulated import users
@@ -231,13 +232,13 @@ def test_a_verdict_that_no_surviving_worker_has_heard_outlives_a_rank_that_voted
 
     def miss_run_states_after_an_offer(run_state):
         if not offers:
-            offers.extend(run_state.schedule.offers)
+            offers.extend(offer.step for offer in run_state.schedule.offers)
             follow(run_state)
 
     with mock.patch.object(survivor, "_follow", miss_run_states_after_an_offer):
         assert world.run(5, lambda: offers)
         step = offers[-1]
-        assert world.run(5, lambda: simulation.position == step)
+        assert world.run(AHEAD_S + 1, lambda: simulation.position == step)
         world.hung = set() if is_analysed else {100, 101}
         world.run(0.25)
         assert any(receipts[step][0].status == "accepted" for receipts in simulation.receipts)
@@ -271,7 +272,7 @@ def test_a_piece_that_was_sent_before_its_verdict_does_not_get_its_step_admitted
     root = story.primary(0)
     sender = next(node for rank, node in enumerate(simulation.nodes) if story.primary(rank) is not root)
     story.cut_off(simulation.nodes[0])
-    for _ in range(25):
+    for _ in range(round(10 * AHEAD_S) + 25):
         world.run(0.1)
         sender.machine.prepare_for_pause()
     assert any(entry.sent and not entry.admitted for entry in sender.machine.outbox.entries.values())

@@ -35,7 +35,8 @@ def test_a_child_shares_only_the_lent_part_of_a_piece_and_only_while_it_is_in_us
     blocks = {name: Block((n,), (0,), (n,), "uint8") for name, n in {"x": LENGTH + 100, "y": 5000}.items()}
     buffers = Buffers(blocks, None)
     buffers.terms = [Term(1, -1, Steps(), [Read(name, block.box) for name, block in blocks.items()])]
-    while buffers.renew(0, Promise()) is None or not buffers.reserve(0, ()):
+    readers = frozenset(term.pipeline for term in buffers.terms)
+    while buffers.renew(0, Promise()) is None or not buffers.reserve(0, readers):
         task, buffers.deferred_task = buffers.deferred_task, None
         task()
     cut, piece, *_ = buffers.reserved.pop(0)
@@ -45,6 +46,6 @@ def test_a_child_shares_only_the_lent_part_of_a_piece_and_only_while_it_is_in_us
     assert seen_by_a_child(np.asarray(piece)[: LENGTH // 2]) == 0
 
     del lent, piece
-    assert buffers.reserve(1, ())
+    assert buffers.reserve(1, readers)
     again = np.asarray(buffers.reserved[1].piece)
     assert (again.max(), seen_by_a_child(again)) == (7, 0)

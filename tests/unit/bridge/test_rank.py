@@ -21,7 +21,7 @@ from tailrace.net.system import pages
 from tailrace.protocol.arrays.declaration import Block
 from tailrace.protocol.arrays.summaries import LEVELS, SummarySpec
 from tailrace.protocol.control.jobs import Read, Steps
-from tailrace.protocol.control.run_state import Schedule
+from tailrace.protocol.control.run_state import Offer, Schedule
 from tailrace.protocol.state_machine import DeferredTask, Dial, Ending, Hangup, Send, Use
 from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire import messages as m
@@ -34,6 +34,7 @@ MESH = Term(1, -1, Steps(), [Read("mesh", ((4, 8, 1),))])
 PEAK = Term(3, -3, Steps(), [Read("x", ((4, 8, 1),), summary=SummarySpec(LEVELS.pack(-1, 1)))])
 VALUES = np.arange(4, dtype="float32")
 LONG = 1 << 23
+EVERY_PIPELINE = frozenset([1, 2, 3])
 STATIC = m.Key(m.Kind.PIECE, -1, 1)
 
 
@@ -59,11 +60,17 @@ class Driven:
         self.flush()
 
     def hear(self, address, *messages):
+        """A step among a schedule's offers stands for an offer to all that ask, with that step as its id."""
         for message in messages:
             if isinstance(message, Schedule):
                 self.serial += 1
-                message = replace(message, epoch=self.epoch, serial=self.serial)
+                offers = [self.to_all(offer) if isinstance(offer, int) else offer for offer in message.offers]
+                message = replace(message, epoch=self.epoch, serial=self.serial, offers=offers)
             self.rank.deliver(self.links[address], message, b"")
+
+    def to_all(self, step):
+        terms = self.rank.session.buffers.terms
+        return Offer(step, step, tuple(term.pipeline for term in terms if step in term.steps))
 
     def flush(self, kind=m.Copy, deferred_tasks=True):
         actions = latest = self.rank.flush(0.0)
@@ -153,7 +160,7 @@ def test_buffers_that_share_huge_pages_are_apart_and_within_the_budget(slots):
     buffers = Buffers({"x": Block((length,), (0,), (length,), "float32")}, slots * 4 * length)
     buffers.terms = [Term(1, -1, Steps(), [Read("x", ((0, length, 1),))])]
     for step in range(slots):
-        while buffers.renew(0, Promise()) is None or not buffers.reserve(step, ()):
+        while buffers.renew(0, Promise()) is None or not buffers.reserve(step, EVERY_PIPELINE):
             task, buffers.deferred_task = buffers.deferred_task, None
             task()
         np.asarray(buffers.reserved[step].piece).fill(step + 1)
@@ -293,13 +300,14 @@ def test_a_rank_votes_only_with_a_buffer_in_hand(driven):
     assert driven.sent(m.RankStatus)[-1].yes == set(range(6))
 
 
-def test_a_larger_contract_counts_once_the_promised_steps_have_room_for_it():
-    driven = Driven([CORNER])
-    driven.hear("old", m.Assignment(1, 2, [CORNER, WHOLE]), Schedule(offers=[0, 1]))
+def test_a_step_is_cut_for_a_new_job_only_once_the_rank_has_voted_for_that():
+    driven = Driven([CORNER], offers=[0, 1])
+    invitations = [Offer(2, 0, (1,), revision=2), Offer(3, 1, (1,), revision=2)]
+    driven.hear("old", m.Assignment(1, 2, [CORNER, WHOLE]), admitted(0, 1, offers=invitations))
     assert [sent.message.adopted for sent in driven.flush(m.RankStatus, deferred_tasks=False)] == [1]
     assert driven.put().nbytes == VALUES.itemsize
     latest = driven.sent(m.RankStatus)[-1]
-    assert (latest.adopted, latest.since) == (2, 1)
+    assert (latest.adopted, latest.yes, latest.no) == (2, {3}, {2})
     assert driven.put().nbytes == VALUES.nbytes
 
 
@@ -314,27 +322,38 @@ def test_a_wider_contract_starts_after_the_step_that_the_simulation_has_been_pro
     driven.hear("old", m.Assignment(1, 2, [WHOLE, other]))
     latest = driven.sent(m.RankStatus)[-1]
     assert (latest.adopted, latest.since) == (2, 1)
+    driven.hear("old", admitted(0, 1, offers=[Offer(2, 0, (3,)), Offer(3, 1, (3,))]))
+    assert driven.sent(m.RankStatus)[-1].yes == {3}
     assert driven.put().nbytes == VALUES.nbytes
     assert driven.rank.wants("y")
 
 
 def test_only_the_pipelines_that_a_step_is_offered_to_are_cut_and_the_most_urgent_go_first():
     driven = Driven([WHOLE, CORNER], offers=[])
-    driven.hear("old", Schedule(offers=[0, 1], withheld={0: [1]}))
+    driven.hear("old", Schedule(offers=[Offer(0, 0, (2,)), Offer(1, 1, (2,)), Offer(2, 1, (1,))]))
     driven.flush()
-    driven.hear("old", admitted(0, 1, withheld={0: [1]}))
+    driven.hear("old", admitted(0, 1))
     assert [driven.put().nbytes, driven.put().nbytes] == [VALUES.itemsize, VALUES.nbytes]
     tiles = [(sent.message.key.readers, bytes(sent.payload)) for sent in driven.flush()]
     corner, rest = VALUES[:1].tobytes(), VALUES[1:].tobytes()
     assert tiles == [((2,), corner), ((1, 2), corner), ((1,), rest)]
 
 
-def test_a_vote_does_not_count_for_pipelines_that_its_cut_left_out():
-    driven = Driven([WHOLE, CORNER], offers=[])
-    driven.hear("old", Schedule(offers=[0], withheld={0: [1]}))
-    assert driven.sent(m.RankStatus)[-1].yes == {0}
-    driven.hear("old", Schedule(offers=[0]))
-    assert [(each.yes, each.no) for each in driven.sent(m.RankStatus)] == [(set(), {0})]
+def test_a_vote_does_not_count_for_another_schedulers_offer_with_the_same_id():
+    driven = Driven([WHOLE, CORNER], offers=[Offer(0, 0, (2,))])
+    driven.put()
+    driven.fail_over([WHOLE, CORNER])
+    assert [status.yes for status in driven.sent(m.RankStatus)] == [set()]
+    driven.hear("new", Schedule(offers=[Offer(0, 0, (1, 2))]))
+    assert [(status.yes, status.no) for status in driven.sent(m.RankStatus)] == [(set(), {0})]
+
+
+@pytest.mark.parametrize(("second_id", "yes"), [(3, {0, 1, 2}), (2, {0, 1})])
+def test_an_offer_without_a_slot_holds_up_only_those_that_share_its_id(second_id, yes):
+    driven = Driven([WHOLE, PEAK], offers=[], buffer_bytes=VALUES.nbytes)
+    offers = [Offer(0, 0, (3,)), Offer(2, 0, (1,)), Offer(1, 1, (3,)), Offer(second_id, 1, (1,))]
+    driven.hear("old", Schedule(offers=offers))
+    assert driven.sent(m.RankStatus)[-1].yes == yes
 
 
 def test_a_step_waits_for_its_static_array_though_the_rank_closes_at_once():
@@ -369,9 +388,9 @@ def test_a_static_array_is_offered_again_in_each_epoch_and_sent_again_to_a_job_t
 def test_a_static_array_is_not_sent_until_the_workers_have_room_for_a_step_of_its_job():
     driven = Driven([MESH, CORNER], offers=[])
     driven.rank.statics.keep({"mesh": VALUES})
-    driven.hear("old", admitted(0, withheld={0: [1]}))
+    driven.hear("old", Schedule(offers=[Offer(0, 0, (2,))]))
     assert driven.sent(m.Copy) == []
-    driven.hear("old", admitted(0, withheld={0: [1]}, offers=[1]))
+    driven.hear("old", admitted(0, offers=[1]))
     assert [each.key for each in driven.sent(m.Copy)] == [STATIC]
 
 
@@ -416,7 +435,7 @@ def watch_buffers(monkeypatch):
             Term(n, -n, Steps(), [Read("x", ((0, stop, 1),))]) for n, stop in enumerate(stops, 1)
         ]
         for step in range(4):
-            while buffers.renew(0, Promise()) is None or not buffers.reserve(step, ()):
+            while buffers.renew(0, Promise()) is None or not buffers.reserve(step, EVERY_PIPELINE):
                 buffers.stock()
                 task, buffers.deferred_task = buffers.deferred_task, None
                 task()
@@ -457,7 +476,11 @@ def test_a_large_jobs_buffers_are_allocated_while_the_steps_promised_without_it_
     def settle(steps):
         while True:
             if buffers.renew(steps.start, Promise()) is not None:
-                all(buffers.reserve(step, ()) for step in steps if step not in buffers.reserved)
+                all(
+                    buffers.reserve(step, frozenset(term.pipeline for term in buffers.terms))
+                    for step in steps
+                    if step not in buffers.reserved
+                )
             buffers.stock()
             if (task := buffers.deferred_task) is None:
                 return
@@ -483,7 +506,7 @@ def test_a_forked_child_shares_only_the_buffers_that_were_lent():
     buffers = Buffers(blocks, None)
     buffers.terms = [Term(1, -1, Steps(), [Read("x", ((0, length, 1),))])]
     for step in range(2):
-        while buffers.renew(0, Promise()) is None or not buffers.reserve(step, ()):
+        while buffers.renew(0, Promise()) is None or not buffers.reserve(step, EVERY_PIPELINE):
             task, buffers.deferred_task = buffers.deferred_task, None
             task()
     lent = PutArguments(blocks, 0).lend("x", "C", buffers.reserved[0].piece)
@@ -693,8 +716,7 @@ def test_a_rank_holds_no_fifth_buffer_while_its_piece_grows(monkeypatch):
     assert max(counts) == 4
 
 
-@pytest.mark.xfail(strict=True, reason="bug 503")
-def test_a_rank_votes_for_an_alerts_steps_while_it_works_out_the_cut_of_a_job_that_starts_later():
+def test_a_rank_votes_for_an_alerts_steps_before_it_works_out_the_cut_of_a_job_that_starts_later():
     driven = Driven([PEAK])
     later = replace(WHOLE, steps=Steps(10))
     driven.hear("old", m.Assignment(1, 2, [PEAK, later]), Schedule(offers=[0, 1]))

@@ -88,7 +88,7 @@ class Ranks:
             for pipeline, spec in enumerate(specs)
             if rank in spec.reads
         ]
-        return RankContract(terms, self.declared[rank]).at(0, (), lent)
+        return RankContract(terms, self.declared[rank]).cut_for({term.pipeline for term in terms}, lent)
 
     def results(self, specs, fields, layout, lent=frozenset(), environment=nullcontext):
         runs = [_Run(spec, [0, 1, 1, 0], list(range(len(fields))), None) for spec in specs]

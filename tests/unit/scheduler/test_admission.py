@@ -1,7 +1,6 @@
-"""Credit windows, offers, verdicts and leases: progress reports in and run states out."""
+"""Windows, offers, verdicts and leases: progress reports in and run states out."""
 
 from itertools import pairwise
-from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
@@ -10,87 +9,46 @@ from tailrace.protocol.control.jobs import Steps
 from tailrace.protocol.control.placement import Placement, Watermark
 from tailrace.protocol.control.progress_report import NO_REVISION, ProgressReport, RankSummary
 from tailrace.protocol.control.run_state import LATE_OFFER, Cursor, RunState, Schedule, Skip
-from tailrace.scheduler.flow import leases
+from tailrace.scheduler.flow import skips
 from tailrace.scheduler.flow.admission import Admission
-from tailrace.scheduler.flow.credit import SUSPENDED, Cause, Credit, Refusal
+from tailrace.scheduler.flow.rate import FIRST_AHEAD
 from tailrace.scheduler.placement.memory_plan import MAX_CREDITS, Budget
 from tests.unit.machines import PUTTING, RUN, altered, job
 
 
-def budget(jobs, *, slots=4, room=64):
-    return Budget(credits=room, slots=slots, ahead=2)
+class AmpleLedger:
+    """Stands for the ledger and its books, where memory is no limit."""
 
+    waiting = crowded_out = frozenset()
 
-AMPLE = SimpleNamespace(holders=dict.fromkeys(range(10)), crowded_out=set(), lend=lambda *_: True)
+    def books(self, run_state):
+        return self
 
-
-@pytest.fixture(autouse=True)
-def ample_memory(monkeypatch):
-    monkeypatch.setattr("tailrace.scheduler.flow.ledger.Ledger.books", lambda *_: AMPLE)
-
-
-def credit(jobs, backlogs, *, suspended=(), most_steps=8, **limits):
-    """The ranks have reached step 100. By pipeline, `backlogs` has how many steps it has yet to commit."""
-    cursors = {
-        pipeline: Cursor(
-            0, Watermark(100 - count), list(range(100 - count, 100)), suspended=pipeline in suspended
-        )
-        for pipeline, count in backlogs.items()
-    }
-    return Credit(
-        RunState(Schedule(reached=100), cursors=cursors), jobs, budget(jobs, **limits), most_steps, AMPLE
-    )
-
-
-def grants(window, count):
-    return [window.grant(step, 100).pipelines for step in range(100, 100 + count)]
-
-
-def test_the_top_levels_window_is_the_ranks_buffers_less_the_lags_that_they_keep():
-    assert grants(credit([job(1)], {1: 1}), 4) == [[1], [1], [1], []]
-    assert grants(credit([job(1, depth=1)], {1: 1}), 4) == [[1], [1], [], []]
-
-
-def test_pipelines_of_one_priority_share_a_refusal_that_names_the_one_behind():
-    grant = credit([job(1), job(2)], {1: 0, 2: 4}).grant(100, 100)
-    assert grant.pipelines == []
-    behind = Refusal(Cause.SLOW_ANALYSIS, "overload: analysis 'analysis2' of job 'job2' is behind")
-    assert grant.withheld == dict.fromkeys([1, 2], behind)
-
-
-def test_a_refusal_names_a_rank_that_has_yet_to_put_the_oldest_step():
-    assert credit([job(1)], {1: 4}).grant(100, 96).withheld == {
-        1: Refusal(Cause.SLOW_RANK, "overload: the slowest rank is only at step 96")
-    }
-
-
-def test_a_rank_that_is_only_just_behind_the_fastest_is_not_blamed():
-    assert credit([job(1)], {1: 1}, slots=1).grant(100, 99).withheld[1].cause is Cause.SLOW_ANALYSIS
-
-
-@pytest.mark.parametrize(("backlogs", "pipelines"), [({1: 0, 2: 8, 3: 0}, [1]), ({1: 4, 2: 0, 3: 0}, [])])
-def test_a_step_goes_down_the_levels_as_far_as_the_first_that_is_full(backlogs, pipelines):
-    grant = credit([job(3, -5), job(1, 5), job(2)], backlogs).grant(100, 100)
-    assert (grant.pipelines, grant.withheld.keys()) == (pipelines, {1, 2, 3} - set(pipelines))
-
-
-def test_a_suspended_pipeline_gets_no_step_and_fills_no_window():
-    grant = credit([job(1), job(2)], {1: 0, 2: 4}, suspended=[2]).grant(100, 100)
-    assert (grant.pipelines, grant.withheld) == ([1], {2: SUSPENDED})
-
-
-def test_the_last_credit_is_kept_for_a_pipeline_that_asks_for_fewer_steps():
-    window = credit([job(1), job(2, steps=Steps(2, stride=10))], {1: 3, 2: 0})
-    assert grants(window, 3) == [[], [], [1, 2]]
+    def lend(self, step, pipelines, spare=0):
+        return True
 
 
 class Driven:
-    """Jobs that have started at step 0, with four buffers in each rank and two offers at a time."""
+    """Jobs that have started at step 0, with four buffers in each rank.
 
-    def __init__(self, *jobs):
-        self.admission, self.now, self.state = Admission(RunState()), 0.0, ProgressReport(1, ranks=PUTTING)
-        self.admission.install(Placement(1, run=RUN.id, jobs=list(jobs), revision=1), budget(jobs))
-        self.hear(revision=1, adopted=1, low=0)
+    The run counts as having had its first steps, and they are slow, so two are offered at a time.
+    """
+
+    def __init__(self, *jobs, awaited=(), run_state=None, **budget):
+        self.admission = Admission(run_state or RunState(accepted=FIRST_AHEAD))
+        self.admission.ledger, self.budget = AmpleLedger(), Budget(**{"slots": 4} | budget)
+        self.now, self.state = 0.0, ProgressReport(1, ranks=PUTTING)
+        self.admission.install(Placement(1, run=RUN.id, jobs=list(jobs), revision=1), self.budget)
+        self.admission.newcomers.await_recipes(awaited, may_wait=True)
+        self.hear(revision=1, adopted=1, low=self.schedule.reached)
+
+    @property
+    def offered(self):
+        """By step: the readers of its open offers."""
+        readers = {}
+        for offer in self.schedule.offers:
+            readers.setdefault(offer.step, []).extend(offer.readers)
+        return readers
 
     @property
     def run_state(self):
@@ -101,12 +59,13 @@ class Driven:
         return self.run_state.schedule
 
     def amend(self, *jobs):
-        self.admission.amend(Placement(1, run=RUN.id, jobs=list(jobs), revision=2), budget(jobs))
+        self.admission.amend(Placement(1, run=RUN.id, jobs=list(jobs), revision=2), self.budget)
 
     def hear(self, yes=(), no=(), **changes):
-        """A progress report, a second after the last. Returns the run state that goes out, if one does."""
-        self.now += 1
-        self.state = altered(self.state, yes=frozenset(yes), no=frozenset(no), **changes)
+        """A report with votes on these steps' offers. Returns the run state that goes out, if any."""
+        self.now += 5
+        yes, no = (frozenset(n.id for n in self.schedule.offers if n.step in steps) for steps in (yes, no))
+        self.state = altered(self.state, yes=yes, no=no, **changes)
         self.admission.absorb(self.state, self.now)
         return self.admission.publish(self.now)
 
@@ -115,20 +74,88 @@ class Driven:
         for _ in range(count):
             reached = self.schedule.reached + 1
             watermarks = dict.fromkeys(committing, Watermark(reached))
-            self.hear(self.schedule.offers, reached=reached, low=reached, watermarks=watermarks)
+            self.hear(self.offered, reached=reached, low=reached, watermarks=watermarks)
+
+
+def behind(jobs, backlogs, suspended=()):
+    """The ranks have reached step 100. By pipeline, `backlogs` has how many steps it has yet to commit."""
+    cursors = {
+        pipeline: Cursor(
+            0, Watermark(100 - count), [*range(100 - count, 100)], suspended=pipeline in suspended
+        )
+        for pipeline, count in backlogs.items()
+    }
+    schedule = Schedule(reached=100, admitted=[*range(100 - max(backlogs.values()), 100)])
+    return Driven(*jobs, run_state=RunState(schedule, cursors=cursors))
+
+
+def test_the_top_levels_window_is_the_ranks_buffers_less_the_lags_that_they_keep():
+    assert [*behind([job(1)], {1: 1}).offered] == [100, 101, 102]
+    assert [*behind([job(1, depth=1)], {1: 1}).offered] == [100, 101]
+
+
+@pytest.mark.parametrize(
+    ("slowest_rank", "reason"),
+    [
+        (99, "overload: analysis 'analysis2' of job 'job2' is behind"),
+        (96, "overload: the slowest rank is only at step 96"),
+    ],
+)
+def test_pipelines_of_one_priority_share_a_refusal_that_names_its_cause(slowest_rank, reason):
+    driven = behind([job(1), job(2)], {1: 0, 2: 4})
+    driven.hear(low=slowest_rank)
+    driven.hear(reached=101)
+    assert [driven.run_state.why_skipped(100, pipeline)[0] for pipeline in (1, 2)] == [reason, reason]
+
+
+@pytest.mark.parametrize(("backlogs", "readers"), [({1: 0, 2: 16, 3: 0}, [1]), ({1: 4, 2: 0, 3: 0}, None)])
+def test_a_step_goes_down_the_levels_as_far_as_the_first_that_is_full(backlogs, readers):
+    assert behind([job(3, -5), job(1, 5), job(2)], backlogs).offered.get(100) == readers
+
+
+def test_a_lower_job_is_offered_an_admitted_step_as_soon_as_it_has_room():
+    driven = Driven(job(1, 1), job(2), summarised=frozenset([1]))
+    driven.step(4, committing=[1])
+    driven.hear(driven.offered)
+    assert (driven.schedule.admitted[-2:], driven.run_state.cursors[2].leased) == ([4, 5], [0, 1, 2, 3])
+    driven.hear(watermarks={1: Watermark(4), 2: Watermark(1)})
+    assert driven.offered == {4: [2]}
+
+
+def test_an_open_offer_to_a_lower_job_keeps_no_step_from_a_higher_one():
+    higher, lower = job(1, 1), job(2)
+    driven = Driven(higher, lower)
+    agreed = frozenset(offer.id for offer in driven.schedule.offers if offer.readers == (1,))
+    driven.admission.absorb(altered(driven.state, yes=agreed, reached=1), driven.now)
+    assert [driven.run_state.decided_for(entry.pipelines[0]) for entry in (higher, lower)] == [2, 0]
+
+
+def test_a_suspended_pipeline_gets_no_step_and_fills_no_window():
+    driven = behind([job(1), job(2)], {1: 0, 2: 4}, suspended=[2])
+    assert driven.offered[100] == [1]
+    driven.step()
+    assert driven.run_state.why_skipped(100, 2)[0] == skips.SUSPENDED
+
+
+def test_the_last_room_is_kept_for_a_pipeline_that_asks_for_fewer_steps():
+    assert behind([job(1), job(2, steps=Steps(2, stride=10))], {1: 3, 2: 0}).offered == {102: [1, 2]}
 
 
 def test_nothing_is_offered_without_a_job_and_those_steps_are_skipped():
     driven = Driven()
     driven.step(3)
-    assert (driven.schedule.offers, driven.run_state.skipped, driven.run_state.accepted) == ([], 3, 0)
+    assert (driven.schedule.offers, driven.run_state.skipped, driven.run_state.accepted) == (
+        [],
+        3,
+        FIRST_AHEAD,
+    )
 
 
 def test_an_offer_is_admitted_and_leased_once_every_rank_has_voted_for_it():
     driven = Driven(job(1))
-    assert (driven.schedule.offers, driven.schedule.decided) == ([0, 1], 0)
+    assert driven.offered == {0: [1], 1: [1]}
     schedule = driven.hear(yes=[0]).schedule
-    assert (schedule.offers, schedule.admitted, schedule.leased, schedule.decided) == ([1], [0], [0], 1)
+    assert ([*driven.offered], schedule.admitted, schedule.leased) == ([1], [0], [0])
 
 
 def test_a_progress_report_without_news_sends_no_run_state():
@@ -150,7 +177,7 @@ def test_a_step_that_a_rank_reached_without_voting_is_skipped_for_good():
 def test_a_slow_ranks_verdict_on_an_old_step_does_not_hide_the_skips_since():
     driven = Driven(job(1))
     driven.hear(reached=50)
-    assert driven.schedule.offers[:2] == [0, 1] and driven.run_state.bottleneck
+    assert [*driven.offered][:2] == [0, 1] and driven.run_state.bottleneck
     driven.hear(no=[0])
     assert driven.run_state.skipped == 1 and driven.run_state.bottleneck
     driven.hear(no=[1], reached=70)
@@ -186,17 +213,17 @@ def test_the_run_state_does_not_grow_beside_a_lower_job_that_never_commits():
     driven.step(100, committing=[1])
     sizes = [
         len(driven.schedule.admitted),
-        len(driven.schedule.withheld),
+        len(driven.schedule.offers),
         len(driven.run_state.cursors[2].skips),
     ]
     driven.step(300, committing=[1])
     assert [
         len(driven.schedule.admitted),
-        len(driven.schedule.withheld),
+        len(driven.schedule.offers),
         len(driven.run_state.cursors[2].skips),
     ] == sizes
     assert (driven.run_state.accepted, "'job2' is behind" in driven.run_state.why_skipped(300, 2)[0]) == (
-        400,
+        FIRST_AHEAD + 400,
         True,
     )
 
@@ -205,12 +232,24 @@ def test_a_job_starts_once_executors_have_loaded_it_and_where_every_rank_cuts_fo
     driven = Driven(job(1))
     driven.step(3, committing=[1])
     driven.amend(job(1), job(2, revision=2))
-    driven.hear(driven.schedule.offers, revision=2)
+    driven.hear(driven.offered, revision=2)
     driven.hear(adopted=2, since=4, loading=frozenset([2]))
     assert 2 not in driven.run_state.cursors
     driven.hear(loading=frozenset())
+    driven.hear(driven.offered)
     cursor = driven.run_state.cursors[2]
     assert (cursor.first, cursor.leased, driven.run_state.cursors[1].leased) == (4, [4], [3, 4])
+
+
+def test_a_job_whose_invitation_comes_too_late_starts_later_and_skips_nothing():
+    driven = Driven(job(1))
+    driven.hear(driven.offered)
+    driven.amend(job(1), job(2, revision=2))
+    driven.hear(revision=2, adopted=2)
+    assert driven.offered == {0: [2], 1: [2]}
+    driven.hear(no=[0], reached=1)
+    driven.hear(driven.offered)
+    assert (driven.run_state.cursors[2].first, driven.run_state.cursors[2].leased) == (2, [2])
 
 
 def test_a_replacement_starts_after_every_step_that_the_old_job_was_offered():
@@ -222,14 +261,11 @@ def test_a_replacement_starts_after_every_step_that_the_old_job_was_offered():
     assert (old.leased, old.end, new.first, new.leased[0]) == ([0, 1], 2, 2, 2)
 
 
-@pytest.mark.parametrize(("offers", "end"), [([], 5), ([5], 6), ([5, 8], 6), ([7, 8], 5)])
-def test_a_cancelled_job_is_left_out_of_every_step_that_may_yet_be_offered(offers, end):
-    jobs = [replace(job(1), state="cancelling"), job(2)]
-    cursors = dict.fromkeys((1, 2), Cursor(0, Watermark(5)))
-    run_state = leases.end_cancelled(RunState(Schedule(reached=5, offers=offers), cursors=cursors), jobs)
-    assert run_state.cursors[1].end == end
-    for step in range(5, 12):
-        assert leases.ended_before(run_state, jobs, step) == ([1] if step >= end else [])
+def test_a_cancel_leaves_the_open_offers_as_they_are_and_adds_none():
+    driven = Driven(job(1), job(2))
+    driven.amend(job(1, state="cancelling"), job(2))
+    driven.hear(yes=[0], reached=1)
+    assert driven.offered == {1: [1, 2], 2: [2]}
 
 
 def test_no_step_is_offered_for_the_sake_of_a_job_that_is_still_loading():
@@ -238,20 +274,21 @@ def test_no_step_is_offered_for_the_sake_of_a_job_that_is_still_loading():
     driven.amend(job(1), job(2, 1, revision=2))
     driven.hear(revision=2, adopted=2, loading=frozenset([2]))
     driven.step(72)
-    assert driven.run_state.accepted == len(driven.run_state.cursors[1].leased) < 72
+    assert driven.run_state.accepted - FIRST_AHEAD == len(driven.run_state.cursors[1].leased) < 72
     assert driven.schedule.offers == []
     driven.hear(loading=frozenset())
-    assert driven.schedule.offers == [80, 81]
+    assert driven.offered == {80: [2], 81: [2]}
 
 
-def test_a_new_job_gets_the_steps_that_were_withheld_only_from_a_replaced_one():
+def test_a_new_job_gets_the_steps_that_only_a_replaced_one_lacks():
     driven = Driven(job(1))
     driven.amend(job(1), job(2, revision=2, replaces=1))
     driven.hear(revision=2, adopted=2)
     driven.step(2, committing=[1, 2])
     finished = replace(job(1), state="finished")
     driven.amend(finished, job(2, revision=2), job(3, revision=2))
-    driven.hear(driven.schedule.offers)
+    driven.hear(driven.offered)
+    driven.hear(driven.offered)
     assert driven.run_state.cursors[3].leased == driven.run_state.cursors[2].leased == [2, 3]
 
 
@@ -260,7 +297,8 @@ def test_a_new_job_shares_the_refusals_of_its_equals_and_betters(priority, gets)
     driven = Driven(job(1, 2), job(2))
     driven.step(40, committing=[1])
     driven.amend(job(1, 2), job(2), job(3, priority, revision=2))
-    driven.hear(driven.schedule.offers, revision=2, adopted=2)
+    driven.hear(driven.offered, revision=2, adopted=2)
+    driven.hear(driven.offered)
     assert driven.run_state.cursors[3].leased == [40, 41] * gets
 
 
@@ -268,32 +306,16 @@ def test_a_rank_that_has_yet_to_report_in_a_new_epoch_is_not_said_to_be_at_step_
     driven = Driven(job(1, 1), job(2))
     driven.step(40, committing=[1])
     driven.hear(reached=41, low=0, adopted=NO_REVISION)
-    assert "'job2' is behind" in driven.run_state.why_skipped(42, 2)[0]
+    driven.hear(reached=42)
+    assert driven.run_state.why_skipped(41, 2)[0] == skips.RECOVERY
 
 
 @pytest.mark.parametrize(("priority", "offers"), [(0, [0, 1]), (1, []), (2, [])])
 def test_the_first_step_waits_for_no_recipe_of_a_lower_priority(priority, offers):
-    admission = Admission(RunState())
-    admission.install(Placement(1, run=RUN.id, jobs=[job(1, 1)], revision=1), budget([job(1)]))
-    admission.await_recipes([priority])
-    admission.absorb(altered(ProgressReport(1, ranks=PUTTING), revision=1, adopted=1, low=0), 0.0)
-    schedule = admission.publish(0.0).schedule
-    assert (schedule.offers, schedule.preparing) == (offers, bool(offers))
-    admission.publish(3.0)
-    assert not admission.run_state.schedule.preparing
-    assert admission.run_state.schedule.offers == ([0, 1] if offers else [])
-
-
-@pytest.mark.parametrize(
-    "room",
-    [64, pytest.param(2, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1662"))],
-)
-def test_the_second_step_waits_for_no_recipe_of_a_lower_priority(room):
-    admission = Admission(RunState())
-    admission.install(Placement(1, run=RUN.id, jobs=[job(1, 1)], revision=1), budget([job(1)]))
-    admission.await_recipes([0], budget([job(1), job(2)], room=room))
-    admission.absorb(altered(ProgressReport(1, ranks=PUTTING), revision=1, adopted=1, low=0), 0.0)
-    assert admission.publish(0.0).schedule.offers == [0, 1]
+    driven = Driven(job(1, 1), awaited=[priority])
+    assert ([*driven.offered], driven.schedule.preparing) == (offers, True)
+    driven.hear()
+    assert ([*driven.offered], driven.schedule.preparing) == (offers, not offers)
 
 
 @pytest.mark.parametrize("slowdown", [1.5, 2, 5])
@@ -307,7 +329,7 @@ def test_a_window_gets_unbroken_stretches_beside_a_slow_analysis(slowdown):
         watermarks = {1: Watermark(reached)}
         if work >= slowdown:
             work, watermarks[2] = work - slowdown, Watermark(backlog[0] + 1)
-        driven.hear(driven.schedule.offers, reached=reached, low=reached, watermarks=watermarks)
+        driven.hear(driven.offered, reached=reached, low=reached, watermarks=watermarks)
         given.update(driven.schedule.admitted)
     full = [step for step in sorted(given) if given >= set(range(step - 5, step))]
     assert len(given) >= 0.9 * 400 / slowdown
@@ -318,8 +340,8 @@ def test_a_window_gets_unbroken_stretches_beside_a_slow_analysis(slowdown):
 @pytest.mark.parametrize(("put_a_second", "commits_a_second"), [(100, 40), (500, 40), (4000, 40), (500, 250)])
 def test_a_flood_takes_few_run_states_and_never_leaves_the_workers_idle(put_a_second, commits_a_second):
     jobs, admission, state = [job(1)], Admission(RunState()), ProgressReport(1, ranks=PUTTING)
-    roomy = Budget(slots=32, ahead=32)
-    admission.install(Placement(1, run=RUN.id, jobs=jobs, revision=1), roomy)
+    admission.ledger = AmpleLedger()
+    admission.install(Placement(1, run=RUN.id, jobs=jobs, revision=1), Budget(slots=32))
     sent, committed, sent_at, offered_at = admission.run_state, 0, [], {}
     for millisecond in range(2000):
         now, reached = millisecond / 1000, millisecond * put_a_second // 1000
@@ -327,7 +349,7 @@ def test_a_flood_takes_few_run_states_and_never_leaves_the_workers_idle(put_a_se
         if millisecond % (1000 // commits_a_second) == 0:
             assert backlog or now < 0.5
             committed = backlog[0] + 1 if backlog else committed
-        votes, watermarks = frozenset(sent.schedule.offers), {1: Watermark(committed)}
+        votes, watermarks = frozenset(offer.id for offer in sent.schedule.offers), {1: Watermark(committed)}
         state = altered(
             state, revision=1, adopted=1, yes=votes, reached=reached, low=reached, watermarks=watermarks
         )
@@ -336,9 +358,9 @@ def test_a_flood_takes_few_run_states_and_never_leaves_the_workers_idle(put_a_se
             sent = news
             sent_at.append(now)
             offered_at |= dict.fromkeys(sent.schedule.offers, now)
-        assert now < 0.5 or all(now - offered_at[step] < 0.03 for step in sent.schedule.offers)
+        assert now < 0.5 or all(now - offered_at[offer] < 0.03 for offer in sent.schedule.offers)
     assert sum(now >= 1 for now in sent_at) <= max(20, commits_a_second / 4)
-    assert all("behind" in skip.reason for skip in sent.skips if skip.start > put_a_second)
+    assert all("behind" in skip.reason for skip in sent.cursors[1].skips if skip.start > put_a_second)
 
 
 def test_a_stuck_pipeline_is_suspended_only_once_the_window_is_full_and_only_until_it_moves():
@@ -356,11 +378,7 @@ def test_a_stuck_pipeline_is_suspended_only_once_the_window_is_full_and_only_unt
 
 
 def test_a_stuck_pipeline_with_a_long_time_window_is_suspended_before_its_backlog_slows_a_higher_one():
-    driven = Driven(job(1, priority=1), job(2, stretch=16_384))
-    driven.admission.amend(
-        Placement(1, run=RUN.id, jobs=[job(1, priority=1), job(2, stretch=16_384)], revision=1),
-        Budget(slots=64, ahead=2),
-    )
+    driven = Driven(job(1, priority=1), job(2, stretch=16_384), slots=64)
     driven.hear(stuck=frozenset([2]))
     driven.step(2 * MAX_CREDITS, committing=[1])
     assert driven.run_state.cursors[2].suspended
@@ -388,14 +406,14 @@ def test_a_new_epoch_keeps_the_verdicts_and_waits_for_a_progress_report_before_i
     driven.hear(yes=[0], reached=1)
     offers = driven.schedule.offers
     schedule = driven.admission.install(
-        Placement(2, run=RUN.id, jobs=[job(1)], revision=1), budget([job(1)])
+        Placement(2, run=RUN.id, jobs=[job(1)], revision=1), driven.budget
     ).schedule
     assert (schedule.version, schedule.admitted, schedule.offers) == ((2, 0), [0], offers)
     assert driven.admission.publish(10.0) is None
 
 
 def test_the_list_of_reasons_is_bounded_and_still_covers_every_skipped_step():
-    skips = []
+    noted = []
     for step in range(20):
-        skips = leases.with_skip(skips, Skip(step, step + 1, f"reason {step // 2}"), most=3)
-    assert skips == [Skip(0, 16, "reason 7"), Skip(16, 18, "reason 8"), Skip(18, 20, "reason 9")]
+        noted = skips.with_skip(noted, Skip(step, step + 1, f"reason {step // 2}"), most=3)
+    assert noted == [Skip(0, 16, "reason 7"), Skip(16, 18, "reason 8"), Skip(18, 20, "reason 9")]

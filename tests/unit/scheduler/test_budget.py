@@ -217,9 +217,9 @@ def test_carried_state_is_reserved_before_steps():
     assert 0 < plan([reading(state_bytes={COORDINATOR: 100 * MB})]).credits < plan().credits
 
 
-def test_offers_leave_a_rank_buffers_for_the_steps_in_flight():
+def test_a_ranks_slots_are_the_pieces_that_its_buffers_hold():
     found = plan(buffer_bytes=8 * MB)
-    assert (found.ahead, found.slots, found.shortfall) == (2, 4, "")
+    assert (found.slots, found.shortfall) == (4, "")
 
 
 @pytest.mark.parametrize(

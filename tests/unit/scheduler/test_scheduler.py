@@ -233,9 +233,10 @@ def test_cancel_does_not_name_a_step_that_was_offered_to_others_while_the_job_wa
     cluster.start_job(2)
     cluster.hear("analyst", m.Cancel(1))
     cluster.progress(reached=3)
-    assert [1] in cluster.machine.registry.admission.run_state.schedule.withheld.values()
+    assert (2,) in [offer.readers for offer in cluster.machine.registry.admission.run_state.schedule.offers]
     cluster.progress(reached=3, stopped=frozenset([1]), watermarks={1: Watermark(2)})
-    cluster.progress(reached=3, since=3)
+    offers = cluster.machine.registry.admission.run_state.schedule.offers
+    cluster.progress(reached=3, since=3, yes=frozenset(offer.id for offer in offers))
     assert cluster.take("analyst", m.Answer) == [m.Answer(last_step=2)]
 
 

@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from tailrace.protocol.control.jobs import Timestamp
 from tailrace.protocol.control.placement import Draining, Watermark
-from tailrace.protocol.control.run_state import Cursor, RunState, Schedule
+from tailrace.protocol.control.run_state import Cursor, Offer, RunState, Schedule
 from tailrace.protocol.state_machine import SCHEDULER
 from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire import documents
@@ -79,7 +79,7 @@ def test_a_draining_jobs_piece_is_not_taken_for_the_next_runs_step_of_that_numbe
     store.hear(SCHEDULER, m.Fetched("next"), payload=documents.pack(replace(RUN, id="next")))
     store.install(
         replace(store.placement, epoch=2, run="next", jobs=[replace(job, pipelines=[pipeline])]),
-        RunState(Schedule(offers=[0]), cursors={1: Cursor(0, Watermark(), [0], is_draining=True)}),
+        RunState(Schedule(offers=[Offer(0, 0)]), cursors={1: Cursor(0, Watermark(), [0], is_draining=True)}),
     )
     assert store.machine.view.may_share(PIECE)
     store.hear("b", m.Have([PIECE]))

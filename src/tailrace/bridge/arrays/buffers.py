@@ -4,7 +4,7 @@
 lock: working a contract out, and touching fresh pages, which has taken 0.5 s for 11 MB on a busy machine.
 """
 
-from collections.abc import Callable, Collection
+from collections.abc import Callable
 from dataclasses import dataclass, field
 from functools import partial
 from math import ceil
@@ -18,6 +18,7 @@ from tailrace.bridge.receipt import Receipt
 from tailrace.net.system import pages
 from tailrace.net.system.pool import Buffer, Pool
 from tailrace.protocol.arrays.declaration import Declaration
+from tailrace.protocol.control.progress_report import NO_REVISION
 from tailrace.protocol.wire.documents import LEAST_SLOTS, buffer_slots
 from tailrace.protocol.wire.tiles import Term
 
@@ -30,8 +31,8 @@ SPARE_SHARE, MOST_SPARE_BYTES = 1 / 64, 1 << 20
 class Reservation(NamedTuple):
     cut: Cut
     piece: memoryview
-    withheld: Collection[int]
-    """The pipelines that the cut leaves out."""
+    readers: frozenset[int]
+    """The pipelines that the cut is for."""
     entry: OutboxEntry
     """The step's entry in the outbox. It is made ahead, since making it would take a tenth of a small put."""
 
@@ -55,6 +56,8 @@ class Buffers:
         self.terms: list[Term] = []
         """The latest terms that the rank has received. A deferred task works `contract` out from them."""
         self.contract = RankContract(self.terms, blocks)
+        self.revision = NO_REVISION
+        """The latest revision of the placement whose terms `contract` has."""
         self.pool = Pool(0, touched)
         self.reserved: dict[int, Reservation] = {}
         """The reservation of each future step that the rank has voted for."""
@@ -77,17 +80,15 @@ class Buffers:
         return max(1, buffer_slots(self.contract.largest.bulk_bytes, self._budget_bytes))
 
     def reserve(
-        self, step: int, withheld: Collection[int], promise: Promise | None = None, *, has_slot: bool = True
+        self, step: int, readers: frozenset[int], promise: Promise | None = None, *, has_slot: bool = True
     ) -> bool:
-        """Whether the step now has a buffer for the latest terms. If not, it keeps any that it had.
+        """Whether the step now has a buffer for these pipelines. If not, it keeps any that it had.
 
         Without a free slot, only a step that sends no elements gets one.
         """
         held = self.reserved.get(step)
-        if not self.is_current:
-            return False
-        if (cut := self.contract.known(step, withheld, self.lent)) is None:
-            self.deferred_task = self.deferred_task or partial(self.contract.at, step, withheld, self.lent)
+        if (cut := self.contract.known(readers, self.lent)) is None:
+            self.deferred_task = self.deferred_task or partial(self.contract.cut_for, readers, self.lent)
             return False
         if promise and not promise.allows(cut):
             return False
@@ -110,7 +111,7 @@ class Buffers:
             return False
         receipt = Receipt(step, "pending", cut.nbytes, cut.distinct_bytes)
         entry = OutboxEntry(receipt, takes_slot=cut.bulk_bytes > 0)
-        self.reserved[step] = Reservation(cut, piece, withheld, entry)
+        self.reserved[step] = Reservation(cut, piece, readers, entry)
         return True
 
     def note_loan(self, name: str, step: int, promise: Promise) -> None:
@@ -122,18 +123,18 @@ class Buffers:
         if name not in self.lent:
             self.lent |= {name}
             if self.is_current and (held := self.reserved.get(step)) and held.cut.has_summaries:
-                self.contract.at(step, held.withheld, self.lent)
-                self.reserve(step, held.withheld, promise, has_slot=held.entry.takes_slot)
+                self.contract.cut_for(held.readers, self.lent)
+                self.reserve(step, held.readers, promise, has_slot=held.entry.takes_slot)
 
-    def may_take_slot(self, step: int, withheld: Collection[int]) -> bool:
-        """Whether the step sends elements, or its cut has yet to be worked out."""
-        cut = self.contract.known(step, withheld, self.lent) if self.is_current else None
+    def may_take_slot(self, readers: frozenset[int]) -> bool:
+        """Whether these pipelines are sent elements, or their cut has yet to be worked out."""
+        cut = self.contract.known(readers, self.lent)
         return cut is None or cut.bulk_bytes > 0
 
     def renew(self, position: int, promise: Promise) -> int | None:
-        """Brings the reservations up to the latest terms.
+        """Brings the reservations up to the latest terms, so that nothing is cut for a job that has gone.
 
-        Returns the first step that follows the new terms, or None while a deferred task is still needed.
+        Returns the first step that can follow the new terms, or None while a deferred task is still needed.
         """
         if not self.is_current:
             self.deferred_task = self._work_out
@@ -142,11 +143,12 @@ class Buffers:
             step
             for step in self._outdated
             if (held := self.reserved.get(step))
-            and not self.reserve(step, held.withheld, promise if step == position else None)
+            and not self.reserve(step, held.readers, promise if step == position else None)
         ]
-        if not self._outdated:
-            return position
-        return position + 1 if self._outdated == [position] and not self.deferred_task else None
+        if self._outdated and (self._outdated != [position] or self.deferred_task):
+            return None
+        is_bound = position in self.reserved and not promise.allows(self.contract.largest)
+        return position + 1 if is_bound or self._outdated else position
 
     def stock(self) -> None:
         """Allocates the buffers that every run needs now, since that would slow its first steps down."""

@@ -1,7 +1,7 @@
 """Cutting the contracted elements out of a rank's arrays, into one piece of one or more tiles."""
 
 from collections import Counter
-from collections.abc import Collection, Iterator, Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence, Set
 from itertools import compress
 from math import prod
 from typing import Any, NamedTuple, TypeAlias
@@ -186,16 +186,16 @@ class RankContract:
         self.static = {step: cuts[reads] for step, reads in wanted.items()}
         """By static step, the most urgent first: each job's cut. Jobs that read the same have the same."""
 
-    def at(self, step: int, withheld: Collection[int], lent: frozenset[str] = frozenset()) -> Cut:
-        """The step's cut, for a simulation that computes the `lent` arrays into the bridge's buffers."""
-        return self._cut(self._asking(step, withheld), lent & self._summarised)
+    def cut_for(self, readers: Set[int], lent: frozenset[str] = frozenset()) -> Cut:
+        """The readers' cut, for a simulation that computes the `lent` arrays into the bridge's buffers."""
+        return self._cut(self._asking(readers), lent & self._summarised)
 
-    def known(self, step: int, withheld: Collection[int], lent: frozenset[str]) -> Cut | None:
-        """Like `at`, but returns None if the cut has yet to be worked out."""
-        return self._cuts.get((self._asking(step, withheld), lent & self._summarised))
+    def known(self, readers: Set[int], lent: frozenset[str]) -> Cut | None:
+        """Like `cut_for`, but returns None if the cut has yet to be worked out."""
+        return self._cuts.get((self._asking(readers), lent & self._summarised))
 
-    def _asking(self, step: int, withheld: Collection[int]) -> tuple[bool, ...]:
-        return tuple(step in term.steps and term.pipeline not in withheld for term in self.terms)
+    def _asking(self, readers: Set[int]) -> tuple[bool, ...]:
+        return tuple(term.pipeline in readers for term in self.terms)
 
     def _cut(self, asking: tuple[bool, ...], lent: frozenset[str]) -> Cut:
         if (asking, lent) not in self._cuts:

@@ -1,8 +1,4 @@
-"""A rank's part in one run: its contract, its votes and its end marker.
-
-A yes vote is a promise to copy the step, so it needs a buffer in hand. Reaching a step without having
-voted yes is the no vote. Neither is ever taken back while the run lasts.
-"""
+"""A rank's part in one run: its contract, its reports, its static arrays and its end marker."""
 
 from collections.abc import Collection
 from functools import partial
@@ -13,11 +9,11 @@ from tailrace.bridge.arrays.cutting import Cut
 from tailrace.bridge.arrays.statics import Statics
 from tailrace.bridge.outbox import Outbox, OutboxEntry
 from tailrace.bridge.run.links import Links
+from tailrace.bridge.run.voter import Voter
 from tailrace.protocol.control.progress_report import NO_REVISION
 from tailrace.protocol.control.run_state import Schedule
 from tailrace.protocol.state_machine import Link, Machine, Payload
 from tailrace.protocol.wire import messages as m
-from tailrace.protocol.wire.documents import MOST_STEPS
 
 FIRST_RANK_QUIET_S, QUIET_S = 0.02, 0.2
 """A rank that has only skipped steps since its last report keeps quiet for this long.
@@ -46,15 +42,12 @@ class RunSession:
         self.links = Links(machine, run, join.rank)
         self.schedule = Schedule()
         self.buffers = Buffers(join.blocks, join.buffer_bytes)
+        self.voter = Voter(self.buffers, outbox)
         self.assignment = m.Assignment(0, NO_REVISION, [])
         self.sent_end_marker = False
         self._machine, self._rank, self._outbox, self._statics = machine, join.rank, outbox, statics
-        self._votes: dict[int, Collection[int]] = {}
-        """The steps that it has voted for, each with the pipelines that the offer withheld it from."""
-        self._slotted: set[int] = set()
-        """The offers that it has set a slot aside for, while their votes wait for a deferred task."""
         self._admitted_before = frozenset[int]()
-        """The steps that an earlier epoch admitted, or that it put before their recall, while on offer."""
+        """The steps on offer that an earlier epoch admitted."""
         self._adopted = (NO_REVISION, 0)
         """The latest revision whose contract it has taken up in this epoch, and from which step."""
         self._static_copies: dict[int, m.Copy] = {}
@@ -63,7 +56,7 @@ class RunSession:
         The rank offers them in each epoch, so that a job survives the loss of both workers that hold them.
         """
         self._static_due: set[int] = set()
-        """The static steps of the jobs that the workers are known to have room for."""
+        """The static steps of the jobs that have been offered a step, so that the workers have room."""
         self._offered_on: tuple[int, Link | None] = (0, None)
         """The epoch and the bulk link for which the primary knows what the outbox holds."""
         self._told: m.RankStatus | None = None
@@ -79,14 +72,10 @@ class RunSession:
     def hear(self, schedule: Schedule, position: int) -> None:
         if schedule.version <= self.schedule.version:
             return
-        put = (step for step in schedule.recalled if step < position and step in self.schedule.admitted)
-        self._admitted_before = self._admitted_before.union(put).intersection(schedule.offers)
+        self._admitted_before = self._admitted_before.intersection(offer.step for offer in schedule.offers)
         self.schedule = schedule
         self._outbox.judge(schedule)
-        for step in self._votes.keys() - schedule.offers - set(schedule.admitted):
-            if not position <= step < schedule.unknown_before:
-                del self._votes[step]
-                self.buffers.reserved.pop(step, None)
+        self.voter.forget_decided(schedule, position)
 
     def assign(self, assignment: m.Assignment) -> None:
         if assignment.terms != self.buffers.terms:
@@ -99,7 +88,7 @@ class RunSession:
             self._adopted = (NO_REVISION, 0)
             for step, copy in self._static_copies.items():
                 if not ((entry := self._outbox.entries.get(step)) and entry.copies):
-                    self._add(copy, b"").sent = True  # It is resent only if asked for.
+                    self._add(copy, b"", sent=True)  # It is resent only if asked for.
         self.assignment = assignment
         self.report_again()
 
@@ -120,8 +109,9 @@ class RunSession:
             self._send_end_marker(solver)
         if self.links.primary is None:
             return
-        if not leaving:
-            self._vote(solver)
+        if buffers.is_current:
+            buffers.revision = self.assignment.revision
+        spare = self.voter.vote([] if leaving else self.schedule.offers, solver.position, solver.promise)
         since = buffers.renew(solver.position, solver.promise)
         if since is not None and self._adopted[0] != self.assignment.revision:
             self._adopted = (self.assignment.revision, since)
@@ -143,12 +133,8 @@ class RunSession:
             if not solver.awaits_commit or not set(outbox.pending()).isdisjoint(self.schedule.stalled):
                 outbox.hand_over()
         else:
-            self._make_room(outbox.held(), self._free_steps() - len(unvoted := self._unvoted(solver)))
-            needed = sum(
-                buffers.may_take_slot(step, self.schedule.withheld.get(step, ())) for step in unvoted
-            )
-            self._make_room(outbox.in_slots(), self._free_slots() - needed)
-            self._keep_slots_free()
+            self._make_room(outbox.held(), spare.steps)
+            self._make_room(outbox.in_slots(), spare.slots)
 
     def send_ahead(self, step: int) -> bool:
         """Sends the step without the rank's report, and returns whether it did.
@@ -195,54 +181,11 @@ class RunSession:
                 [step for step in candidates if self._may_hand_over(step)][: max(1, -spare)]
             )
 
-    def _keep_slots_free(self) -> None:
-        """Frees half of the guarded slots early, since the scheduler offers elements only for free ones.
-
-        The latest step stays, as it may well expire without a second copy.
-        """
-        if slots := self.schedule.guarded_slots:
-            used = self.buffers.slots - self._free_slots()
-            if used > slots // 2:
-                self._make_room(self._outbox.in_slots()[:-1], slots // 2 - used)
-
-    def _free_steps(self) -> int:
-        return MOST_STEPS - len(self._outbox.held()) - len(self.buffers.reserved)
-
-    def _free_slots(self) -> int:
-        reserved = sum(each.entry.takes_slot for each in self.buffers.reserved.values())
-        return self.buffers.slots - len(self._outbox.in_slots()) - reserved
-
-    def _unvoted(self, solver: SolverState) -> list[int]:
-        return [step for step in self.schedule.offers if step >= solver.position and step not in self._votes]
-
-    def _vote(self, solver: SolverState) -> None:
-        """Votes yes on the nearest offers. A step of summaries alone does not wait for a slot.
-
-        An offer keeps the slot that it has found, as a vote does, even if a new job then leaves fewer.
-        """
-        self._slotted.intersection_update(unvoted := self._unvoted(solver))
-        if not unvoted:
-            return
-        left_out = {step: self.schedule.withheld.get(step, ()) for step in unvoted}
-        free = self._free_slots() - sum(self.buffers.may_take_slot(n, left_out[n]) for n in self._slotted)
-        for step in unvoted[: max(0, self._free_steps())]:
-            if free > 0 and step not in self._slotted and self.buffers.may_take_slot(step, left_out[step]):
-                self._slotted.add(step)
-                free -= 1
-            promise = solver.promise if step == solver.position else None
-            if self.buffers.reserve(step, left_out[step], promise, has_slot=step in self._slotted):
-                self._votes[step] = left_out[step]
-
     def _report(self, solver: SolverState, clock_s: float) -> None:
         schedule, entries, told = self.schedule, self._outbox.entries, self._told
-        # After a change of scheduler, a step may be offered again to pipelines that its cut has left out.
-        void = {
-            s
-            for s, left_out in self._votes.items()
-            if left_out and not {*left_out} <= {*schedule.withheld.get(s, ())}
-        }
-        yes = frozenset(self._votes.keys() - void)
-        no = frozenset(s for s in schedule.offers if s in void or (s < solver.position and s not in yes))
+        # A new scheduler may use an id again, if only workers that are gone knew of its offer.
+        offers = schedule.offers if schedule.epoch == self.assignment.epoch else []
+        yes, no = self.voter.votes(offers, solver.position)
         low = min([solver.position, *(step for step, entry in entries.items() if not entry.admitted)])
         status = m.RankStatus(
             self.assignment.epoch,
@@ -256,15 +199,16 @@ class RunSession:
             solver.failure,
             solver.stall_s,
             self._admitted_before,
-            frozenset(self._outbox.in_slots() if schedule.guarded_slots else ()),
-            released=schedule.open_recalls - self._admitted_before,
-            last_withdrawal=schedule.last_withdrawal,
         )
         is_early = clock_s - self._told_at < (QUIET_S if self._rank else FIRST_RANK_QUIET_S)
-        self.owes_report = is_early and told is not None and status.only_skips_after(told)
+        self.owes_report = is_early and told is not None and self._has_only_skipped(status, told)
         if told is None or (status.is_news_after(told) and not self.owes_report):
             self._told, self._told_at = status, clock_s
             self.links.tell(status)
+
+    def _has_only_skipped(self, status: m.RankStatus, told: m.RankStatus) -> bool:
+        passed = range(told.position, status.position)
+        return not any(map(self.voter.has_promised, passed)) and status.only_moves_on_from(told)
 
     def _add_static(self) -> bool:
         """Returns whether the static arrays that are due have entered the outbox, as far as they can."""
@@ -301,17 +245,8 @@ class RunSession:
         return sum({id(view.obj): len(view) for view in views}.values())
 
     def _note_static_due(self) -> None:
-        """A job that shares a promised step has room too, though the schedule may not say so yet."""
-        schedule = self.schedule
-        for term in self.buffers.terms:
-            if term.static_step not in self._static_due and (
-                term.static_step in schedule.statics_due
-                or any(
-                    step in term.steps and term.pipeline not in schedule.withheld.get(step, ())
-                    for step in (*schedule.offers, *schedule.admitted)
-                )
-            ):
-                self._static_due.add(term.static_step)
+        readers = {pipeline for offer in self.schedule.offers for pipeline in offer.readers}
+        self._static_due.update(term.static_step for term in self.buffers.terms if term.pipeline in readers)
 
     def _is_static_wanted(self, step: int) -> bool:
         entry = self._outbox.entries.get(step)
@@ -329,7 +264,6 @@ class RunSession:
         self._static_copies.clear()
         self._add(end_marker, b"")
 
-    def _add(self, copy: m.Copy, payload: Payload) -> OutboxEntry:
-        entry = self._outbox.entries[copy.key.step] = OutboxEntry(admitted=True)
+    def _add(self, copy: m.Copy, payload: Payload, *, sent: bool = False) -> None:
+        self._outbox.entries[copy.key.step] = OutboxEntry(admitted=True, sent=sent)
         self._outbox.fill(copy.key.step, [(copy, payload)])
-        return entry

@@ -35,7 +35,9 @@ class Pool:
     def fill(self) -> float:
         """How many buffers it has, where an old one that is smaller counts as its share of a present one."""
         lent = list(self._lent.values())
-        return len(self.idle) + sum(min(1, len(buffer) / max(1, self.size_bytes)) for _, buffer in lent)
+        size_bytes = max(1, self.size_bytes)
+        lacking_bytes = sum([size_bytes - buffer.size for _, buffer in lent if buffer.size < size_bytes])
+        return len(self.idle) + len(lent) - lacking_bytes / size_bytes
 
     def resize(self, size_bytes: int) -> None:
         """Changes the size of new buffers. An old one counts until it comes back, and is then freed."""

@@ -187,11 +187,6 @@ class Pipeline(Struct, frozen=True):
     """Why no worker can load its program any more, so that its steps fail."""
     ranks: int | None = None
     """The size of its run. None stands for that of the present run."""
-    since: int = 0
-    """The steps before this one were promised without room for it. Those that it asks for are `skipped`."""
-
-    def may_get(self, step: int) -> bool:
-        return step >= self.since and step in self.steps
 
     @property
     def draining(self) -> Draining | None:

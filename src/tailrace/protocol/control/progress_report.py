@@ -65,31 +65,18 @@ class Votes(Struct, frozen=True, array_like=True):
     """What some ranks say of the open offers. The default stands for no rank at all."""
 
     yes: frozenset[int] | None = None
-    """The offers that every rank voted for. None where there is no rank."""
+    """The ids of the offers that every rank voted for. None where there is no rank."""
     no: frozenset[int] = frozenset()
+    """The ids of the offers whose step some rank has put without having voted for them."""
     admitted: frozenset[int] = frozenset()
-    """The offers that are known to have been admitted, by an earlier scheduler or before their recall."""
-    released: frozenset[int] | None = None
-    """The recalled offers that no rank had put as admitted. None where there is no rank."""
-    last_withdrawal: tuple[int, int] = (FOREVER, 0)
-    """The latest withdrawal of offers that every rank and worker has heard of."""
+    """The steps on offer that are known to have been admitted in an earlier epoch."""
 
     def merge(self, other: "Votes") -> "Votes":
-        return Votes(
-            in_both(self.yes, other.yes),
-            self.no | other.no,
-            self.admitted | other.admitted,
-            in_both(self.released, other.released),
-            min(self.last_withdrawal, other.last_withdrawal),
-        )
+        return Votes(in_both(self.yes, other.yes), self.no | other.no, self.admitted | other.admitted)
 
     def adds_to(self, sent: "Votes") -> bool:
         new_yes = (self.yes or frozenset()) - (sent.yes or frozenset())
-        return (
-            bool(new_yes or self.no - sent.no)
-            or (self.admitted, self.released) != (sent.admitted, sent.released)
-            or self.last_withdrawal != sent.last_withdrawal
-        )
+        return bool(new_yes or self.no - sent.no) or self.admitted != sent.admitted
 
 
 class ContractSummary(Struct, frozen=True, array_like=True):
@@ -171,8 +158,6 @@ class ProgressReport(Message):
     pipelines: PipelineSummary = PipelineSummary()
     timings: TimingSummary = TimingSummary()
     """The workers' measured step times. The root leaves them out while they are unchanged."""
-    in_slots: frozenset[int] = frozenset()
-    """The steps that take up a slot on some rank. They are reported only under `Schedule.guarded_slots`."""
     clock: Clock | None = None
     """The run's checkpoints and times. Only the root reports them."""
 
@@ -195,7 +180,6 @@ class ProgressReport(Message):
             contracts=self.contracts.merge(other.contracts),
             pipelines=self.pipelines.merge(other.pipelines),
             timings=self.timings.merge(other.timings),
-            in_slots=self.in_slots | other.in_slots,
             clock=self.clock or other.clock,
         )
 
@@ -204,7 +188,6 @@ class ProgressReport(Message):
         return (
             (self.revision, self.settled, self.reached) != (sent.revision, sent.settled, sent.reached)
             or self.ranks != sent.ranks
-            or (bool(sent.in_slots) and (self.in_slots, self.low) != (sent.in_slots, sent.low))
             or self.votes.adds_to(sent.votes)
             or self.contracts.adds_to(sent.contracts)
             or self.pipelines.adds_to(sent.pipelines)
@@ -212,7 +195,7 @@ class ProgressReport(Message):
 
 
 def in_both(one: frozenset[int] | None, other: frozenset[int] | None) -> frozenset[int] | None:
-    """The steps that two groups of ranks have in common. None stands for a group with no rank."""
+    """The votes that two groups of ranks have in common. None stands for a group with no rank."""
     if one is None or other is None:
         return other if one is None else one
     return one & other

@@ -12,7 +12,7 @@ from msgspec import Struct, field
 from msgspec.structs import replace
 
 from tailrace.protocol.control.jobs import FOREVER
-from tailrace.protocol.control.placement import Live, Pipeline, Watermark
+from tailrace.protocol.control.placement import JobEntry, Live, Pipeline, Watermark
 from tailrace.protocol.control.steering import Numbers
 from tailrace.protocol.state_machine import Message
 
@@ -50,14 +50,12 @@ class Cursor(Struct, frozen=True, array_like=True):
     end: int = FOREVER
     """The step from which it gets nothing, because its job is replaced or cancelled."""
     skips: list[Skip] = []
-    """Why steps that were offered to other pipelines were withheld from this one."""
+    """Why it did not get some of the steps that it has yet to commit."""
     suspended: bool = False
     held: list[int] = []
     """The versions of states that stay for a moment longer, because a save has begun."""
     is_draining: bool = False
     """Its steps are those of an earlier run."""
-    since: int = 0
-    """The first step that it can be given, where that is later than `first`."""
     is_held_up: bool = False
     """Its next result waits until a recorder has written earlier ones. Only a commit or a hang ends that."""
 
@@ -67,6 +65,23 @@ class Cursor(Struct, frozen=True, array_like=True):
         return [step for step in self.leased if step >= start]
 
 
+class Offer(Struct, frozen=True, array_like=True, gc=False):
+    """Asks every rank to promise a step to some pipelines of one priority. It never changes."""
+
+    id: int
+    """What the votes name. The offers by which a new job joins share an id, so they share their verdict."""
+    step: int
+    readers: tuple[int, ...] = ()
+    """The pipelines that get the step if the offer is admitted, beside those of the step's earlier offers."""
+    revision: int = 0
+    """A contract of this revision or a later one has the readers' terms."""
+    gives_way: bool = False
+    """Its pieces could fill buffers or links that a higher priority needs.
+
+    So a rank does not vote for it while its link is behind, and sends nothing for it before the verdict.
+    """
+
+
 class Schedule(Message):
     """The run state as far as ranks need it. A step before `reached` that is not listed is skipped."""
 
@@ -74,11 +89,12 @@ class Schedule(Message):
     serial: int = 0
     reached: int = 0
     """The next step of the fastest rank."""
-    offers: list[int] = []
+    offers: list[Offer] = []
+    """The offers that await their verdicts, in the order of their steps and then of their ids."""
     admitted: list[int] = []
     """The admitted steps. Each is listed until every rank has heard its verdict and no pipeline leases it."""
-    withheld: dict[int, list[int]] = {}
-    """For some offered and admitted steps: the pipelines that ask for the step, and will not get it."""
+    declined: dict[int, list[int]] = {}
+    """For some admitted steps: the readers of a further offer, which not every rank has agreed to."""
     leased: list[int] = []
     """The admitted steps whose pieces some pipeline needs."""
     uncommitted: list[int] = []
@@ -98,48 +114,27 @@ class Schedule(Message):
     """The run's latest steering values. Of the ranks, only the first is sent them."""
     preparing: bool = False
     """A recipe is not ready for the first step yet, so `wait_for_analysis` waits a moment longer."""
-    guarded_slots: int = 0
-    """The tightest rank's slots, if a time window could fill them all below a priority of summaries alone.
-
-    A rank without a free slot cannot vote. So on slow links, elements are then offered only for free slots.
-    """
-    statics_due: list[int] = []
-    """The static steps of the jobs whose static arrays the workers have been found to have room for."""
-    recalled: list[int] = []
-    """The future steps that were promised for a cancelled job alone, until they may be offered again."""
-    withdrawn: list[int] = []
-    """The future steps whose offers were taken back. A vote for such an offer may still be on its way."""
-    last_withdrawal: tuple[int, int] = (0, 0)
-    """The version of the schedule that was the first to list all of those."""
 
     @property
     def version(self) -> tuple[int, int]:
         return (self.epoch, self.serial)
 
     @property
-    def open_recalls(self) -> frozenset[int]:
-        """The offers that had been admitted, and that each rank should release unless it has put them."""
-        return frozenset(self.recalled).intersection(self.offers)
-
-    @property
     def decided(self) -> int:
-        """Every step before this one has its verdict."""
-        step = self.reached
-        while step in self.admitted:
-            step += 1
-        return min([step, *self.offers])
+        """Every step before this one has been reached, and has its verdict."""
+        return min(self.reached, self.offers[0].step) if self.offers else self.reached
 
     @property
     def after_promised(self) -> int:
         """The step from which none has been reached, offered or admitted."""
-        return max([self.reached, *(step + 1 for step in self.offers + self.admitted)])
+        return max([self.reached - 1, *self.admitted, *(offer.step for offer in self.offers)]) + 1
 
     def for_rank(self, rank: int) -> "Schedule":
         return replace(self, steering={}) if rank and self.steering else self
 
     def is_past(self, step: int) -> bool:
         """Whether the step has been reached and has its verdict, so that no new pipeline can get it."""
-        return step < self.reached and step not in self.offers
+        return step < self.reached and all(offer.step != step for offer in self.offers)
 
     def is_expired(self, step: int) -> bool:
         """Whether nobody will ever read the step's pieces."""
@@ -151,9 +146,8 @@ class RunState(Message):
     revision: int = 0
     """Every serving worker knows the jobs of this revision of the placement."""
     cursors: dict[int, Cursor] = {}
-    refused: dict[int, int] = {}
-    """For some offered and admitted steps: the highest priority that had no room for the step."""
-    skips: list[Skip] = []
+    next_offer: int = 0
+    """The id of the next offer."""
     latest_skip: Skip | None = None
     """The latest skip of any running pipeline, which the status shows."""
     accepted: int = 0
@@ -196,33 +190,33 @@ class RunState(Message):
         is_recent = skip and not self.has_ended and self.schedule.reached - skip.stop < RECENT_STEPS
         return skip.reason if skip and is_recent else ""
 
+    def has_started(self, job: JobEntry) -> bool:
+        return job.pipelines[0].id in self.cursors
+
     def asks(self, pipeline: Pipeline, step: int) -> bool:
         """Whether the pipeline has started, and owes its readers a result for the step."""
         cursor = self.cursors.get(pipeline.id)
         return cursor is not None and cursor.first <= step < cursor.end and step in pipeline.steps
 
-    def gives(self, pipeline: Pipeline, step: int) -> bool:
-        """Whether the pipeline gets the step if it is admitted. Credits, leases and verdicts follow this."""
-        return (
-            self.asks(pipeline, step)
-            and step >= self.cursors[pipeline.id].since
-            and pipeline.id not in self.schedule.withheld.get(step, ())
-        )
-
     def steps_of(self, pipeline: int) -> list[int]:
         """The steps that the pipeline holds: those that it leases, and those that are on offer to it."""
-        cursor, schedule = self.cursors.get(pipeline), self.schedule
-        offered = [step for step in schedule.offers if pipeline not in schedule.withheld.get(step, ())]
-        return [*(cursor.leased if cursor else ()), *offered]
+        cursor = self.cursors.get(pipeline)
+        return [*(cursor.leased if cursor else ()), *self.offered_to(pipeline)]
+
+    def offered_to(self, pipeline: int) -> list[int]:
+        return [offer.step for offer in self.schedule.offers if pipeline in offer.readers]
+
+    def decided_for(self, pipeline: Pipeline) -> int:
+        """The first step that may yet be admitted for the pipeline. It must not begin a later one."""
+        cursor, end = self.cursors[pipeline.id], self.end_of(pipeline)
+        coming, leased = pipeline.steps.between(max(cursor.first, self.schedule.reached)), set(cursor.leased)
+        unpromised = next((step for step in coming if step not in leased), end)
+        return min(end, unpromised, *self.offered_to(pipeline.id))
 
     def why_skipped(self, step: int, pipeline: int) -> tuple[str, int]:
-        """The reason, and the step up to which it holds.
-
-        A pipeline's later entries go first, because a step may be offered after the steps on both sides of
-        it.
-        """
+        """The reason, and the step up to which it holds. Of two entries for a step, the later counts."""
         until = FOREVER
-        for skip in (*reversed(self.cursors[pipeline].skips), *self.skips):
+        for skip in reversed(self.cursors[pipeline].skips):
             if skip.start <= step < skip.stop:
                 return skip.reason, min(until, skip.stop)
             if step < skip.start:

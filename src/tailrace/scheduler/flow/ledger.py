@@ -151,7 +151,7 @@ class Ledger:
                 cursor, end = run_state.cursors.get(pipeline.id), run_state.end_of(pipeline)
                 held = cursor.leased if cursor and cursor.is_draining else run_state.steps_of(pipeline.id)
                 # Steps that were promised beyond the pipeline's end never come.
-                steps = sorted(step for step in held if step < end and pipeline.may_get(step))
+                steps = sorted(step for step in held if step < end)
                 committed = cursor.watermark.step if cursor else 0
                 lagged = [STATES] * bool(pipeline.draining) + [step for step in steps if step < committed]
                 awaited = run_state.cursors.get(pipeline.past.awaits) if pipeline.past else None

@@ -274,10 +274,10 @@ class Campaigns:
         self._drop_orphans(placement)
         self._held_until = {pipeline: until for pipeline, until in self._held_until.items() if ticks < until}
         admission.release_states(keep=self._held_until.keys())
-        unready = self._unready_priorities() if may_wait else []
-        compiling = [each.priority for each in self._table.campaigns.values() if each.awaits(run)]
-        is_overtaken = unready and compiling and any(n.priority > min(compiling) for n in placement.fed())
-        admission.await_recipes(unready, registry.budget_with_recipes(placement) if is_overtaken else None)
+        due = (campaign for campaign in self._table.campaigns.values() if campaign.joined != run)
+        may_wait &= admission.run_state.schedule.reached <= registry.run.first_step
+        compiling = [campaign.priority for campaign in due if campaign.awaits(run)]
+        admission.newcomers.await_recipes(compiling, may_wait=may_wait)
 
     def _note_run(self) -> None:
         """Enters the run in the history of each recipe that came before it, without waiting for a job.
@@ -542,15 +542,6 @@ class Campaigns:
             kept = [*campaign.history.snapshots, *_restart_points([resumed], job.run, job.due_from)]
             self._table.put_campaign(replace(campaign, history=History(campaign.history.segments, kept)))
         return resumed
-
-    def _unready_priorities(self) -> list[int]:
-        """Until the run has begun: the priority of each recipe whose job has yet to start."""
-        registry, run = self._registry, self._registry.run
-        if run is None or registry.admission.run_state.schedule.reached > run.first_step:
-            return []
-        starting = [job for job in registry.unfinished() if job.campaign and not registry.has_started(job)]
-        compiling = [c for c in self._table.campaigns.values() if c.awaits(run.id)]
-        return [job.priority for job in starting] + [campaign.priority for campaign in compiling]
 
     def _start(self, campaign: Campaign, offer: _Offer, placement: Placement) -> None:
         registry, run, first_step = self._registry, self._registry.run, self._first_step()

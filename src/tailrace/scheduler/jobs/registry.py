@@ -28,7 +28,7 @@ from tailrace.scheduler.flow.admission import Admission
 from tailrace.scheduler.jobs import drain, resumption, validation
 from tailrace.scheduler.jobs.table import NAME_TAKEN, NUMBER_TAKEN, JobTable
 from tailrace.scheduler.placement import assignment, memory_plan, quotas
-from tailrace.scheduler.placement.demand import Bytes, Claim, Demand, reading_all
+from tailrace.scheduler.placement.demand import Bytes, Claim, Demand
 
 RETAINED_JOBS = 32
 RETAINED_PROGRAM_BYTES = 128 << 10
@@ -48,8 +48,6 @@ class _Plan(NamedTuple):
 
     first_step: int
     """The first step that it has a result for."""
-    since: int
-    """As in `Pipeline`."""
     rooms: dict[int, Room]
     """By pipeline: the room for its captures."""
     emptied: list[JobEntry]
@@ -67,8 +65,6 @@ class JobRegistry:
         """By job id, the specification of each running job that receives this run's steps."""
         self._barred: Mapping[str, Set[int]] = {}
         self._latest_demand: Demand | None = None
-        self._presumed: tuple[tuple[int, int], memory_plan.Budget] | None = None
-        """The latest `budget_with_recipes`, with the epoch and the revision that it is for."""
         self._safer: memory_plan.Reservations | None = None
         """Those of a placement that keeps the copies further apart than the present one, if there is one."""
         self._quotas = quotas.Quotas()
@@ -92,7 +88,7 @@ class JobRegistry:
         return [job for job in self.jobs.values() if not job.is_over]
 
     def has_started(self, job: JobEntry) -> bool:
-        return job.pipelines[0].id in self.admission.run_state.cursors
+        return self.admission.run_state.has_started(job)
 
     def has_predecessor(self, job_id: int, campaign: int) -> bool:
         """Whether the job's recipe, if it has one, has had another job that was not refused."""
@@ -188,19 +184,15 @@ class JobRegistry:
             return self._with_others(plan.shortfall, request.priority, spec.name)
         if not is_light and (refusal := self._why_unfair(request.priority, plan)):
             return refusal
-        reached = self.admission.run_state.schedule.reached
-        first = reached if is_light else self._first_step(claims, plan)
-        has_backlog = any(step < reached for step in self.admission.run_state.schedule.uncommitted)
-        if may_wait := has_backlog and not is_light and plan.credits < memory_plan.MAX_CREDITS:
-            first = self.admission.run_state.schedule.after_promised  # No room was lent for those steps.
+        first, cursors = self.admission.run_state.schedule.reached, self.admission.run_state.cursors
+        if not is_light:  # The ranks have no buffers for the steps that an earlier job could not join.
+            first = max([first, *(cursor.first for cursor in cursors.values() if not cursor.is_draining)])
         past = [each.name for each in spec.analyses if not each.steps.between(first)]
         if past and not campaign:
             return f"it could start at step {first}, which is past all the steps that {past[0]!r} asks for."
-        since = first if first > reached or may_wait else 0
-        # A recipe that came before the run's first put has a result for each step, if only `skipped`.
-        if campaign and not (since and self.table.campaigns[campaign].joined == self.run.id):
+        if campaign:  # A recipe that came before the run's first put has a result for each step.
             first = self.run.first_step
-        return _Plan(first, since, rooms, emptied, _reserved_by(claims, demand))
+        return _Plan(first, rooms, emptied, _reserved_by(claims, demand))
 
     def _may_overdraw(self, claims: Sequence[Claim], placement: Placement, campaign: int) -> bool:
         """Whether a job is taken on although the reservations would then not fit after a loss.
@@ -243,25 +235,6 @@ class JobRegistry:
             for step in cursor.uncommitted()
         )
 
-    def _first_step(self, claims: Sequence[Claim], plan: memory_plan.Budget) -> int:
-        """The step from which new pipelines fit into the steps that have been promised already."""
-        schedule, firsts = self.admission.run_state.schedule, [self.admission.first_step_within(plan)]
-        progress = self.admission.progress
-        on_ranks = {*schedule.kept, *(progress.in_slots if progress else ())}
-        is_lower = any(self.jobs[job_id].priority > claims[0].priority for job_id in self._specs)
-        slotless = {*schedule.withheld, *self._promised_without_elements(plan)}
-        if is_lower and len(on_ranks | slotless) > plan.slots:
-            # Ranks would have no slot for such a step, and so could not vote for the higher job.
-            firsts += [step + 1 for step in slotless]
-        return max(firsts)
-
-    def _promised_without_elements(self, plan: memory_plan.Budget) -> list[int]:
-        """The coming steps that are offered or admitted for summaries alone."""
-        run_state, schedule = self.admission.run_state, self.admission.run_state.schedule
-        bulky = [each for job in self._own() for each in job.pipelines if each.id not in plan.summarised]
-        coming = (step for step in schedule.offers + schedule.admitted if step >= schedule.reached)
-        return [step for step in coming if not any(run_state.gives(each, step) for each in bulky)]
-
     def _entry(self, request: Submit, spec: JobSpec, plan: _Plan, epoch: int, campaign: int) -> JobEntry:
         assert self.run
         pipelines = [
@@ -276,7 +249,6 @@ class JobRegistry:
                 room=plan.rooms.get(pipeline),
                 lender=each.loan.pipeline if each.loan else None,
                 ranks=self.run.size,
-                since=plan.since,
             )
             for pipeline, each in enumerate(spec.analyses, request.job)
         ]
@@ -380,16 +352,6 @@ class JobRegistry:
         """Where a new epoch with the same workers would put the ranks, and the room that would leave."""
         better = self._arrange(placement, placement.members)
         return better, memory_plan.plan(better, self._demand())
-
-    def budget_with_recipes(self, placement: Placement) -> memory_plan.Budget:
-        """The room that would be left if the recipes that have yet to be compiled read all of every step."""
-        assert self.run
-        version = (placement.epoch, self.table.revision)
-        if self._presumed is None or self._presumed[0] != version:
-            demand = self._demand([Claim(0, PEEK_PRIORITY, reading_all(self.run))])
-            arranged = assignment.arrange(placement, placement.members, demand, self._barred)
-            self._presumed = version, memory_plan.plan(arranged, demand)
-        return self._presumed[1]
 
     def amend(self, before: Placement) -> Placement:
         """The same placement with the present jobs."""

@@ -5,6 +5,7 @@ from typing import TypeAlias
 from tailrace.protocol.control.placement import JobEntry, Placement
 from tailrace.protocol.control.progress_report import ProgressReport
 from tailrace.protocol.state_machine import Link, Machine, Payload
+from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire import messages as m
 from tailrace.protocol.wire.campaign_messages import Follow, Pin, Pinned, Propose
 from tailrace.scheduler.flow import steering
@@ -26,6 +27,8 @@ class RequestHandler:
         """The latest revision of the placement that every serving worker knows."""
         self._steered: dict[Link, tuple[int, int]] = {}
         """For each steering request: the epoch and the serial of the first run state that has its value."""
+        self._loaded_at: dict[Link, int] = {}
+        """For each submitted job that only waits for the ranks' votes: the tick since which it has."""
         self._refusals: dict[int, str] = {}
         """The jobs that were taken on, and then failed to load."""
 
@@ -42,6 +45,7 @@ class RequestHandler:
         discarded. A recipe that it was to replace goes on.
         """
         self._steered.pop(link, None)
+        self._loaded_at.pop(link, None)
         request, _ = self._requests.pop(link, (None, b""))
         asked = {other.job for other, _ in self._requests.values() if isinstance(other, m.Submit)}
         if (
@@ -75,7 +79,7 @@ class RequestHandler:
             answer: m.Answer | Pinned | None
             match request:
                 case m.Submit():
-                    answer = self._submit(request, packed, placement)
+                    answer = self._submit(link, request, packed, placement)
                 case Propose():
                     answer = self._propose(request, packed, placement)
                 case Pin():
@@ -96,7 +100,9 @@ class RequestHandler:
                 self.leave(link)
                 self._machine.send(link, answer)
 
-    def _submit(self, request: m.Submit, packed: Payload, placement: Placement) -> m.Answer | None:
+    def _submit(
+        self, link: Link, request: m.Submit, packed: Payload, placement: Placement
+    ) -> m.Answer | None:
         registry = self._registry
         if request.job in self._refusals:
             return m.Answer(self._refusals.pop(request.job))
@@ -108,12 +114,12 @@ class RequestHandler:
         ids = {pipeline.id for pipeline in job.pipelines}
         if job.state != "running" or ids <= progress.pipelines.watermarks.keys():
             return m.Answer()
+        if not ids.isdisjoint(progress.pipelines.loading) or registry.has_started(job):
+            return None
         # A silent rank delays the job's first step, but need not keep the analyst waiting.
-        return (
-            m.Answer()
-            if ids.isdisjoint(progress.pipelines.loading) and not registry.has_started(job)
-            else None
-        )
+        waited_ticks = self._machine.ticks - self._loaded_at.setdefault(link, self._machine.ticks)
+        is_rank_silent = progress.contracts.adopted < job.revision or waited_ticks >= TIMEOUTS.silent_rank
+        return m.Answer() if is_rank_silent else None
 
     def _propose(self, request: Propose, recipe: Payload, placement: Placement) -> m.Answer | None:
         if (campaign := self._registry.table.campaigns.get(request.campaign)) is None:
@@ -133,20 +139,26 @@ class RequestHandler:
             return None
         if registry.run is None or job.run != registry.run.id:
             return m.Answer()
-        schedule = registry.admission.run_state.schedule
-        # A silent rank keeps the old contract for the steps that it has voted for. And a verdict is final,
-        # so a step that was withheld from other jobs may count as accepted for this one's sake alone.
-        promised = (
-            [
-                step
-                for step, left_out in schedule.withheld.items()
-                if any(each.may_get(step) and each.id not in left_out for each in job.pipelines)
-            ]
-            if progress.contracts.adopted >= job.revision
-            else schedule.offers + schedule.admitted
-        )
-        last_step = max([schedule.reached - 1, progress.contracts.since - 1, *promised])
+        last_step = self._last_step_for(job, progress)
         return m.Answer(last_step=last_step if last_step >= registry.run.first_step else None)
+
+    def _last_step_for(self, job: JobEntry, progress: ProgressReport) -> int:
+        """The last step that ranks may send for a cancelled job, or call accepted for its sake alone."""
+        run_state = self._registry.admission.run_state
+        schedule = run_state.schedule
+        if progress.contracts.adopted < job.revision:  # A silent rank still cuts by the old contract.
+            return schedule.after_promised - 1
+        first_readers = {offer.step: offer.readers for offer in reversed(schedule.offers)}
+        first_readers |= dict.fromkeys(schedule.admitted, ())
+        others = (pipeline for other in self._registry.unfinished() for pipeline in other.pipelines)
+        admissible_without = (
+            step
+            for pipeline in others
+            for step, readers in first_readers.items()
+            if not pipeline.draining and run_state.asks(pipeline, step)
+            if pipeline.id not in readers and step not in run_state.cursors[pipeline.id].leased
+        )
+        return max(schedule.reached - 1, progress.contracts.since - 1, *admissible_without)
 
     def _steer(self, link: Link, request: m.Steer) -> m.Answer | None:
         registry, admission = self._registry, self._registry.admission

@@ -40,7 +40,5 @@ def resumed(
         return replace(pipeline, resume=resume)
     if cursor is None:
         return pipeline
-    forfeited = 1 + max(
-        [run_state.schedule.reached, *run_state.schedule.offers, *run_state.schedule.admitted]
-    )
+    forfeited = max(run_state.schedule.reached + 1, run_state.schedule.after_promised)
     return replace(pipeline, resume=replace(resume, state_version=FORFEIT), forfeited=forfeited)

@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 
 from tailrace.protocol.arrays import boxes
 from tailrace.protocol.arrays.boxes import Box
-from tailrace.protocol.control.jobs import COORDINATOR, AnalysisSpec, Program, Read, Steps
+from tailrace.protocol.control.jobs import COORDINATOR, AnalysisSpec, Read, Steps
 from tailrace.protocol.control.placement import PEEK_PRIORITY
 from tailrace.protocol.wire import documents, pushdown, tiles
 from tailrace.protocol.wire.documents import Run
@@ -194,16 +194,6 @@ def _lagging_together(claims: Sequence[Claim]) -> list[list[Claim]]:
 def document_bytes(spec: AnalysisSpec) -> int:
     """Every worker has the analysis' part of its job's document, both packed and opened."""
     return 2 * round(documents.inline_bytes(spec), -6)
-
-
-def reading_all(run: Run) -> AnalysisSpec:
-    """An analysis that reads all of every step, and keeps nothing."""
-    changing = {name: layout for name, layout in run.layouts.items() if not layout.static}
-    reads = {
-        rank: [Read(name, box) for name, layout in changing.items() for box in layout.boxes_of(rank)]
-        for rank in range(run.size)
-    }
-    return AnalysisSpec("", Steps(), 0, reads, [], {}, {}, Program({}, {}, {}))
 
 
 class _Effort(NamedTuple):

@@ -187,8 +187,6 @@ class Budget:
     """By priority, where that is more than `slots`: how many there would be without the lower priorities."""
     summarised: frozenset[int] = frozenset()
     """The pipelines that ranks send no elements for. A step that only they get takes no slot."""
-    ahead: int = 1
-    """How many future steps may be offered at once."""
 
 
 def plan(placement: Placement, demand: Demand) -> Budget:
@@ -204,12 +202,6 @@ def plan(placement: Placement, demand: Demand) -> Budget:
             "second copy. Raise another worker's --memory-limit, or publish less."
         )
     credits = 0 if beyond_ranks else _credits(reservations)
-    # Lower priorities get only what the top one leaves, so its offers must not take up all of the room.
-    parts = 2 if len({claim.priority for claim in demand.claims}) < 2 else 3
-    # Reductions put the offers no further ahead, or a job for the plain elements would have to start later.
-    plain_slots = min(map(buffer_slots, map(int, demand.passed), buffer_bytes))
-    # A rank whose thread runs only inside `put` needs to see two offers: its vote goes out a step early.
-    ahead = max(1, min(2, slots, credits), min(slots // 2, plain_slots // 2, (credits + 1) // parts))
     return Budget(
         reservations,
         credits,
@@ -219,7 +211,6 @@ def plan(placement: Placement, demand: Demand) -> Budget:
         credits > 0 and reservations.loads.fit(reservations.tasks, reservations.loads.tasks, NOW),
         *_shared_slots(slots, demand),
         demand.summarised,
-        max(2, ahead) if demand.summarised else ahead,
     )
 
 

@@ -130,7 +130,7 @@ class TaskDriver:
             self._values = {step: values for step, values in self._values.items() if step >= start}
             self._in_use = {step: items for step, items in self._in_use.items() if step >= start}
             self._finished = {step for step in self._finished if step >= start}
-        decided = run_state.schedule.decided
+        decided = run_state.decided_for(pipeline)
         done = bisect_left(used, start)
         for place, step in enumerate(used[done : done + pipeline.at_once], done):
             if step < decided and step not in self._windows:
@@ -334,9 +334,7 @@ class TaskDriver:
                 self._end(step, "failed", error)
 
     def _uses(self, step: int) -> bool:
-        withheld = self._run_state.schedule.withheld.get(step, ())
-        started = self._first is not None and step >= self._first
-        return started and self._pipeline.may_get(step) and self._pipeline.id not in withheld
+        return self._first is not None and step in self._run_state.steps_of(self._pipeline.id)
 
     def _due(self) -> int | None:
         """Returns the next step whose starting state is known.

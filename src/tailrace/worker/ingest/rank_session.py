@@ -42,6 +42,8 @@ class RankSession:
 
     This is known even after a new epoch or the rank's death.
     """
+    proven_votes: frozenset[int] = frozenset()
+    """The open offers that its replicated copies show it to have voted for. They count if it cannot speak."""
     to_replicate: set[m.Key] = field(default_factory=set)
     received: list[m.Key] = field(default_factory=list)
     """The copies that are yet to be confirmed. Their `Got` goes with the next message, to save a wake-up."""
@@ -60,12 +62,6 @@ class RankSession:
     def is_bulk_silent(self) -> bool:
         """It goes by the rank's own clock, which stands still while a solver holds the GIL."""
         return self.unmatched_beats * TIMEOUTS.beat >= TIMEOUTS.stall - TIMEOUTS.suspect
-
-    def releases(self, recalled: frozenset[int]) -> frozenset[int]:
-        """Those of the recalled steps that the rank is known not to have put as admitted."""
-        end = self.end_marker.key.step if self.end_marker else FOREVER
-        released = self.status.released if self.status else frozenset()
-        return frozenset(step for step in recalled if step in released or step >= end)
 
     def cannot_supply(self, step: int) -> bool:
         status = self.status
@@ -86,7 +82,7 @@ def is_news(sessions: Mapping[int, RankSession], before: m.RankStatus | None, st
     ]
     if status.position > before.position and all(each.position < status.position for each in others):
         return True
-    return any(all(step in each.yes for each in others) for step in status.yes - before.yes)
+    return any(all(offer in other.yes for other in others) for offer in status.yes - before.yes)
 
 
 def count_votes(
@@ -97,14 +93,13 @@ def count_votes(
     A worker without ranks votes too, so that every worker knows of each step that may be admitted. `admitted`
     has the steps that the worker itself knows an earlier scheduler to have admitted.
     """
-    offers, released = frozenset(run_state.schedule.offers), run_state.schedule.open_recalls
-    yes, no, in_slots = offers, frozenset[int](), frozenset[int]()
+    offers = frozenset(offer.id for offer in run_state.schedule.offers)
+    yes, no = offers, frozenset[int]()
     reached, low, since, stall_s, answered, adopted = 0, FOREVER, 0, 0.0, FOREVER, FOREVER
     putting = active = left = False
-    failure, withdrawal = "", run_state.schedule.last_withdrawal
+    failure = ""
     for session in sessions.values():
         status, reached = session.status, max(reached, session.reached)
-        released = session.releases(released)
         if status:
             reached, stall_s = max(reached, status.position), max(stall_s, status.stall_s)
             failure, admitted = endings.graver(failure, status.failure), admitted | status.admitted
@@ -112,30 +107,30 @@ def count_votes(
             reached = max(reached, session.end_marker.key.step)
             failure = endings.graver(failure, session.end_marker.failure)
         if session.has_left:
-            yes, left = frozenset(), True
+            yes, left = yes & session.proven_votes, True
             continue
-        active, withdrawal = True, min(withdrawal, status.last_withdrawal if status else (0, 0))
+        active = True
         own = status.adopted if status and session.link is not None else NO_REVISION
         adopted = min(adopted, own)
         if session.silent_ticks < TIMEOUTS.failover:
             answered = min(answered, own)
         if status:
             yes, no, low = yes & status.yes, no | status.no, min(low, status.low)
-            since, in_slots = max(since, status.since), in_slots | status.in_slots
+            since = max(since, status.since)
             putting = putting or status.phase is m.RankPhase.PUTTING
             left = left or status.phase is m.RankPhase.OVERDUE
         else:
-            yes, low, putting = frozenset(), 0, True
+            yes, low, putting = yes & session.proven_votes, 0, True
     missing = {rank: session for rank, session in sessions.items() if session.end_marker is None}
     disconnected = some_ranks({rank for rank, session in missing.items() if session.disconnected})
     gone = some_ranks({rank for rank, session in missing.items() if session.gone})
     crashed = any(session.disconnected and not session.was_cut_off for session in missing.values())
+    admitted = admitted.intersection(offer.step for offer in run_state.schedule.offers)
     return ProgressReport(
         reached=reached,
         low=low,
-        votes=Votes(yes, no & offers, admitted & offers, released, withdrawal),
+        votes=Votes(yes, no & offers, admitted),
         contracts=ContractSummary(answered, adopted, since),
         ranks=RankSummary(putting, active, left, disconnected, gone, failure, crashed),
         stall_s=stall_s,
-        in_slots=in_slots,
     )

@@ -4,9 +4,8 @@ Silence never ends a rank, since its thread may not run for minutes. It is gone 
 control link and no worker has another, or once the run state says that ranks like it are given up.
 """
 
+from collections import defaultdict
 from collections.abc import Set
-
-from msgspec.structs import replace
 
 from tailrace.protocol.control.progress_report import ProgressReport
 from tailrace.protocol.control.run_state import GivenUp
@@ -20,6 +19,8 @@ from tailrace.worker.ingest.rank_session import RankSession, count_votes, is_new
 from tailrace.worker.storage.replicas import Replicas
 from tailrace.worker.view import View
 
+STEP_KINDS = (m.Kind.PIECE, m.Kind.TIMESTAMP, m.Kind.EMPTY)
+"""The kinds of copy that a rank makes of a step."""
 SMALL_RANKS = 32
 SMALL_BYTES = 4 << 20
 """The most ranks, and bytes per step, with which a default `put` waits for its verdict.
@@ -59,17 +60,17 @@ class Ranks:
         for item in self._replicas.items.values():
             self.note(item.copy)
         self._delivered = self.delivered_steps()
+        self._find_proven_votes()
         for link in list(self._control_links.attached):
             self._route(link)
         self._find_disconnected()
 
     def delivered_steps(self) -> frozenset[int]:
         """The steps of this run of which the worker holds a replicated copy. Only admitted ones have one."""
-        kinds = (m.Kind.PIECE, m.Kind.TIMESTAMP, m.Kind.EMPTY)
         return frozenset(
             key.step
             for key, item in self._replicas.items.items()
-            if item.shared and key.kind in kinds and not self._view.is_draining(key)
+            if item.shared and key.kind in STEP_KINDS and not self._view.is_draining(key)
         )
 
     def amend(self) -> None:
@@ -222,6 +223,22 @@ class Ranks:
         self.has_news = False
         return count_votes(self._sessions, self._view.run_state, self._delivered)
 
+    def _find_proven_votes(self) -> None:
+        """A rank cuts a step for a pipeline only if it has voted for it, so its copies prove its votes."""
+        view = self._view
+        cut_for: dict[tuple[int, int], set[int]] = defaultdict(set)
+        for key, item in self._replicas.items.items():
+            if item.shared and key.kind in STEP_KINDS and not view.is_draining(key):
+                cut_for[key.step, key.partition].update(key.readers)
+        for rank, session in self._sessions.items():
+            reading = {analysis.pipeline.id for analysis in view.fed if rank in analysis.spec.reads}
+            session.proven_votes = frozenset(
+                offer.id
+                for offer in view.run_state.schedule.offers
+                if (offer.step, rank) in cut_for and view.run_state.cursors.keys() >= set(offer.readers)
+                if reading.intersection(offer.readers) <= cut_for[offer.step, rank]
+            )
+
     def _beat(self, stale: bool) -> None:
         """Sends a heartbeat to each rank that was heard, or whose machine was.
 
@@ -301,8 +318,9 @@ class Ranks:
             if reads := spec.reads.get(rank):
                 lists = {each: spec.index_lists[each] for each in sorted(documents.lists_of(reads) - brought)}
                 brought.update(lists)
-                steps = replace(pipeline.steps, start=pipeline.steps.between(pipeline.since).start)
-                terms.append(Term(pipeline.id, static_step, steps, reads, priority, pipeline.depth, lists))
+                terms.append(
+                    Term(pipeline.id, static_step, pipeline.steps, reads, priority, pipeline.depth, lists)
+                )
         return m.Assignment(view.epoch, view.placement.revision, terms, self._is_run_small())
 
     def _is_run_small(self) -> bool:

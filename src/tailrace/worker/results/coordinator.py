@@ -148,7 +148,7 @@ class Coordinator:
             self._write(replace(watermark, step=end), "skipped")
         elif asked[0] in cursor.leased:
             return self._settle(asked[0], cursor)
-        elif asked[0] < (known := min(schedule.reached, schedule.decided)):
+        elif asked[0] < (known := min(schedule.reached, run_state.decided_for(self._pipeline))):
             stop = min(known, end, *cursor.uncommitted(watermark))
             if asked[0] < schedule.unknown_before:
                 self._write(replace(watermark, step=min(stop, schedule.unknown_before)), None)

@@ -92,9 +92,6 @@ class RankStatus(Message):
     failure: str = ""
     stall_s: float = 0.0
     admitted: frozenset[int] = frozenset()
-    in_slots: frozenset[int] = frozenset()
-    released: frozenset[int] = frozenset()
-    last_withdrawal: tuple[int, int] = (0, 0)
 
     def is_news_after(self, told: "RankStatus") -> bool:
         """Whether this status is worth sending after `told`.
@@ -104,14 +101,12 @@ class RankStatus(Message):
         if self.yes - told.yes or self.no - told.no or self.admitted - told.admitted:
             return True
         return any(
-            getattr(self, name) != getattr(told, name)
-            for name in ("position", "low", "adopted", "phase", "in_slots", "released", "last_withdrawal")
+            getattr(self, name) != getattr(told, name) for name in ("position", "low", "adopted", "phase")
         )
 
-    def only_skips_after(self, told: "RankStatus") -> bool:
-        """Whether the only news since `told` is that the rank has passed steps that it did not vote for."""
-        passed = range(told.position, self.position)
-        if not passed or any(step in passed for step in told.yes):
+    def only_moves_on_from(self, told: "RankStatus") -> bool:
+        """Whether the only news since `told` is that the rank has passed further steps."""
+        if self.position == told.position:
             return False
         return not replace(self, position=told.position, low=told.low).is_news_after(told)
 

@@ -1,0 +1,81 @@
+"""A rank's votes on the scheduler's offers.
+
+A yes is a promise to copy the step for the offer's readers, so it needs a buffer in hand. Putting the step
+without that promise is the no. Neither is ever taken back while the run lasts.
+
+A step has one buffer, which each further offer of that step enlarges. An offer that has to wait, say for a
+slot, holds up only the later offers of its own step. Those are for lower priorities.
+"""
+
+from collections.abc import Sequence
+from typing import NamedTuple
+
+from tailrace.bridge.arrays.buffers import Buffers, Promise
+from tailrace.bridge.outbox import Outbox
+from tailrace.protocol.control.run_state import Offer, Schedule
+from tailrace.protocol.wire.documents import MOST_STEPS
+
+
+class Spare(NamedTuple):
+    """The room that a rank has left once it has voted for every open offer. It is negative if some lacks."""
+
+    steps: int
+    slots: int
+
+
+class Voter:
+    def __init__(self, buffers: Buffers, outbox: Outbox) -> None:
+        self.is_busy = False
+        """Whether a vote for the next step only waits for a deferred task."""
+        self._buffers, self._outbox = buffers, outbox
+        self._promised: dict[int, frozenset[int]] = {}
+        """By step: the readers of the offers that it has voted for. An entry outlasts the step's put."""
+
+    def has_promised(self, step: int) -> bool:
+        return step in self._promised
+
+    def vote(self, offers: Sequence[Offer], position: int, promise: Promise) -> Spare:
+        """Votes yes on as many offers as there is room for, the nearest first."""
+        buffers, waiting = self._buffers, set[int]()
+        reserved_slots = sum(held.entry.takes_slot for held in buffers.reserved.values())
+        steps = MOST_STEPS - len(self._outbox.held()) - len(buffers.reserved)
+        slots = buffers.slots - len(self._outbox.in_slots()) - reserved_slots
+        for offer in offers:
+            if offer.step < position or offer.step in waiting or self._has_voted_for(offer):
+                continue
+            if offer.revision > buffers.revision or (offer.gives_way and self._is_link_behind()):
+                waiting.add(offer.step)
+                continue
+            held = buffers.reserved.get(offer.step)
+            readers = frozenset(offer.readers).union(held.readers if held else ())
+            needs_slot = not (held and held.entry.takes_slot) and buffers.may_take_slot(readers)
+            steps, slots = steps - (held is None), slots - needs_slot
+            its_promise, has_slot = promise if offer.step == position else None, not needs_slot or slots >= 0
+            if (held or steps >= 0) and buffers.reserve(offer.step, readers, its_promise, has_slot=has_slot):
+                self._promised[offer.step] = readers
+            else:
+                waiting.add(offer.step)
+        self.is_busy = position in waiting and buffers.deferred_task is not None
+        return Spare(steps, slots)
+
+    def votes(self, offers: Sequence[Offer], position: int) -> tuple[frozenset[int], frozenset[int]]:
+        """The ids that it says yes to, and those that it says no to."""
+        unvoted = [offer for offer in offers if not self._has_voted_for(offer)]
+        yes = frozenset(offer.id for offer in offers).difference(offer.id for offer in unvoted)
+        return yes, frozenset(offer.id for offer in unvoted if offer.step < position)
+
+    def forget_decided(self, schedule: Schedule, position: int) -> None:
+        """Lets go of the steps that the schedule no longer lists, unless their verdicts are unknown."""
+        for step in self._promised.keys() - schedule.admitted - {offer.step for offer in schedule.offers}:
+            if not position <= step < schedule.unknown_before:
+                del self._promised[step]
+                self._buffers.reserved.pop(step, None)
+
+    def _has_voted_for(self, offer: Offer) -> bool:
+        return offer.step in self._promised and self._promised[offer.step].issuperset(offer.readers)
+
+    def _is_link_behind(self) -> bool:
+        """Whether steps that are on their way to the workers take half of the slots, besides the latest."""
+        entries = (self._outbox.entries[step] for step in self._outbox.in_slots()[:-1])
+        moving = sum(bool(entry.unconfirmed) or entry.replicating for entry in entries)
+        return 2 * moving >= min(self._buffers.slots, MOST_STEPS // 2)

@@ -1,0 +1,149 @@
+"""Why a pipeline did not get a step, in words for its results and for the status."""
+
+from collections.abc import Iterable, Sequence
+
+from msgspec.structs import replace
+
+from tailrace.protocol.control.jobs import FOREVER
+from tailrace.protocol.control.placement import JobEntry
+from tailrace.protocol.control.progress_report import ProgressReport
+from tailrace.protocol.control.run_state import LATE_OFFER, Cursor, Offer, RunState, Skip
+from tailrace.scheduler.flow.rate import MIN_AHEAD
+from tailrace.scheduler.flow.windows import Level
+from tailrace.scheduler.placement.memory_plan import Budget
+
+MOST_REASONS = 16
+SUSPENDED = "suspended: one of its tasks has gone on for so long that other analyses would have to skip"
+UNRECORDED = (
+    "suspended: its results wait for the recorder. Run `tailrace submit --keep` again, or see to its disk."
+)
+UNREADY = (
+    "late offer: the simulation began before the recipe was ready. "
+    "wait_for_analysis waits for the recipes of the highest priority."
+)
+RECOVERY = "recovery: the cluster was changing its placement"
+NO_MEMORY = "overload: the workers' memory is taken up by other steps"
+
+
+def why_suspended(cursor: Cursor) -> str:
+    return UNRECORDED if cursor.is_held_up else SUSPENDED
+
+
+class Reasons:
+    """What may cost a pipeline a step just now. It is written down for those that the ranks then pass."""
+
+    def __init__(self) -> None:
+        self.awaited = ""
+        """The workers without which the cluster may be unable to go on, in words."""
+        self.bottleneck = ""
+        """The link or the cores that have been measured to have no headroom, in words."""
+        self.is_top_full = False
+        """Whether the latest round of offers had no room for the highest priority."""
+        self._common = ""
+        """What keeps steps from every pipeline, if anything does."""
+        self._refusals: dict[int, tuple[int, str]] = {}
+        """By priority: up to which step it or a higher one has had no room, and why."""
+
+    def follow(
+        self, run_state: RunState, progress: ProgressReport, budget: Budget, *, was_present: bool
+    ) -> None:
+        """Steps are passed between two reports, so `was_present` says whether every rank was in the last."""
+        if progress.ranks.left or run_state.schedule.aborted:
+            self._common = f"the run is ending: {run_state.schedule.aborted or 'a rank has closed'}"
+        elif self.awaited:
+            self._common = f"recovery: the cluster was waiting for {self.awaited}"
+        elif budget.credits == 0:
+            self._common = f"overload: {budget.shortfall}"
+        else:
+            self._common = "" if was_present and progress.present else RECOVERY
+
+    def note_refusals(
+        self,
+        refusals: Sequence[tuple[Level, int | None]],
+        run_state: RunState,
+        jobs: Sequence[JobEntry],
+        progress: ProgressReport,
+    ) -> None:
+        """`refusals` has each level from the highest down, with the first step that it had no room for."""
+        self.is_top_full = any(step is not None for _, step in refusals[:1])
+        near = run_state.schedule.reached + MIN_AHEAD
+        nearest: tuple[int, str] | None = None
+        for level, step in refusals:
+            if step is not None and (nearest is None or step < nearest[0]):
+                reason = _why_behind(level, run_state, jobs, progress, self.bottleneck)
+                nearest = (step, reason or NO_MEMORY) if reason or step < near else nearest
+            if nearest:
+                self._refusals[level.priority] = FOREVER, nearest[1]
+            elif known := self._refusals.get(level.priority):
+                self._refusals[level.priority] = min(known[0], near), known[1]
+
+    def forget_refusals(self) -> None:
+        self._refusals.clear()
+
+    def note_missed(
+        self, before: RunState, after: RunState, jobs: Sequence[JobEntry], declined: Iterable[Offer]
+    ) -> RunState:
+        """Notes a reason for each pipeline that has missed a step between these two run states."""
+        cursors, latest, reached = dict(after.cursors), after.latest_skip, after.schedule.reached
+        passed = [offer for offer in declined if offer.step < reached]
+        for job in sorted(
+            jobs, key=lambda job: job.priority
+        ):  # The status shows the highest priority's skip.
+            for pipeline in (pipeline for pipeline in job.pipelines if pipeline.id in cursors):
+                cursor = cursors[pipeline.id]
+                # One that starts or resumes was given its reason in advance, for the steps that others held.
+                start = max(cursor.first, before.schedule.reached, *(skip.stop for skip in cursor.skips))
+                asked = pipeline.steps.between(start, min(cursor.end, reached))
+                missed = set(asked).difference(before.steps_of(pipeline.id))
+                for step in (offer.step for offer in passed if pipeline.id in offer.readers):
+                    if not any(skip.start <= step < skip.stop for skip in cursor.skips):
+                        missed.add(step)
+                if missed:
+                    skip = Skip(min(missed), max(missed) + 1, self._why(min(missed), job.priority, cursor))
+                    cursors[pipeline.id] = replace(cursor, skips=with_skip(cursor.skips, skip))
+                    # A slow rank may decline an old step long after the fastest has skipped later ones.
+                    latest = latest if latest and latest.stop > skip.stop else skip
+        return replace(after, cursors=cursors, latest_skip=latest if jobs else None)
+
+    def _why(self, step: int, priority: int, cursor: Cursor) -> str:
+        if cursor.suspended:
+            return why_suspended(cursor)
+        refused, reason = self._refusals.get(priority, (-1, ""))
+        if step > refused:
+            reason = f"overload: {self.bottleneck}" if self.bottleneck else LATE_OFFER
+        return self._common or reason
+
+
+def with_skip(skips: Sequence[Skip], new: Skip, most: int = MOST_REASONS) -> list[Skip]:
+    """Appends a skip. Beyond `most` entries, the two oldest merge under the later one's reason."""
+    if skips and skips[-1].reason == new.reason:
+        return [*skips[:-1], Skip(min(skips[-1].start, new.start), max(skips[-1].stop, new.stop), new.reason)]
+    if len(skips) >= most:
+        return [skips[1]._replace(start=skips[0].start), *skips[2:], new]
+    return [*skips, new]
+
+
+def _why_behind(
+    level: Level, run_state: RunState, jobs: Sequence[JobEntry], progress: ProgressReport, bottleneck: str
+) -> str:
+    """Why the level has no room for a further step. It is empty if all that it holds lies in the future."""
+    reached = run_state.schedule.reached
+    backlogs = {
+        pipeline.id: [
+            step
+            for step in run_state.steps_of(pipeline.id)
+            if run_state.cursors[pipeline.id].watermark.step <= step < reached
+        ]
+        for pipeline in level.pipelines
+    }
+    slowest = max(level.pipelines, key=lambda pipeline: len(backlogs[pipeline.id]))
+    if not backlogs[slowest.id]:
+        return ""
+    # Ranks that keep together are one step apart while they put.
+    if progress.present and progress.low <= min(*backlogs[slowest.id], reached - 2):
+        return f"overload: the slowest rank is only at step {progress.low}"
+    job = next(job for job in jobs if any(pipeline is slowest for pipeline in job.pipelines))
+    analysis = f"analysis {slowest.name!r} of job {job.name!r}"
+    if run_state.cursors[slowest.id].is_held_up:
+        return f"overload: {analysis} waits for its recorder"
+    return f"overload: {analysis} is behind" + (f", because {bottleneck}" if bottleneck else "")

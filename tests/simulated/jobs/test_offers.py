@@ -1,0 +1,145 @@
+"""How far offers reach, how soon a change of the jobs takes effect, and a planted bug for each invariant."""
+
+import pytest
+from msgspec.structs import replace
+
+from tailrace.protocol.control.run_state import Offer
+from tailrace.scheduler.flow import leases
+from tailrace.scheduler.flow.offering import Round
+from tailrace.scheduler.flow.rate import AHEAD_S, FIRST_AHEAD, MIN_AHEAD
+from tailrace.scheduler.flow.steps import StepTable
+from tests.simulated import users
+from tests.simulated.invariants import Invariants
+from tests.simulated.story import Story
+
+PIECE_BYTES = 8 * users.length(1)
+
+
+@pytest.fixture(autouse=True)
+def floats():
+    """Ranks send summaries only of floats."""
+    with users.in_floats():
+        yield
+
+
+def statuses(reader):
+    return {got.status for got in reader.reading.results}
+
+
+@pytest.mark.parametrize(("period_s", "pieces"), [(0.1, 64), (1, 8), (2.9, 4), (5, 4)])
+def test_no_step_is_skipped_while_the_scheduler_is_away_for_six_seconds(period_s, pieces):
+    story = Story(period_s=period_s, buffer_bytes=pieces * PIECE_BYTES)
+    story.world.run((FIRST_AHEAD + 0.8) * period_s)
+    story.world.kill(story.cluster.scheduler)
+    story.world.run(5.7)  # The workers take the rest of the time to find the next one.
+    story.cluster.restart_scheduler()
+    story.world.run(3 + 2 * period_s)
+    assert story.finish() == [] and statuses(story.reader) == {"ok"}
+
+
+@pytest.mark.parametrize("holds_gil", [False, True])
+@pytest.mark.parametrize("priority", [-1, 0, 1])
+@pytest.mark.parametrize("period_s", [0.5, 5])
+def test_a_job_comes_is_replaced_and_goes_promptly_and_costs_an_alert_nothing(period_s, priority, holds_gil):
+    story = Story(analysis="peak", period_s=period_s, buffer_bytes=4 * PIECE_BYTES, holds_gil=holds_gil)
+    world, simulation = story.world, story.simulation
+    world.run(FIRST_AHEAD * period_s)
+    # A rank that holds the GIL needs one put to take up the contract, and one to vote.
+    most_steps = max(MIN_AHEAD, AHEAD_S / period_s + 1) + 2 * holds_gil
+    readers = []
+    for job, replaces in (200, None), (300, 200):
+        submitted_at = simulation.position
+        readers.append(story.submit(job, "total", priority=priority, replaces=replaces))
+        assert world.run(60, lambda: len(readers[-1].reading.results) > 2)
+        assert readers[-1].reading.results[0].step <= submitted_at + most_steps
+    cancelled_at = simulation.position
+    assert story.cancel(300).last_step < cancelled_at + most_steps
+    world.run(3 * period_s)
+    assert [statuses(reader) for reader in (story.reader, *readers)] == [{"ok"}] * 3
+
+
+def test_an_alert_costs_a_lower_job_no_step_when_one_takes_longer_than_a_period():
+    story = Story(analysis="peak", period_s=5, buffer_bytes=4 * PIECE_BYTES)
+    world, lower = story.world, story.submit(200, "change", priority=-1)
+    assert world.run(60, lambda: len(lower.reading.results) > FIRST_AHEAD)
+    world.hung.add(200)
+    world.run(2.3 * 5)  # The next step comes after one period.
+    world.hung.clear()
+    world.run(25)
+    assert statuses(lower) == {"warmup", "ok"}
+
+
+def after_each_round(change):
+    """Plants a bug that tampers with the records whenever the run state is written from them."""
+
+    def plant(monkeypatch):
+        written_into = StepTable.written_into
+        monkeypatch.setattr(
+            StepTable, "written_into", lambda table, schedule: change(written_into(table, schedule))
+        )
+
+    return plant
+
+
+def with_each_offer(change):
+    def plant(monkeypatch):
+        add = StepTable.add
+        monkeypatch.setattr(StepTable, "add", lambda table, offer: [add(table, n) for n in change(offer)])
+
+    return plant
+
+
+def replacing(owner, name, replacement):
+    return lambda monkeypatch: monkeypatch.setattr(owner, name, replacement)
+
+
+def lease_to_all(run_state, jobs, progress, agreed, renew=leases.renew):
+    return renew(run_state, jobs, progress, [replace(offer, readers=(100, 200)) for offer in agreed])
+
+
+def serve_every_level(offering, level, lead):
+    return offering._extend(level, lead)
+
+
+def with_stale_offer(schedule):
+    return replace(schedule, offers=[*schedule.offers, Offer(1 << 40, schedule.reached - 1)])
+
+
+PLANTED = {
+    "has changed": after_each_round(
+        lambda schedule: replace(
+            schedule, offers=[replace(n, revision=-schedule.serial) for n in schedule.offers]
+        )
+    ),
+    "used again": with_each_offer(lambda offer: [replace(offer, id=0)]),
+    "taken back": replacing(StepTable, "_is_declined", lambda *_: True),
+    "dropped before": after_each_round(lambda schedule: replace(schedule, admitted=schedule.admitted[:1])),
+    "leased, but not admitted": after_each_round(
+        lambda schedule: replace(schedule, admitted=[n for n in schedule.admitted if n >= schedule.reached])
+    ),
+    "without an offer": replacing(leases, "renew", lease_to_all),
+    "holds a step twice": with_each_offer(lambda offer: [offer, offer]),
+    "after a rank had put it": after_each_round(with_stale_offer),
+    "offered to nobody": with_each_offer(lambda offer: [replace(offer, readers=())]),
+    "past a higher priority": replacing(Round, "serve", serve_every_level),
+}
+
+
+@pytest.mark.parametrize("complaint", [None, *PLANTED])
+def test_each_planted_bug_breaks_its_invariant(monkeypatch, complaint):
+    """One job is slow, and a rank is paused for a while, so some offers stay open or are never made."""
+    story = Story(buffer_bytes=4 * PIECE_BYTES)
+    story.submit(200, "peak", priority=-1)
+    world, invariants = story.world, Invariants(story.cluster, story.simulation, storm=False)
+    world.run(1)
+    world.pipeline_task_s[200 if complaint == "without an offer" else 100] = 1000
+    if complaint:
+        PLANTED[complaint](monkeypatch)
+
+    def has_complained():
+        found, invariants.violations = invariants.violations, []
+        return any(complaint is None or complaint in violation.what for violation in found)
+
+    story.simulation.nodes[1].paused = True
+    world.after(1, world.resume, story.simulation.nodes[1])
+    assert any(world.run(0.002) or has_complained() for _ in range(10_000)) == bool(complaint)
