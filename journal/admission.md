@@ -15,6 +15,8 @@ Under overload all ranks must skip the same steps, yet `put` may not wait for an
 
 ## Contracts are not voted on
 
+This held up to 0.6.0. [offers.md](offers.md) tells what replaced it.
+
 The first design tied each offer to a contract version. Then a job could start only after all the steps already offered:
 8 of them, which is 40 s at Halden's pace. Instead each piece lists its own parts, a rank takes a contract up as soon as
 it hears of it, and the job starts at the furthest step that any rank had reached by then. One tally carries both facts.

@@ -2,6 +2,8 @@
 
 State: fixed. Harm: hole. Found by the tester of the copies' fixes.
 
+Recalls have since been removed with their tests, because [an offer is never taken back](../offers.md).
+
 ## How it showed
 
 An alert ran beside a job that skipped steps. It was cancelled, and a new one submitted. That one had 7 or 8 steps in a row `skipped` as late offers.

@@ -1,6 +1,6 @@
 # 116: Steps are accepted for a job that has been cancelled
 
-State: partly fixed. Harm: wrong. Found by the record tester.
+State: promise changed. Harm: wrong. Found by the record tester.
 
 ## How it showed
 
@@ -11,7 +11,13 @@ They were `accepted`, although they sent nothing and the slow job skipped them.
 
 Steps are admitted some way ahead of the simulation, and these had been admitted for the alert alone. A verdict was final, so the cancel left them admitted with nobody to get them.
 
-## Fix
+## The changed promise
+
+This was not fixed. Promise 3 now says that a step is `accepted` only if it was *offered* to an analysis, and that a later cancel does not take that offer back.
+So steps that were promised for a cancelled job alone are `accepted`, up to the one that `cancel` returns. A job that finds room meanwhile is still [offered](../offers.md) them.
+`tests/simulated/jobs/test_cancelling.py` tests that. The rest of this entry tells of the recalls of 0.6.0, which are gone with their tests.
+
+## The partial fix of 0.6.0
 
 The scheduler recalls each future step that some analysis asks for and none gets (`scheduler/flow/recalls.py`). It cannot simply strike the step out, because a rank may have put it
 a moment ago, and all ranks must get one verdict. So the step goes back on offer. A rank that had put it as admitted says so, and it is admitted again. Every other rank

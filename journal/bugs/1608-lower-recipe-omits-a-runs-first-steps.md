@@ -13,6 +13,8 @@ One range said both which steps the ranks cut for it and which steps it has resu
 
 ## Fix
 
+A recipe now gets [offers of its own](../offers.md) for the steps that the alert was promised. The fix of 0.6.0, and its cost, were these:
+
 - **Until a run's first put, a recipe that is being compiled is planned for as if it read all of every step.** The higher job's offers go as far ahead as they would beside such a job, so the recipe can join them all.
   If that plan is tight, only the first step is offered while `wait_for_analysis` waits for the recipe. See [1662](1662-lower-recipe-costs-the-second-step.md).
 - **A recipe that came before the first put has a result for each step.** `Pipeline.since` now says from where the ranks cut for it. Earlier steps are `skipped`, with the reason that the recipe was not ready.

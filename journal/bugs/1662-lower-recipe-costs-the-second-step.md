@@ -1,6 +1,6 @@
 # 1662: A lower recipe that is being compiled costs an alert a run's second step
 
-State: partly fixed. Harm: promise. Found by the [review of the changed fault tests](../changed-fault-tests.md). The first fix of [1608](1608-lower-recipe-omits-a-runs-first-steps.md) caused it.
+State: fixed. Harm: promise. Found by the [review of the changed fault tests](../changed-fault-tests.md). The first fix of [1608](1608-lower-recipe-omits-a-runs-first-steps.md) caused it.
 
 ## How it showed
 
@@ -14,17 +14,15 @@ For up to 2 s, while a recipe was compiled, only the first step was offered. The
 
 ## Fix
 
-The offers go as far ahead as they would beside a job that reads all of every step, as 1608 tells. That is 8 steps in a small run, and at least 2.
-
-**What remains.** If the workers or the ranks could not hold four whole steps, with their second copies, one step is still offered for those 2 s.
-A simulation that calls `wait_for_analysis` before its first step waits until that time is over. It may then still have only two steps promised: see [2122](2122-slow-lower-recipe-shortens-the-promises.md).
+The alert is offered its steps as if there were no recipe. The recipe gets [offers of its own](../offers.md) for the same steps once it is ready.
 
 ## Test
 
-`test_the_alert_is_promised_as_many_steps_as_it_would_be_beside_the_recipe` in `tests/simulated/jobs/test_late_recipes.py`.
-`test_the_second_step_waits_for_no_recipe_of_a_lower_priority` in `tests/unit/scheduler/test_admission.py` is expected to fail with room for two steps.
+`test_the_alert_has_all_its_promises_at_once` in `tests/simulated/jobs/test_late_recipes.py`.
 
 ## What did not work
+
+0.6.0 offered as many steps as would fit beside a job that reads everything. On small workers that was still one.
 
 Always offering two steps was rejected. A recipe on lean memory can join only one promised step, so it would skip the first of every run, though its simulation waits.
 

@@ -1,6 +1,6 @@
 # 2042: With two buffers and the GIL held, a new lower job costs an alert a step
 
-State: open. Harm: promise. Found by fresh seeds of the simulator's priority stories. It was not tried on real processes.
+State: fixed. Harm: promise. Found by fresh seeds of the simulator's priority stories. It was not tried on real processes.
 
 ## How it showed
 
@@ -13,8 +13,9 @@ The rank put the step before it had worked that contract out, and it casts no vo
 
 ## Fix
 
-None was tried. A rank would have to vote under its old contract until the new one is ready.
+The alert has [an offer of its own](../offers.md), which needs no slot. An offer names the revision that its readers came with, so a rank votes for it under the old contract.
 
 ## Test
 
-`tests/simulated/jobs/test_two_slots.py` replays the seed, and is expected to fail.
+`tests/simulated/jobs/test_priorities.py` replays the seed. Its timing has shifted, so the two causes also have a test each in `tests/unit/bridge/test_rank.py`:
+`test_an_offer_without_a_slot_holds_up_only_those_that_share_its_id` and `test_a_rank_votes_for_an_alerts_steps_before_it_works_out_the_cut_of_a_job_that_starts_later`.

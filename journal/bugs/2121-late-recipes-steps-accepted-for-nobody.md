@@ -1,6 +1,6 @@
 # 2121: Steps that only a late recipe asks for are accepted for nobody
 
-State: open. Harm: promise. Found by the tester of the fixes to admission. It is a rest of [1608](1608-lower-recipe-omits-a-runs-first-steps.md), before whose fix the same steps had no rows.
+State: fixed. Harm: promise. Found by the tester of the fixes to admission. It is a rest of [1608](1608-lower-recipe-omits-a-runs-first-steps.md), before whose fix the same steps had no rows.
 
 ## How it showed
 
@@ -12,11 +12,12 @@ The steps were promised while no job asked for them, and the recipe cannot join 
 
 ## Fix
 
-None. Give the recipe the highest priority, so that `wait_for_analysis` waits for it.
+While a recipe that owes a result for every step is not ready, no step is offered to nobody. Once it is ready, it is [offered](../offers.md) the coming steps, even those that others were promised.
+A step that was offered before the recipe was submitted stays admitted, since no analysis asked for it then.
 
 ## Test
 
-`test_no_step_that_it_asks_for_is_accepted_for_nobody` in `tests/simulated/jobs/test_late_recipes.py` is expected to fail.
+`test_no_step_that_it_asks_for_is_accepted_for_nobody` in `tests/simulated/jobs/test_late_recipes.py`.
 
 ## What did not work
 

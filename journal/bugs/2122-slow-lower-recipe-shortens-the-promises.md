@@ -1,6 +1,6 @@
 # 2122: While a lower recipe is compiled, an alert has only two steps promised
 
-State: open. Harm: promise. Found by the tester of the fixes to admission. The fix of [1608](1608-lower-recipe-omits-a-runs-first-steps.md) caused it.
+State: fixed. Harm: promise. Found by the tester of the fixes to admission. The fix of [1608](1608-lower-recipe-omits-a-runs-first-steps.md) caused it.
 
 ## How it showed
 
@@ -9,12 +9,12 @@ Steps of 3 ms skipped in one run of four, and steps of 0.1 s in none.
 
 ## Cause
 
-Until the first put, the offers go only as far ahead as they would beside a recipe that reads everything. With large arrays that is two steps.
+Until the first put, the offers went only as far ahead as they would beside a recipe that reads everything. With large arrays that is two steps.
 
 ## Fix
 
-None. Promising eight steps after 2 s would make a slower recipe skip the first steps of every run, even if it is ready long before the first put.
+Nothing is presumed of a recipe that is being compiled. It gets [offers of its own](../offers.md) for the steps that the alert was promised.
 
 ## Test
 
-`test_the_alert_has_all_its_promises_once_the_wait_for_the_recipe_is_over` in `tests/simulated/jobs/test_late_recipes.py` is expected to fail.
+`test_the_alert_has_all_its_promises_at_once` in `tests/simulated/jobs/test_late_recipes.py`.

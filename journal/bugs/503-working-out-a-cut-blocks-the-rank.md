@@ -22,8 +22,8 @@ What remains: the thread does not vote while it works a cut out, which took 0.3 
 
 The test of 502. In the case the alert now skips none of 87 steps.
 
-For what remains, `test_a_rank_votes_for_an_alerts_steps_while_it_works_out_the_cut_of_a_job_that_starts_later` in `tests/unit/bridge/test_rank.py` is expected to fail.
-It shows the missing vote, and does not time it.
+The rank now votes under its old contract before it begins, and an alert's [offers](../offers.md) reach 6.5 s or 32 steps ahead. So what remains needs steps of under 15 ms.
+`test_a_rank_votes_for_an_alerts_steps_before_it_works_out_the_cut_of_a_job_that_starts_later` in `tests/unit/bridge/test_rank.py` shows the vote.
 
 ## Cost
 
