@@ -58,7 +58,10 @@ def test_put_never_waits_for_fresh_memory(stack):
     faults = []
     for rows in (1, 3, 17, 40):
         job = client.submit({"sum": (x[::2, :rows] * mesh[:rows]).sum(axis=(1, 2), dtype="f8")})
-        for _ in range(10):
+        first_step = eventually(
+            lambda: [entry.first_step for entry in client.status().jobs[-1:] if entry.state == "running"]
+        )[0]
+        for _ in range(max(0, first_step - len(faults)) + 10):
             assert bridge.wait_for_analysis(PATIENCE_S)
             before = resource.getrusage(resource.RUSAGE_THREAD).ru_minflt
             bridge.put({"x": values, "m": values}, wait=False)

@@ -88,7 +88,9 @@ class Round:
         steps = range(start, start + level.ahead)
         lacking = self._lacking(level.pipelines, steps)
         room = level.ahead - sum(self._reached <= step < steps.stop for step in window)
-        for step in sorted(lacking.keys() - self._lacking(self._served, steps))[: max(0, room)]:
+        for step in sorted(lacking.keys() - self._lacking(self._served, steps)):
+            if step not in window and (room := room - 1) < 0:
+                continue
             # Past a refusal, only the next step of a rarer pipeline is offered. Room was kept back for it.
             may_try = refused is None or self._rarer(lacking[step], than=lacking[refused])
             if may_try and (readers := self._find_room(level, window, lacking[step], step)):

@@ -184,9 +184,11 @@ class JobRegistry:
             return self._with_others(plan.shortfall, request.priority, spec.name)
         if not is_light and (refusal := self._why_unfair(request.priority, plan)):
             return refusal
-        first, cursors = self.admission.run_state.schedule.reached, self.admission.run_state.cursors
-        if not is_light:  # The ranks have no buffers for the steps that an earlier job could not join.
-            first = max([first, *(cursor.first for cursor in cursors.values() if not cursor.is_draining)])
+        run_state = self.admission.run_state
+        first = run_state.schedule.reached
+        if not is_light:  # Ranks have no buffers for the steps that an equal or higher job could not join.
+            earlier = (job.pipelines[0] for job in self._own() if job.priority >= request.priority)
+            first = max([first, *(run_state.first_of(pipeline) or 0 for pipeline in earlier)])
         past = [each.name for each in spec.analyses if not each.steps.between(first)]
         if past and not campaign:
             return f"it could start at step {first}, which is past all the steps that {past[0]!r} asks for."
