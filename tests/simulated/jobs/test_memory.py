@@ -469,7 +469,9 @@ def test_a_cancelled_job_ends_before_the_steps_that_are_withheld_from_it(monkeyp
             story.scheduler.registry.admission.run_state,
             story.scheduler.placement.pipelines()[200],
         )
-        withheld = [step for step, left_out in run_state.schedule.withheld.items() if 200 in left_out]
+        withheld = [
+            step for step in run_state.steps_of(100) if step > max(run_state.steps_of(200), default=-1)
+        ]
         assert withheld and run_state.end_of(pipeline) <= min(withheld)
 
 
@@ -485,7 +487,7 @@ def test_pieces_sent_before_their_verdict_go_with_their_cancelled_job():
         story.world.run(5)
         story.simulation.halted.add(0)
         story.world.run(10)
-        assert steps_held_for(100) & set(story.scheduler.registry.admission.run_state.schedule.offers)
+        assert steps_held_for(100) & set(story.scheduler.registry.admission.run_state.offered_to(100))
         story.cancel(100)
         story.world.run(10)
         assert steps_held_for(200) and not steps_held_for(100)
