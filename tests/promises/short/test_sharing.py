@@ -89,7 +89,7 @@ def test_a_newcomer_gets_none_of_the_steps_that_a_job_no_lower_must_skip(company
         company.step(f"above-{label}")
         company.cancel(f"above-{label}")
         company.submit_total(label, priority=priority)
-        company.play(20, 0.005)
+        company.play(MAX_CREDITS // 2 + 20, 0.005)  # It starts after the higher job's promises.
     gate.unlink()
     company.finish()
 

@@ -258,6 +258,7 @@ class Admission:
         if not self.newcomers.unready(run_state, self._running):  # Such a recipe may ask for any step.
             offering.offer_unasked(ahead)
         self._record(offering)
+        self.reasons.crowded_out = offering.books.crowded_out
         self.reasons.note_refusals(refusals, run_state, self._running, progress)
         return [
             level.priority

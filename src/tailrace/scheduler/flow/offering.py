@@ -26,7 +26,7 @@ class Round:
     def __init__(self, run_state: RunState, jobs: Sequence[JobEntry], books: Books) -> None:
         self.offers: list[Offer] = []
         self.next_id = run_state.next_offer
-        self._run_state, self._books, self._reached = run_state, books, run_state.schedule.reached
+        self._run_state, self.books, self._reached = run_state, books, run_state.schedule.reached
         self._jobs = {pipeline.id: job for job in jobs for pipeline in job.pipelines}
         self._pipelines = [pipeline for job in jobs for pipeline in job.pipelines]
         self._held = {pipeline: set(run_state.steps_of(pipeline)) for pipeline in self._jobs}
@@ -36,8 +36,8 @@ class Round:
 
     def serve(self, level: Level, lead: int) -> int | None:
         """Offers the level its coming steps. Returns the first that it has no room for, if there is one."""
-        crowded_out = [pipeline for pipeline in level.pipelines if pipeline.id in self._books.crowded_out]
-        others = [pipeline for pipeline in level.pipelines if pipeline.id not in self._books.crowded_out]
+        crowded_out = [pipeline for pipeline in level.pipelines if pipeline.id in self.books.crowded_out]
+        others = [pipeline for pipeline in level.pipelines if pipeline.id not in self.books.crowded_out]
         refused = [self._extend(level._replace(pipelines=own), lead) for own in (others, crowded_out) if own]
         self._served += others
         return min((step for step in refused if step is not None), default=None)
@@ -72,7 +72,7 @@ class Round:
             has_slot = budget.summarised.issuperset(readers) or (
                 len(invited) < budget.slots and (step in slotted or len(slotted) < most_slotted)
             )
-            if not (has_slot and self._books.lend(step, readers)):
+            if not (has_slot and self.books.lend(step, readers)):
                 break
             slotted.add(step)
             invited.append(Offer(self.next_id, step, tuple(readers), job.revision))
@@ -136,7 +136,7 @@ class Round:
             spare = max(spare, needed - 1)
         readers = [pipeline.id for pipeline in asking]
         fits = len(window) + (step not in window) + spare <= level.limit
-        return readers if fits and self._books.lend(step, readers, spare) else []
+        return readers if fits and self.books.lend(step, readers, spare) else []
 
     def _rarer(self, pipelines: list[Pipeline], than: list[Pipeline]) -> set[int]:
         """The longer strides among these pipelines, leaving out those that hold a coming step already."""

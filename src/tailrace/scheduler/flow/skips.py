@@ -1,6 +1,6 @@
 """Why a pipeline did not get a step, in words for its results and for the status."""
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Sequence, Set
 
 from msgspec.structs import replace
 
@@ -22,6 +22,7 @@ UNREADY = (
     "wait_for_analysis waits for the recipes of the highest priority."
 )
 RECOVERY = "recovery: the cluster was changing its placement"
+CROWDED_OUT = "suspended: the hung analyses of its job hold all of the job's memory. Cancel the job."
 NO_MEMORY = "overload: the workers' memory is taken up by other steps"
 
 
@@ -39,6 +40,8 @@ class Reasons:
         """The link or the cores that have been measured to have no headroom, in words."""
         self.is_top_full = False
         """Whether the latest round of offers had no room for the highest priority."""
+        self.crowded_out: Set[int] = frozenset()
+        """As in the books of that round."""
         self._common = ""
         """What keeps steps from every pipeline, if anything does."""
         self._refusals: dict[int, tuple[int, str]] = {}
@@ -99,15 +102,18 @@ class Reasons:
                     if not any(skip.start <= step < skip.stop for skip in cursor.skips):
                         missed.add(step)
                 if missed:
-                    skip = Skip(min(missed), max(missed) + 1, self._why(min(missed), job.priority, cursor))
+                    reason = self._why(min(missed), pipeline.id, job.priority, cursor)
+                    skip = Skip(min(missed), max(missed) + 1, reason)
                     cursors[pipeline.id] = replace(cursor, skips=with_skip(cursor.skips, skip))
                     # A slow rank may decline an old step long after the fastest has skipped later ones.
                     latest = latest if latest and latest.stop > skip.stop else skip
         return replace(after, cursors=cursors, latest_skip=latest if jobs else None)
 
-    def _why(self, step: int, priority: int, cursor: Cursor) -> str:
+    def _why(self, step: int, pipeline: int, priority: int, cursor: Cursor) -> str:
         if cursor.suspended:
             return why_suspended(cursor)
+        if pipeline in self.crowded_out and not self._common:
+            return CROWDED_OUT
         refused, reason = self._refusals.get(priority, (-1, ""))
         if step > refused:
             reason = f"overload: {self.bottleneck}" if self.bottleneck else LATE_OFFER
