@@ -112,11 +112,10 @@ class Store(Machine):
 
     @property
     def may_leave(self) -> bool:
-        is_handing_over = self.departure.is_handing_over(
-            self.view,
-            has_scheduler=self._scheduler_link.is_answered,
-            misses_peer=bool(self.suspects) and not self.is_drained,
-        )
+        has_stand_in = any(member.stand_in for member in self.view.placement.members)
+        awaits_stand_in = has_stand_in and bool(self._replicas.results)
+        has_scheduler = self._scheduler_link.is_answered or awaits_stand_in
+        is_handing_over = self.departure.is_handing_over(self.view, has_scheduler=has_scheduler)
         return bool(self.refusal) or not (self.last_copies or is_handing_over)
 
     def leads_to_rank(self, link: Link) -> bool:
@@ -180,7 +179,9 @@ class Store(Machine):
         if self._scheduler_link.is_dead:
             self._drop_scheduler_link()
         self._downloads.watch(heard)
-        self.departure.watch(is_drained=self.is_drained)
+        self.departure.watch(
+            is_sending=not (self.is_drained or self.suspects or self._scheduler_link.stale_ticks)
+        )
         self._reconnection.watch()
         self.stand_in.watch(self.view.placement)
         for link in self._peers.watch(heard):

@@ -138,6 +138,19 @@ def test_it_hands_a_finished_jobs_results_to_a_peer_that_is_there():
     assert_results_kept(story)
 
 
+@pytest.mark.parametrize("lost", ["scheduler", "taker"])
+def test_a_fault_in_that_moment_costs_none_of_those_results(lost):
+    story = Story(workers=5, has_stand_ins=True)
+    end_the_run(story)
+    leaving = coordinators(story)
+    have_left = retire(story, leaving)
+    if lost == "taker":
+        assert story.world.run(5, lambda: not {*coordinators(story)} & {*leaving})
+    story.world.lose_power(story.cluster.scheduler if lost == "scheduler" else coordinators(story)[0])
+    assert story.world.run(20, have_left)
+    assert_results_kept(story)
+
+
 def test_all_workers_go_on_serving_a_run_until_new_ones_come():
     story = Story(workers=3)
     have_left, published = retire(story, list(story.cluster.workers)), len(story.results)
@@ -159,8 +172,9 @@ def test_one_that_reaches_no_peer_leaves_once_they_have_everything_and_does_not_
 
 
 @pytest.mark.parametrize("scheduler", ["stays", "stops"])
-def test_a_whole_cluster_with_nothing_to_lose_retires_quickly(scheduler):
-    story = Story(workers=5)
+@pytest.mark.parametrize("has_stand_ins", [False, True])
+def test_a_whole_cluster_with_nothing_to_lose_retires_quickly(scheduler, has_stand_ins):
+    story = Story(workers=5, has_stand_ins=has_stand_ins)
     end_the_run(story)
     if scheduler == "stops":
         story.world.kill(story.cluster.scheduler)

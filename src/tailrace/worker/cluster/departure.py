@@ -1,9 +1,9 @@
 """When a worker that has been told to retire may go.
 
 While the cluster holds something that exists nowhere else, the worker stays until others have taken all its
-copies, however long that takes. It goes on serving if nobody else can. At other times it hands over what a
-peer will take now, such as the results of finished jobs, and waits for nobody. It judges both from its own
-placement, and so needs to know neither who else is leaving nor who may yet come.
+copies, however long that takes. It goes on serving if nobody else can. At other times it hands the results
+of finished jobs to a peer that is there, and waits no longer than the cluster needs to get over one fault. It
+judges both from its own placement, and so needs to know neither who else is leaving nor who may yet come.
 """
 
 from collections.abc import Container
@@ -34,20 +34,20 @@ class Departure:
         self._is_placed = False
         """Whether a placement has come since the worker asked to leave."""
         self._waited_ticks = 0
-        """For how long the scheduler has owed it that placement, or its release."""
+        """For how long in all its handover has stood still."""
 
     def install(self) -> None:
-        self.is_released, self._is_placed, self._waited_ticks = False, self.is_wanted, 0
+        self.is_released, self._is_placed = False, self.is_wanted
 
-    def watch(self, *, is_drained: bool) -> None:
-        if self.is_wanted and (is_drained or not self._is_placed):
+    def watch(self, *, is_sending: bool) -> None:
+        if self.is_wanted and not (is_sending and self._is_placed):
             self._waited_ticks += 1
 
-    def is_handing_over(self, view: View, *, has_scheduler: bool, misses_peer: bool) -> bool:
-        """Whether a handover is under way that waits for nobody who is silent or has yet to start.
+    def is_handing_over(self, view: View, *, has_scheduler: bool) -> bool:
+        """Whether a handover is under way that waits for nobody who has yet to start.
 
         It ends with the scheduler's release, or that would go on waiting for this worker's silent standby.
         """
-        has_no_taker = self._is_placed and (view.serving or misses_peer)
-        is_answered = has_scheduler and self._waited_ticks <= TIMEOUTS.failover
+        has_no_taker = self._is_placed and view.serving
+        is_answered = has_scheduler and self._waited_ticks <= TIMEOUTS.rejoin
         return bool(view.epoch) and is_answered and not (self.is_released or has_no_taker)
