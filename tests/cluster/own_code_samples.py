@@ -21,7 +21,7 @@ RECIPE_FOLDER = Path(__file__).resolve().parents[1] / "unit/samples/own-code-rec
 RESTART = 3
 
 
-def batch_job(folder, steps, workers=1, **variables):
+def batch_job(folder, steps, workers=1, recipe="edge.py", **variables):
     """Runs the folder's recipe on a new cluster that starts there. The last step is a checkpoint.
 
     It returns each analysis' rows for those steps.
@@ -32,7 +32,7 @@ def batch_job(folder, steps, workers=1, **variables):
         mock.patch.dict(os.environ, SAMPLE_GAIN="6", **variables),
         tailrace.LocalCluster(workers, memory_limit="16GB") as cluster,
     ):
-        command = [sys.executable, "-m", "tailrace", "submit", cluster.address, "edge.py", "--keep", "kept"]
+        command = [sys.executable, "-m", "tailrace", "submit", cluster.address, recipe, "--keep", "kept"]
         with subprocess.Popen(command) as recorder:
             try:
                 with tailrace.Bridge(

@@ -72,6 +72,7 @@ class _Identity(Struct):
     uses: tuple[int, ...] = ()
     lags: tuple[str, ...] = ()
     marks: tuple[str, ...] = ()
+    folders: tuple[bytes, ...] = ()
     text: str = ""
     reads: bytes = b""
 

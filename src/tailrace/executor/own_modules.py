@@ -13,6 +13,7 @@ from contextvars import ContextVar
 from importlib.abc import MetaPathFinder, SourceLoader
 from importlib.machinery import ModuleSpec, SourceFileLoader
 from importlib.util import decode_source, spec_from_file_location
+from pathlib import Path
 from typing import Any
 
 
@@ -81,6 +82,15 @@ def decoded(source: bytes) -> str:
         return decode_source(source)
     except (SyntaxError, UnicodeDecodeError):
         return decode_source(source.decode(errors="replace").encode())
+
+
+def source_of(file: str) -> bytes:
+    """What an import of that file runs. Later copies are passed over, since they hold earlier texts."""
+    copies = [finder.texts for finder in reversed(sys.meta_path) if isinstance(finder, OwnModules)]
+    sent = [
+        text.source for texts in copies for text in texts.values() if Path(text.file) == Path(file).absolute()
+    ]
+    return sent[0] if sent else Path(file).read_bytes()
 
 
 def install(texts: Mapping[str, Text]) -> OwnModules:

@@ -52,13 +52,14 @@ static void note_path(char kind, int folder, const char *path) {
         is_known = getcwd(start, sizeof start) != NULL;
     } else if (path[0] != '/') {
         snprintf(link, sizeof link, "/proc/self/fd/%d", folder);
-        is_known = readlink(link, start, sizeof start - 1) > 0;
+        is_known = readlinkat(AT_FDCWD, link, start, sizeof start - 1) > 0;
     }
     errno = error;
     if (is_known) note(kind, start, path);
 }
 
-/* A failed attempt to read counts, since the caller may act on the file's absence. */
+/* A failed attempt to read counts, since the caller may act on the file's absence. A mode such as "r+" is no
+ * writing here: it needs a file that is there already, and so may well be used for an input. */
 static void note_open(int folder, const char *path, int reads, int has_written) {
     if (reads) note_path('r', folder, path);
     if (has_written) note_path('w', folder, path);
@@ -66,8 +67,9 @@ static void note_open(int folder, const char *path, int reads, int has_written) 
 
 static int opened(int file, int folder, const char *path, int flags) {
     int access = flags & O_ACCMODE, is_emptied = flags & (O_TRUNC | O_EXCL);
+    int writes = access == O_WRONLY || (access == O_RDWR && flags & (O_CREAT | O_TRUNC));
     if (!(flags & O_DIRECTORY)) {
-        note_open(folder, path, access != O_WRONLY && !is_emptied, access != O_RDONLY && file >= 0);
+        note_open(folder, path, access != O_WRONLY && !is_emptied, writes && file >= 0);
     }
     return file;
 }
@@ -95,7 +97,7 @@ static int opened(int file, int folder, const char *path, int flags) {
         int reads = mode[0] == 'r' || (mode[0] == 'a' && strchr(mode, '+'));      \
         int writes = strpbrk(mode, "wa+") != NULL;                                \
         FILE *file = is_refused(writes) ? NULL : ORIGINAL(fopen##bits)(path, mode); \
-        note_open(AT_FDCWD, path, reads, writes && file);                         \
+        note_open(AT_FDCWD, path, reads, mode[0] != 'r' && file);                 \
         return file;                                                              \
     }
 
@@ -119,6 +121,12 @@ STAT_FUNCTIONS(64)
 STAND_IN(int, access, (const char *path, int mode)) {
     note_path('e', AT_FDCWD, path);
     return ORIGINAL(access)(path, mode);
+}
+
+/* A memory allocator may call it before `dlsym` can work. */
+STAND_IN(ssize_t, readlink, (const char *path, char *target, size_t size)) {
+    note_path('k', AT_FDCWD, path);
+    return readlinkat(AT_FDCWD, path, target, size);
 }
 
 STAND_IN(int, mkdir, (const char *path, mode_t mode)) {

@@ -68,7 +68,9 @@ FUNCTIONS = {
 }
 
 def others(u):
+    np.save("derived.npy", np.loadtxt("changing.txt"))
     return {
+        "saved_for_the_steps": mean(u[:, 0].map_blocks(lambda x: 0 * x + np.load("derived.npy"))),
         "in_the_recipe": mean(0 * u[:, 0] + np.loadtxt("changing.txt")),
         "in_map": mean(u[:, 0].map(lambda x: 0 * x + np.loadtxt("changing.txt"))),
         "by_a_program": mean(0 * u[:, 0] + float(subprocess.check_output(["cat", "changing.txt"]))),
@@ -151,7 +153,7 @@ def summary(rows):
 @pytest.mark.slow
 def test_a_state_starts_afresh_however_its_code_has_read_what_has_changed(tmp_path):
     _, second = two_batch_jobs(tmp_path, INPUTS)
-    assert len(second) == 18
+    assert len(second) == 19
     assert {name: summary(rows) for name, rows in second.items()} == dict.fromkeys(second, ([2, 2], 2))
     assert "it reads the file 'changing.h5', which has changed" in second["hdf5"].reason[0].item()
     assert "the environment variable 'TEST_GAIN'" in second["variable"].reason[0].item()
@@ -163,6 +165,117 @@ def test_a_state_goes_on_whatever_else_has_changed(tmp_path):
         found = {name: (*summary(rows), "".join(rows.reason.values)) for name, rows in job.items()}
         assert len(job) == 13
         assert found == dict.fromkeys(job, ([1, 1], 0, ""))
+
+
+FOUND_LATE = """
+import importlib, pickle, dispatching
+
+FUNCTIONS = {
+    "imported": lambda x: importlib.import_module(f"model_{len(x)}").gain(),
+    "unpickled": lambda x: pickle.loads(b"cmodel_4\\ngain\\n.")(),
+    "looked_up": lambda x: dispatching.by_name("gain"),
+    "commented": lambda x: importlib.import_module(f"commented_{len(x)}").GAIN,
+}
+others = lambda u: {}
+"""
+
+
+def test_own_code_counts_that_a_step_finds_by_a_name_that_it_works_out(tmp_path, monkeypatch):
+    monkeypatch.syspath_prepend(tmp_path)
+    jobs = two_batch_jobs(tmp_path, FOUND_LATE)
+    for number in 1, 2:
+        gain = f"def gain(): return {number}\n"
+        (tmp_path / "model_4.py").write_text(gain)
+        (tmp_path / "dispatching.py").write_text(f"{gain}def by_name(name): return globals()[name]()")
+        (tmp_path / "commented_4.py").write_text(f"GAIN = 2  # Batch job {number}")
+        found = {name: summary(rows) for name, rows in next(jobs).items()}
+    afresh = dict.fromkeys(["imported", "unpickled", "looked_up"], ([2, 2], 2))
+    assert found == afresh | {"commented": ([2, 2], 0)}
+
+
+FACTORISED = """import numpy as np, scipy.sparse.linalg
+LU = scipy.sparse.linalg.splu(scipy.sparse.csc_array([[1 / %s]]))
+def solve(x): return LU.solve(np.ones(1))[0]
+"""
+UNCOPIED = """
+import edited, reading, same
+for module in edited, reading, same:
+    tailrace.import_on_workers(module)
+FUNCTIONS = {module.__name__: module.solve for module in (edited, reading, same)}
+others = lambda u: {}
+"""
+
+
+def test_what_each_worker_makes_for_itself_counts_by_the_import_that_makes_it(tmp_path):
+    jobs = two_batch_jobs(tmp_path, UNCOPIED)
+    for number in 1, 2:
+        for name, gain in {"edited": number, "reading": "np.loadtxt('changing.txt')", "same": 2}.items():
+            (tmp_path / f"{name}.py").write_text(FACTORISED % gain)
+        found = {name: summary(rows) for name, rows in next(jobs).items()}
+    assert found == {"edited": ([2, 2], 2), "reading": ([2, 2], 2), "same": ([2, 2], 0)}
+
+
+ONLY_INPUTS = {
+    "a module loaded by its path": """import importlib.util
+spec = importlib.util.spec_from_file_location("settings", "settings.py")
+spec.loader.exec_module(settings := importlib.util.module_from_spec(spec))
+GAIN = settings.GAIN""",
+    "a symbolic link": "GAIN = int(Path('shot').resolve().name)",
+}
+
+
+@pytest.mark.parametrize("kind", ONLY_INPUTS)
+def test_a_change_is_noticed_though_no_other_input_has_changed(tmp_path, kind):
+    head = f"{ONLY_INPUTS[kind]}\nFUNCTIONS, others = dict(mean=lambda x: GAIN), lambda u: dict()"
+    (tmp_path / "edge.py").write_text(RECIPE % head)
+    for number in 1, 2:
+        (tmp_path / "settings.py").write_text(f"GAIN = {number}")
+        (tmp_path / "shot").unlink(missing_ok=True)
+        (tmp_path / "shot").symlink_to(str(number))
+        rows = batch_job(tmp_path, range(2 * number - 2, 2 * number))
+    assert summary(rows["mean"]) == ([2, 2], 2)
+
+
+PATHS = """
+START, LOADED, OPENED = Path.cwd(), xr.load_dataset("fixed.nc"), xr.open_dataset("fixed.nc")
+
+def scratch(x):
+    np.save(path := os.environ["TMPDIR"] + "/scratch.npy", 1)
+    return np.load(path)
+
+FUNCTIONS = {
+    "beside_the_recipe": lambda x: np.loadtxt(Path(__file__).with_name("fixed.txt")),
+    "in_the_folder": lambda x: np.loadtxt(START / "fixed.txt"),
+    "loaded_dataset": lambda x: LOADED.gain,
+    "opened_dataset": lambda x: OPENED.gain,
+    "scratch": scratch,
+    "changed": lambda x: np.loadtxt(START / "changing.txt"),
+    "left_behind": lambda x: 2 - (START / "growing/1.txt").exists(),
+}
+others = lambda u: {}
+"""
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("recipe", ["edge.py", "../job1/edge.py"])
+def test_each_batch_job_may_have_its_own_folders(tmp_path, recipe):
+    (tmp_path / "kept").mkdir()
+    for number in 1, 2:
+        (folder := tmp_path / f"job{number}").mkdir()
+        (folder / "kept").symlink_to("../kept")
+        prepare(folder, PATHS, number)
+        (folder / "fixed.nc").write_bytes((tmp_path / "job1/fixed.nc").read_bytes())
+        job = batch_job(folder, range(2 * number - 2, 2 * number), recipe=recipe)
+    expected = dict.fromkeys(job, ([1, 1], 0)) | dict.fromkeys(["changed", "left_behind"], ([2, 2], 2))
+    assert len(job) == 7 and {name: summary(rows) for name, rows in job.items()} == expected
+
+
+def test_an_input_that_hdf5_marks_when_it_opens_it_is_said_to_be_data(tmp_path):
+    head = (
+        "FUNCTIONS = dict(mean=lambda x: h5py.File('changing.h5', 'r+')['gain'][()]); others = lambda u: {}"
+    )
+    reason = next(two_batch_jobs(tmp_path, head))["mean"].reason[0].item()
+    assert "reads the file 'changing.h5', which changed during the run" in reason
 
 
 COMPILED = """

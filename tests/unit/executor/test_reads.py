@@ -57,19 +57,23 @@ COMPARED = {
     "os.makedirs('plots/today', exist_ok=True)": [],
     "tempfile.TemporaryFile()": [],
     "import h5py, pandas": [],
-    "import beside": [],
+    "import beside": ["module START/./beside.py"],
+    "Path('link').absolute().resolve()": ["link START/./link", "presence START/./gain"],
+    "open(os.environ['TMPDIR'] + '/gain')": ["file $TMPDIR/gain"],
     "metadata.entry_points()": [],
     "open('/proc/meminfo')": [],
 }
 
 
-def test_the_analysts_reads_are_observed_and_those_of_libraries_are_not(tmp_path):
+def test_the_analysts_reads_are_observed_and_those_of_libraries_are_not(tmp_path, tmp_path_factory):
+    (tmp_path / "link").symlink_to("gain")
     (tmp_path / "tables").mkdir()
     for name in "gain", "tables/a.txt", "tables/job.log", "beside.py":
         (tmp_path / name).write_text("1")
     # A file's date may lag the clock by a tick of the kernel, so each line begins on a new one.
     program = PROGRAM.replace("    with watcher,", "    threading.Event().wait(0.02)\n    with watcher,")
     command, environment = [sys.executable, "-c", program], os.environ | preload.environment()
+    environment["TMPDIR"] = str(tmp_path_factory.mktemp("temporary"))
     said = subprocess.check_output(
         command, input=json.dumps([*COMPARED]).encode(), cwd=tmp_path, env=environment
     )

@@ -20,6 +20,8 @@ from tailrace.protocol.arrays.declaration import Layout
 WITH_STATE = {"scan": (), "time_average": (), "incremental_pca": ("components", "thin", "method")}
 """The calls that carry state, each with the parameters that only say what is published of it, or how."""
 LOOKING_BACK = {"lag", "window", "derivative"}
+RUN_IN_STEPS = {"apply", "map_blocks"}
+"""The calls whose functions do their work in each step, and not while the recipe is traced."""
 
 
 @dataclass(frozen=True)
@@ -173,7 +175,9 @@ class Definitions:
             inputs.append(self.of(x))
             return of_input(inputs[-1])
 
-        found = (arguments := self._digests(self._texts, of_virtual)).of(dict(given))
+        arguments = self._digests(self._texts, of_virtual)
+        arguments.is_for_steps = name in RUN_IN_STEPS
+        found = arguments.of(dict(given))
         doubt = arguments.doubt or next((x.doubt for x in inputs if x.doubt and of_input(x)), "")
         return _Call(digest(name, found, self._cluster if doubt else None), arguments, inputs, doubt)
 

@@ -6,6 +6,7 @@ one is made must keep the earlier way too, as `earlier_releases` does.
 """
 
 import copyreg
+import ctypes
 import dis
 import hashlib
 import re
@@ -31,7 +32,8 @@ from dask.delayed import Delayed
 from tailrace.campaign.identity.sources import SourceFile, Text
 from tailrace.executor.copies import caches, compiled, jitted
 from tailrace.executor.copies.ownership import is_compiled, is_library
-from tailrace.executor.copies.pickler import LOCKS
+from tailrace.executor.copies.pickler import LOCKS, can_be_copied, made_by_workers
+from tailrace.executor.copies.variables import searched_modules
 from tailrace.executor.namespaces import closure_of, nested_code
 from tailrace.executor.reads.fingerprints import Fingerprints
 from tailrace.graph import VirtualArray
@@ -82,6 +84,8 @@ class Digests:
     def __init__(self, texts: Texts, of_virtual: Callable[[VirtualArray], str] | None = None) -> None:
         """`of_virtual` gives the digest of each virtual array that is met."""
         self.texts, self._of_virtual = texts, of_virtual
+        self.is_for_steps = False
+        """Whether the functions run only in steps, and so in processes whose imports count for the state."""
         self.doubt = ""
         """Why the digests so far may have missed a change."""
         self.modules: set[str] = set()
@@ -194,7 +198,7 @@ class Digests:
         instructions = [each for inner in codes for each in dis.get_instructions(inner)]
         read = sorted({each.argval for each in instructions if each.opname in ("LOAD_GLOBAL", "LOAD_NAME")})
         variables |= {name: function.__globals__[name] for name in read if name in function.__globals__}
-        variables |= _imported(function, instructions)
+        variables |= _imported(function, instructions) | self._searched(function)
         names = frozenset(name for inner in codes for name in inner.co_names)
         self.modules |= _import_names(function, instructions)
         # What a function does with a module that it hands on, rather than looks a name up in, cannot be told.
@@ -212,6 +216,13 @@ class Digests:
             self._look_up(inner)
         self._variables += [item for item in used.items() if not isinstance(item[1], FunctionType | _Used)]
         return "function", text, function.__defaults__, function.__kwdefaults__, used, vars(function)
+
+    def _searched(self, function: FunctionType) -> dict[str, Any]:
+        """All variables of the modules that travel whole with the function."""
+        return {
+            f"all of {module.__name__}": sorted(x for x in vars(module).items() if not x[0].startswith("__"))
+            for module in searched_modules(function)
+        }
 
     def _counted(self, code: CodeType, variables: dict[str, Any]) -> dict[str, Any]:
         """What counts of a function's variables, which is all of them."""
@@ -259,6 +270,8 @@ class Digests:
             registered = copyreg.dispatch_table.get(type(value))
             reduced = registered(value) if registered else value.__reduce_ex__(4)
         except Exception:
+            if self.is_for_steps and not can_be_copied(value):
+                return _parts_of_uncopied(value)
             self.doubt = f"an object of the type {type(value).__name__} cannot be compared"
             return "object", type(value)
         if isinstance(reduced, str):  # It is known by its name, but may wrap a function, as a cache does.
@@ -276,6 +289,8 @@ class Digests:
         """What an object stands for that belongs to one process, such as a lock or an open file."""
         if type(value) in LOCKS:
             return ("lock",)
+        if self.is_for_steps and isinstance(value, ctypes.CDLL):
+            return _parts_of_uncopied(value)
         if type(value) is caches.CACHE and (entries := caches.entries_of(value)):
             return "cache", value.__wrapped__, [*map(tuple, entries)]
         if _package(type(value)) == "xarray" and type(value).__name__ == "CachingFileManager":
@@ -309,6 +324,12 @@ class Digests:
             return "dataclasses.MISSING"
         is_numpys = isinstance(item, np.ufunc) and item is vars(np).get(item.__name__)
         return f"numpy.{item.__name__}" if is_numpys else ""
+
+
+def _parts_of_uncopied(value: Any) -> Iterable[Any]:
+    """Each worker makes such an object by an import, whose code and reads are compared in its place."""
+    module, name = made_by_workers().get(id(value), (None, ""))
+    return "made by workers", type(value).__name__, module and module.__name__, name
 
 
 def _parts_of_bytecode(code: CodeType) -> Iterable[Any]:

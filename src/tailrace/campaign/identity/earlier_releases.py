@@ -3,7 +3,7 @@
 import os
 from collections.abc import Iterable
 from dataclasses import MISSING, is_dataclass
-from types import CodeType
+from types import CodeType, FunctionType
 from typing import Any
 
 from tailrace.campaign.identity import unread_in_0_6
@@ -21,6 +21,9 @@ class _EarlierDigests(Digests):
         held = [*variables.values(), *(constant for inner in codes for constant in inner.co_consts)]
         names = os.environ.keys() & {value for value in held if type(value) is str}
         return variables | {f"${name}": os.environ[name] for name in sorted(names)}
+
+    def _searched(self, function: FunctionType) -> dict[str, Any]:
+        return {}
 
     def _parts_of_transient(self, value: Any) -> Iterable[Any] | None:
         return None

@@ -10,7 +10,7 @@ from contextlib import suppress
 
 from tailrace.campaign.identity import sources
 from tailrace.campaign.identity.digests import digest
-from tailrace.executor.reads.fingerprints import HASHED_BYTES
+from tailrace.executor.reads.fingerprints import HASHED_BYTES, locate
 from tailrace.executor.reads.subjects import Observed, may_be_analysts
 from tailrace.executor.reads.watcher import Watcher
 from tailrace.protocol.restarts.reads import Subject
@@ -20,7 +20,7 @@ class Inputs:
     """Adds up what the code in its watcher's `with` blocks reads and imports."""
 
     def __init__(self) -> None:
-        self.watcher, self._modules_before = Watcher(), set(sys.modules)
+        self.watcher, self._modules_before = Watcher(is_in_run=False), set(sys.modules)
         self._subjects: set[Subject] = set()
         self._start, self._is_complete = os.getcwd(), True
 
@@ -44,9 +44,12 @@ class Inputs:
     def _parts(self) -> Iterator[object]:
         yield self._start
         fingerprint = self.watcher.fingerprints.of
-        for subject in sorted(self._subjects):
-            yield subject, fingerprint(subject), _status(subject)
         texts = sources.own_texts(imported := self.imported())
+        with_text = {os.path.abspath(text.file) for text in texts.values()}
+        for subject in sorted(self._subjects):
+            # An imported module counts by its text. One that was loaded by its path is only seen here.
+            if subject.kind != "module" or os.path.abspath(locate(subject.name)) not in with_text:
+                yield subject, fingerprint(subject), _status(subject)
         yield sorted((name, text.source) for name, text in texts.items())
         for name in sorted(imported - texts.keys()):
             file = getattr(sys.modules.get(name), "__dict__", {}).get("__file__")
@@ -57,7 +60,7 @@ class Inputs:
 def _status(subject: Subject) -> tuple[int, int] | None:
     """The size and the date of a file that the code has asked about, or whose fingerprint has only parts."""
     with suppress(OSError):
-        status = os.stat(subject.name)
+        status = os.stat(locate(subject.name))
         if subject.kind == "presence" or (subject.kind == "file" and status.st_size > HASHED_BYTES):
             return status.st_size, status.st_mtime_ns
     return None

@@ -3,7 +3,6 @@
 import __future__
 
 import ast
-import hashlib
 import linecache
 import sys
 from collections.abc import Iterable, Iterator
@@ -13,15 +12,14 @@ from importlib.machinery import ModuleSpec, PathFinder
 from importlib.util import find_spec, resolve_name
 from pathlib import Path
 from types import CodeType
-from typing import Any, NamedTuple
+from typing import NamedTuple
 
 from tailrace.campaign.identity import unread_in_0_6
 from tailrace.executor import own_modules
 from tailrace.executor.copies.ownership import is_library
 from tailrace.executor.namespaces import nested_code
 from tailrace.executor.own_modules import OwnModules
-
-_DOCUMENTED = (ast.Module, ast.ClassDef, ast.FunctionDef, ast.AsyncFunctionDef)
+from tailrace.executor.reads import syntax
 
 
 class Text(NamedTuple):
@@ -141,25 +139,4 @@ def _may_be(node: ast.AST, code: CodeType) -> bool:
 
 
 def _text(node: ast.AST, unread: dict[str, unread_in_0_6.Use]) -> Text:
-    return Text(_digest(node, {("is_lazy", 0)}), _digest(node, set()), unread)
-
-
-def _digest(node: ast.AST, unset: set[tuple[str, int]]) -> str:
-    return hashlib.sha256(repr(_outline(node, unset)).encode()).hexdigest()
-
-
-def _outline(node: Any, unset: set[tuple[str, int]]) -> Any:
-    """A syntax tree without docstrings, and without the empty or `unset` fields that later Pythons add."""
-    if isinstance(node, list):
-        return [_outline(each, unset) for each in node]
-    if not isinstance(node, ast.AST):
-        return node
-    fields = {name: value for name, value in ast.iter_fields(node) if value not in (None, [])}
-    for name, value in unset:
-        if fields.get(name) == value:
-            del fields[name]
-    if isinstance(node, _DOCUMENTED) and ast.get_docstring(node) is not None:
-        fields["body"] = node.body[1:]
-    return type(node).__name__, [
-        (name, _outline(fields[name], unset)) for name in sorted(fields) if name != "kind"
-    ]
+    return Text(syntax.digest(node), syntax.digest(node, set()), unread)

@@ -63,7 +63,9 @@ def main() -> None:
 
 def _load(request: Request) -> Loaded:
     path, began = request.path, time.monotonic()
-    run = partial(_run, path, str(path.absolute()))
+    # Its functions may hold `__file__`, so that must not show the way by which this batch job came to it.
+    file = path.parent.resolve() / path.name if os.pardir in path.parts else path.absolute()
+    run = partial(_run, path, str(file))
     present = _in_fork(run)
     patience_s = PATIENCE_S + 2 * round(time.monotonic() - began)
 
@@ -85,7 +87,7 @@ def _load(request: Request) -> Loaded:
     edited = [old for old in request.earlier if old.digest != text.digest]
     replays = [tried(partial(_without_writing, partial(run, old))) for old in edited]
     as_typed, as_before = partial(_run, path, str(path)), []
-    if request.is_upgrade and not path.is_absolute():
+    if request.is_upgrade and path != file:
         as_before.append(if_different(tried(as_typed)))
     # An imported helper lacks what the file sets in it, so that stands only for the text that 0.6.0 had.
     if request.text_in_0_6 == text.digest and (imported := tried(partial(as_typed, imports_helpers=True))):

@@ -52,7 +52,7 @@ def is_own(module: object) -> bool:
         return True
     if is_compiled(module) or marks_of(name):
         return False
-    if not cloudpickle.list_registry_pickle_by_value().isdisjoint(_with_parents(name)):
+    if not cloudpickle.list_registry_pickle_by_value().isdisjoint(with_parents(name)):
         return True
     if files := _files_of(vars(module)):
         return not any(map(is_library, files))
@@ -66,10 +66,10 @@ def is_compiled(module: object) -> bool:
 
 def marks_of(name: str) -> list[str]:
     """Which of a module and the packages that it lies in were given to `import_on_workers`."""
-    return [outer for outer in _with_parents(name) if outer in IMPORTED_ON_WORKERS]
+    return [outer for outer in with_parents(name) if outer in IMPORTED_ON_WORKERS]
 
 
-def _with_parents(name: str) -> Iterator[str]:
+def with_parents(name: str) -> Iterator[str]:
     """A module's name, and those of the packages that it lies in."""
     while name:
         yield name

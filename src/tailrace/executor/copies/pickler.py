@@ -189,12 +189,7 @@ class ByValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
 
     @cached_property
     def _made_by_workers(self) -> dict[int, tuple[ModuleType, str]]:
-        """By `id`: the objects that `from module import name` may have taken out of an uncopied module."""
-        if not IMPORTED_ON_WORKERS:
-            return {}
-        prefixes = tuple(f"{name}." for name in IMPORTED_ON_WORKERS)
-        modules = [module for name, module in sys.modules.copy().items() if f"{name}.".startswith(prefixes)]
-        return {id(value): (module, name) for module in modules for name, value in vars(module).items()}
+        return made_by_workers()
 
     def _why_not(self, value: Any) -> str:
         """Why the value cannot be copied, or nothing if it can."""
@@ -206,6 +201,19 @@ class ByValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
             return trial.refusal(error)
         self._trial = trial  # It remembers what has gone well, and does not try that again.
         return ""
+
+
+def made_by_workers() -> dict[int, tuple[ModuleType, str]]:
+    """By `id`: the objects that `from module import name` may have taken out of an uncopied module."""
+    if not IMPORTED_ON_WORKERS:
+        return {}
+    prefixes = tuple(f"{name}." for name in IMPORTED_ON_WORKERS)
+    modules = [module for name, module in sys.modules.copy().items() if f"{name}.".startswith(prefixes)]
+    return {id(value): (module, name) for module in modules for name, value in vars(module).items()}
+
+
+def can_be_copied(value: Any) -> bool:
+    return not ByValuePickler(_Nowhere(inf))._why_not(value)
 
 
 def _is_light(needed: Variable | ModuleType) -> bool:

@@ -16,7 +16,7 @@ from typing import Any
 from tailrace.executor.copies import rebuilding
 from tailrace.executor.copies.compiled import own_compiled_module
 from tailrace.executor.copies.names import Import, Read, names_in
-from tailrace.executor.copies.ownership import import_folder, is_library, is_own
+from tailrace.executor.copies.ownership import import_folder, is_library, is_own, with_parents
 from tailrace.executor.namespaces import closure_of
 
 _HEADER = "__name__", "__package__", "__file__"
@@ -33,6 +33,8 @@ class Namespace:
         self.name: str = variables.get("__name__") or "__main__"
         self.module = module_of(variables) if self.name != "__main__" else None
         """None for a script, which cannot be imported."""
+        self.package: Namespace | None = None
+        """It travels too. An import would else run it again, and not find its names in this partial copy."""
         self.values = {name: value for name, value in variables.copy().items() if name not in _NEVER_COPIED}
         self._reasons = {name: "" for name in self.values if self.module and not name.startswith("__")}
         if isinstance(left_out := self.values.get("__getattr__"), rebuilding.LeftOut):  # It is a copy itself.
@@ -46,7 +48,8 @@ class Namespace:
         if "__path__" in self._original:
             header["__path__"] = list(self._original["__path__"])
         wraps_compiled_code = bool(self.module) and any(map(own_compiled_module, self.values.values()))
-        return rebuilding.new_module, (header, self._reasons, bool(self.module), wraps_compiled_code)
+        blank = header, self._reasons, bool(self.module), wraps_compiled_code
+        return rebuilding.new_module, blank, self.package, None, None, rebuilding.first
 
 
 @dataclass(eq=False)
@@ -76,7 +79,9 @@ class Variables:
 
     def namespace(self, variables: dict[str, Any]) -> Namespace:
         if id(variables) not in self._namespaces:
-            self._namespaces[id(variables)] = Namespace(variables)
+            self._namespaces[id(variables)] = new = Namespace(variables)
+            if new.module and is_own(package := sys.modules.get(new.name.rpartition(".")[0])):
+                new.package = self.namespace(vars(package))
         return self._namespaces[id(variables)]
 
     def without_contents(self, value: Any) -> Any:
@@ -94,11 +99,7 @@ class Variables:
             home = self.namespace(function.__globals__)
             read = {read.variable for read in names.reads if read.is_global}
             needed += [self._variable(home, name) for name in sorted(read & home.values.keys())]
-            if looks_modules_up := names.words & _REACH_ANY_MODULE:
-                named = sorted(names.strings & sys.modules.keys() - {"__main__"})
-                needed += [sys.modules[name] for name in named if is_own(sys.modules[name])]
-            if home.module and (looks_modules_up or read & _REACH_ANY_GLOBAL):
-                needed.append(home.module)
+            needed += searched_modules(function)
         for start, attributes in dotted_names(function, with_globals):
             needed += self._along(start, attributes, names.words)
         return list(dict.fromkeys(needed))
@@ -123,6 +124,17 @@ class Variables:
         if isinstance(value, ModuleType):
             yield value
             yield from () if is_own(value) else _submodules(value, words)
+
+
+def searched_modules(function: FunctionType) -> list[ModuleType]:
+    """The analyst's modules in which it may look up a name that it works out, as with `globals()[name]`."""
+    names, searched = names_in(function.__code__), set[str]()
+    home = module.__name__ if (module := module_of(function.__globals__)) else "__main__"
+    if names.words & _REACH_ANY_MODULE:
+        searched = {*names.strings, *with_parents(home)}
+    elif any(read.is_global and read.variable in _REACH_ANY_GLOBAL for read in names.reads):
+        searched = {home}
+    return [sys.modules[name] for name in sorted(searched - {"__main__"}) if is_own(sys.modules.get(name))]
 
 
 def dotted_names(function: FunctionType, with_globals: bool = True) -> Iterator[tuple[Any, tuple[str, ...]]]:

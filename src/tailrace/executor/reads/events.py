@@ -15,7 +15,7 @@ from contextlib import contextmanager, suppress
 from enum import StrEnum
 from functools import cache
 from traceback import walk_stack
-from types import FrameType
+from types import CodeType, FrameType
 from typing import Any, NamedTuple
 
 from tailrace.executor.copies.ownership import is_library
@@ -30,6 +30,10 @@ class Kind(StrEnum):
     EXISTS = "e"
     LIST = "l"
     GLOB = "g"
+    LINK = "k"
+    """It has asked where a symbolic link leads."""
+    MODULE = "m"
+    """Python's import system has run this file."""
     HOUSEKEEPING = "h"
     """One READ or LIST of this path is Python's own, for an import, a traceback or a GLOB."""
     VARIABLE = "v"
@@ -55,7 +59,7 @@ _STARTS_A_PROGRAM = {"subprocess.Popen", "os.system", "os.posix_spawn"}
 _HAS_EFFECTS = {*_STARTS_A_PROGRAM, "os.remove", "os.rename", "os.rmdir", "os.symlink", "socket.connect"}
 _AUDITED = {
     *("open", "os.listdir", "os.scandir", "glob.glob/2", "pathlib.Path.glob", "pathlib.Path.rglob"),
-    *("import", "ctypes.dlopen", "socket.gethostname", *_HAS_EFFECTS),
+    *("import", "exec", "ctypes.dlopen", "socket.gethostname", *_HAS_EFFECTS),
 }
 
 
@@ -123,6 +127,8 @@ class EventLog:
         match event, *arguments:
             case "open", path, *_ if package in _HOUSEKEEPERS and str(path).endswith((".py", ".pyc")):
                 self._note_path(Kind.HOUSEKEEPING, path)
+            case "exec", CodeType(co_filename=path) if package == "importlib" and path.endswith(".py"):
+                self._note_path(Kind.MODULE, path)
             case (("os.listdir" | "os.scandir"), path):
                 is_for_pattern = package in _GLOBBERS and caller.f_code.co_name not in ("iterdir", "walk")
                 if package in _HOUSEKEEPERS or is_for_pattern:

@@ -1,13 +1,17 @@
 """Short digests of what a file, a listing or an environment variable holds now."""
 
+import ast
 import errno
 import glob
 import hashlib
 import os
 import stat
 from functools import lru_cache
+from typing import NamedTuple
 
 from tailrace import storage
+from tailrace.executor import own_modules
+from tailrace.executor.reads import syntax
 from tailrace.protocol.restarts.reads import MOST_COMPARED, Subject
 
 HASHED_BYTES = 256 << 20
@@ -16,6 +20,20 @@ BLOCK_BYTES = 1 << 20
 DIGITS = 12
 FROM_START = "/./"
 """In an absolute path, this follows the folder in which the process started."""
+IN_TEMPORARY = "$TMPDIR/"
+"""So begins a path in the temporary folder, which is often a new one in each batch job."""
+
+
+class BatchFolders(NamedTuple):
+    """The folders that each batch job may have in another place."""
+
+    start: str
+    temporary: str
+    """Empty if `TMPDIR` is not set."""
+
+
+def batch_folders() -> BatchFolders:
+    return BatchFolders(os.getcwd(), os.environ.get("TMPDIR", "").rstrip("/"))
 
 
 class Fingerprints:
@@ -30,6 +48,10 @@ class Fingerprints:
         if subject.kind == "listing":
             return _digest(_listed(subject.name))
         try:
+            if subject.kind == "link":
+                return _digest(os.readlink(locate(subject.name)))
+            if subject.kind == "module":
+                return _code(own_modules.source_of(locate(subject.name)))
             status = os.stat(path := locate(subject.name))
             if subject.kind == "presence" or not stat.S_ISREG(status.st_mode):
                 return "present"
@@ -42,16 +64,28 @@ class Fingerprints:
 
 def locate(path: str) -> str:
     """Many libraries make a relative path absolute, so a namesake in the present folder comes first."""
+    if path.startswith(IN_TEMPORARY):
+        return os.path.join(batch_folders().temporary, path.removeprefix(IN_TEMPORARY))
     relative = path.partition(FROM_START)[2]
     return relative if os.path.exists(relative) else path
 
 
 def _listed(pattern: str) -> list[str]:
+    if pattern.startswith(IN_TEMPORARY):
+        inside = pattern.removeprefix(IN_TEMPORARY)
+        return sorted(glob.glob(inside, root_dir=batch_folders().temporary, recursive=True))
     start, _, relative = pattern.rpartition(FROM_START)
     for folder in (os.curdir, *glob.glob(start)):
         if names := glob.glob(relative, root_dir=folder, recursive=True):
             return sorted(names)
     return []
+
+
+def _code(source: bytes) -> str:
+    try:
+        return syntax.digest(ast.parse(own_modules.decoded(source)))[:DIGITS]
+    except (SyntaxError, ValueError):
+        return _digest(source)
 
 
 def _digest(value: object) -> str:

@@ -12,7 +12,7 @@ from pathlib import Path
 
 from tailrace.executor.copies.ownership import files_of_small_package, is_library
 from tailrace.executor.reads.events import Event, Kind
-from tailrace.executor.reads.fingerprints import FROM_START
+from tailrace.executor.reads.fingerprints import FROM_START, IN_TEMPORARY, batch_folders
 from tailrace.protocol.restarts import reads
 from tailrace.protocol.restarts.reads import Subject
 
@@ -29,7 +29,7 @@ _SYSTEM_FOLDERS = (
 )
 _FORTRAN_RUNTIMES = "libgfortran", "libifcore", "libflang"
 """These ask for an environment variable in the name of the code that calls them."""
-_FORTRAN_SETTINGS = "GFORTRAN_", "FOR_", "FORT", "TMPDIR"
+_FORTRAN_SETTINGS = "GFORTRAN_", "FOR_", "FORT"
 """So begin the names of the variables that they need for themselves."""
 
 
@@ -37,7 +37,7 @@ _FORTRAN_SETTINGS = "GFORTRAN_", "FOR_", "FORT", "TMPDIR"
 class Observed:
     subjects: set[Subject] = field(default_factory=set)
     written: set[Subject] = field(default_factory=set)
-    """Those of the files that were also opened for writing."""
+    """Those of the files that were also made, replaced or appended to."""
     incidental: set[Subject] = field(default_factory=set)
     """What may matter too, but seldom does: variables that libraries ask for, and installed data files."""
     is_complete: bool = True
@@ -46,7 +46,7 @@ class Observed:
 
 class Picker:
     def __init__(self) -> None:
-        self._start = os.getcwd()
+        self._folders = batch_folders()
         self._used: set[Path] = set()
         """The files that have been read so far, and their folders."""
 
@@ -58,7 +58,7 @@ class Picker:
                 observed.is_complete = False
             elif event.kind in (Kind.VARIABLE, Kind.VARIABLE_AT_IMPORT, Kind.VARIABLE_IN_C):
                 _add_variable(observed, event)
-            elif count > counts[event._replace(kind=Kind.HOUSEKEEPING)]:
+            elif event.kind is Kind.MODULE or count > counts[event._replace(kind=Kind.HOUSEKEEPING)]:
                 if path := _analysts_path(event):
                     by_kind[event.kind][path] = event
                 elif event.kind is Kind.READ and _may_be_data(event.name):
@@ -69,6 +69,8 @@ class Picker:
                 observed.written.add(subject)
             if path not in self._used and len(self._used) < 10 * reads.MOST_COMPARED:
                 self._used |= {path, *path.parents}
+        observed.subjects |= {self._subject("module", event) for event in by_kind[Kind.MODULE].values()}
+        observed.subjects |= {self._subject("link", event) for event in by_kind[Kind.LINK].values()}
         listings = [*by_kind[Kind.GLOB].values(), *map(_as_pattern, by_kind[Kind.LIST].values())]
         observed.subjects |= {
             self._subject("listing", x) for event in listings for x in self._narrowed(event)
@@ -82,11 +84,14 @@ class Picker:
 
     def _subject(self, kind: reads.Kind, event: Event) -> Subject:
         """A relative path stays relative, since the next run's workers may start in another folder."""
-        start, folder = (glob.escape(x) if kind == "listing" else x for x in (self._start, event.context))
+        folders = *self._folders, event.context
+        start, temporary, folder = map(glob.escape, folders) if kind == "listing" else folders
         path = Path(folder, event.name)
-        if not path.is_relative_to(start):
-            return Subject(kind, str(path))
-        return Subject(kind, f"{'' if folder == start else start + FROM_START}{path.relative_to(start)}")
+        if path.is_relative_to(start):
+            return Subject(kind, f"{'' if folder == start else start + FROM_START}{path.relative_to(start)}")
+        if temporary and path.is_relative_to(temporary):
+            return Subject(kind, f"{IN_TEMPORARY}{path.relative_to(temporary)}")
+        return Subject(kind, str(path))
 
     def _narrowed(self, listing: Event) -> Iterator[Event]:
         """Code that lists all names, and opens only those with some endings, depends on those alone.
@@ -123,7 +128,10 @@ def _may_be_data(path: str) -> bool:
 
 def _add_variable(observed: Observed, event: Event) -> None:
     subject = Subject("variable", event.name)
-    if event.kind is Kind.VARIABLE_IN_C:
+    if event.name == "TMPDIR":  # What the code reads in that folder counts in its place.
+        if event.kind is Kind.VARIABLE:
+            observed.incidental.add(subject)
+    elif event.kind is Kind.VARIABLE_IN_C:
         if not event.name.startswith(_FORTRAN_SETTINGS) and _is_own_machine_code(event.context):
             observed.subjects.add(subject)
     elif event.kind is Kind.VARIABLE:

@@ -7,7 +7,7 @@ from contextlib import suppress
 from functools import cached_property
 
 from tailrace.executor.reads.events import EventLog, event_log
-from tailrace.executor.reads.fingerprints import Fingerprints
+from tailrace.executor.reads.fingerprints import Fingerprints, locate
 from tailrace.executor.reads.subjects import Observed, Picker
 from tailrace.protocol.restarts import reads
 from tailrace.protocol.restarts.reads import DATA, OUTPUT, Subject
@@ -16,8 +16,10 @@ from tailrace.protocol.restarts.reads import DATA, OUTPUT, Subject
 class Watcher:
     """Observes the code that runs in its `with` blocks."""
 
-    def __init__(self) -> None:
+    def __init__(self, *, is_in_run: bool = True) -> None:
+        """Only during a run is a new file data. Before that, the recipe may have saved it for its steps."""
         self._log: EventLog | None = event_log()
+        self._is_in_run = is_in_run
         self._picker, self._began_ns = Picker(), time.time_ns()
         self.fingerprints = Fingerprints()
 
@@ -53,10 +55,10 @@ class Watcher:
 
     def _fingerprint(self, subject: Subject, is_written: bool) -> str:
         try:
-            is_new = subject.kind == "file" and self._began_ns < os.stat(subject.name).st_mtime_ns
+            is_new = subject.kind == "file" and self._began_ns < os.stat(locate(subject.name)).st_mtime_ns
         except OSError:
             is_new = is_written
-        if is_new:
+        if is_new and (is_written or self._is_in_run):
             return OUTPUT if is_written else DATA
         return self.fingerprints.of(subject)
 

@@ -20,9 +20,11 @@ MOST_COMPARED = 1000
 MOST_UNCOMPARED = 16
 """The reads travel with each step's watermark, so their number is limited."""
 
-Kind: TypeAlias = Literal["file", "presence", "listing", "variable"]
+Kind: TypeAlias = Literal["file", "module", "link", "presence", "listing", "variable"]
 _WORDS = {
     "file": "the file",
+    "module": "the module",
+    "link": "the symbolic link",
     "presence": "the presence of",
     "listing": "the listing of",
     "variable": "the environment variable",

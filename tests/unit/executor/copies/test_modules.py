@@ -152,3 +152,14 @@ def test_evaluate_keeps_an_array_tied_that_changes_after_the_call(module):
         return {"a": written}
 
     assert evaluate(analyses, {"u": np.full((1, 1), 3.0)})["a"][0].value == expected
+
+
+def test_a_module_of_a_package_finds_that_packages_data(module, tmp_path):
+    (folder := tmp_path / "helpers/own").mkdir(parents=True)
+    (folder / "__init__.py").write_text("from .rates import other")
+    (folder / "gain.txt").write_text("2")
+    rates = module(
+        "import pkgutil\nother = 1\ndef f(x): return x * int(pkgutil.get_data('own', 'gain.txt'))",
+        "own.rates",
+    )
+    assert on_a_worker(sent(rates.f))(3) == 6
