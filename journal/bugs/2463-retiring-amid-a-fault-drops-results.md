@@ -21,3 +21,7 @@ It gives the cluster 10 s in all to get over a fault, if a stand-in can take ove
 ## Cost
 
 SIGTERM to a whole idle cluster and its scheduler can take 10 s. If a takeover takes longer than that, results that no recorder follows still go with their last holder.
+
+## What did not work
+
+At first only the holders of results waited for the stand-in. The others left at once, so it had too few workers for a takeover, and the holders sat out their 10 s.

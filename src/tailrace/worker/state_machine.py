@@ -113,8 +113,7 @@ class Store(Machine):
     @property
     def may_leave(self) -> bool:
         has_stand_in = any(member.stand_in for member in self.view.placement.members)
-        awaits_stand_in = has_stand_in and bool(self._replicas.results)
-        has_scheduler = self._scheduler_link.is_answered or awaits_stand_in
+        has_scheduler = self._scheduler_link.is_answered or has_stand_in
         is_handing_over = self.departure.is_handing_over(self.view, has_scheduler=has_scheduler)
         return bool(self.refusal) or not (self.last_copies or is_handing_over)
 
