@@ -167,6 +167,7 @@ def scheduler(
 @click.option(
     "--machine", metavar="NAME", help="Workers with one name may fail together. Default: the host's name."
 )
+@click.option("--rack", metavar="NAME", help="Machines that may fail together. Second copies go elsewhere.")
 @options.host
 @options.interface
 @options.port(default=0)
@@ -175,6 +176,7 @@ def worker(
     count: int,
     memory_limit: int | None,
     machine: str | None,
+    rack: str | None,
     host: str | None,
     interface: str | None,
     port: int,
@@ -189,7 +191,12 @@ def worker(
         from tailrace.worker import serve
 
         serve(
-            address, host=host, port=port and port + index, memory_limit_bytes=memory_limit, machine=machine
+            address,
+            host=host,
+            port=port and port + index,
+            memory_limit_bytes=memory_limit,
+            machine=machine,
+            rack=rack,
         )
 
     if count == 1:

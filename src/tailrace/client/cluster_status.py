@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from tailrace.client.directory import Directory
 from tailrace.errors import ClusterError
+from tailrace.protocol.control.failure_groups import failure_groups, with_both_copies, worst_loss
 from tailrace.protocol.control.placement import Campaign, JobEntry, Member, Placement
 from tailrace.protocol.control.run_state import RunState
 from tailrace.protocol.control.status import (
@@ -122,31 +123,42 @@ def state_of(
 
 
 def degradation_of(placement: Placement, run_state: RunState) -> str:
-    """Why the loss of one worker, or of one of several machines, would not be survived. Else empty."""
+    """Why the loss of one worker, or of one of several machines or racks, would not be survived, if so."""
     if any(worker == standby for worker, standby in enumerate(placement.standbys)):
         return "one worker is left, so state and results have one copy"
-    if reason := _why_on_one_machine(placement):
-        return f"both copies of some data lie on one machine, because the other machines' workers {reason}"
+    if reason := _why_in_one_group(placement) or _why_racks_are_ignored(placement):
+        return reason
     if placement.fed() and not run_state.is_covered:
-        return "cover for a lost worker is gone: the jobs would not fit in the memory of one worker fewer"
+        loss = worst_loss(failure_groups(placement.members))
+        return f"cover for a lost {loss} is gone: the jobs would not fit in the memory of one {loss} fewer"
     return ""
 
 
-def _why_on_one_machine(placement: Placement) -> str:
-    """What keeps the second copies from another machine. Empty if they are there, or there is none."""
-    members = placement.members
-    shared = {
-        members[w].machine
-        for w, s in enumerate(placement.standbys)
-        if members[w].machine == members[s].machine
-    }
-    for workers, reason in (
-        (members, "have too little memory"),
+def _why_in_one_group(placement: Placement) -> str:
+    """What keeps the second copies from another failure group. Empty if they are there, or there is none."""
+    for others, reason in (
+        ([], "have too little memory"),
         (placement.benched, "are benched"),
         (placement.absent, "are silent"),
     ):
-        if shared and any(each.machine not in shared for each in workers):
-            return reason
+        groups = failure_groups([*placement.members, *others])
+        if (shared := with_both_copies(groups, placement.standbys)) and shared != set(groups):
+            kind = min(shared).kind
+            where = "in one rack" if kind == "rack" else "on one machine"
+            return f"both copies of some data lie {where}, because the other {kind}s' workers {reason}"
+    return ""
+
+
+def _why_racks_are_ignored(placement: Placement) -> str:
+    """If all racks share machines, the copies are only kept on different machines."""
+    members, racks = placement.members, dict[str, str]()
+    if any("" != members[w].rack == members[standby].rack for w, standby in enumerate(placement.standbys)):
+        for member in members:
+            if member.rack and (known := racks.setdefault(member.machine, member.rack)) != member.rack:
+                return (
+                    f"both copies of some data lie in one rack, because the workers of {member.machine} name "
+                    f"two racks, {known} and {member.rack}"
+                )
     return ""
 
 
@@ -246,6 +258,7 @@ def _workers(placement: Placement, stats: list[m.WorkerStats | None]) -> list[Wo
                 received_bytes=own.received_bytes if own else 0,
                 cpu_s=own.cpu_s if own else 0.0,
                 damaged_frames=own.damaged_frames if own else 0,
+                rack=member.rack,
             )
         )
     return found

@@ -93,16 +93,16 @@ class LocalCluster:
         self.scheduler = self._start_scheduler(0)
         atexit.register(self.close)
         try:
-            self._await([self._start_worker(None) for _ in range(workers)])
+            self._await([self._start_worker() for _ in range(workers)])
         except BaseException:
             self.close()
             raise
         found = contact.read(self.address)
         self.token, self._port = found.token, found.port
 
-    def add_worker(self, machine: str | None = None) -> Process:
-        """Returns once it serves. `machine` has it count as being on another machine."""
-        worker = self._start_worker(machine)
+    def add_worker(self, machine: str | None = None, rack: str | None = None) -> Process:
+        """Returns once it serves. It counts as being on that `machine` and in that `rack`."""
+        worker = self._start_worker(machine, rack)
         self._await([worker])
         return worker
 
@@ -134,9 +134,9 @@ class LocalCluster:
             "scheduler", {**self._options, "contact_file": self.address, "port": port}, self._folder
         )
 
-    def _start_worker(self, machine: str | None) -> Process:
+    def _start_worker(self, machine: str | None = None, rack: str | None = None) -> Process:
         options = {"address": self.address, "memory_limit_bytes": self._memory_limit, "machine": machine}
-        self.workers.append(Process("worker", dict(options), self._folder))
+        self.workers.append(Process("worker", {**options, "rack": rack}, self._folder))
         return self.workers[-1]
 
     def _is_scheduler_announced(self) -> bool:

@@ -82,6 +82,7 @@ def serve(
     port: int = 0,
     memory_limit_bytes: int | None = None,
     machine: str | None = None,
+    rack: str | None = None,
 ) -> None:
     """Runs a worker until its cluster is stopped, or it has retired after SIGTERM or SIGINT.
 
@@ -113,6 +114,7 @@ def serve(
             psutil.virtual_memory().total,
             memory_limit_bytes,
             limits.ceilings(),
+            rack=rack or "",
             stand_in=contact.join(advertised, reserved.getsockname()[1]),
         )
         shell = _StoreShell(Store(member), host or route, scheduler=scheduler, token=secrets.token_hex())

@@ -30,6 +30,8 @@ class Member(Struct, frozen=True):
     python: str = pythons.VERSION
     stand_in: str = ""
     """The address that it has reserved for a stand-in scheduler."""
+    rack: str = ""
+    """Empty if it was given none. `failure_groups.py` says which workers may fail together."""
 
     @property
     def most_bytes(self) -> int:

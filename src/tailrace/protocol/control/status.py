@@ -22,6 +22,8 @@ class WorkerStatus(Struct, frozen=True):
     """The CPU time of the store and its executors since the worker started."""
     damaged_frames: int = 0
     """How often bytes were damaged on their way to or from the worker, and so were sent again."""
+    rack: str = ""
+    """Empty if the worker was given none."""
 
 
 class AnalysisStatus(Struct, frozen=True):
@@ -94,7 +96,7 @@ class Status(Struct, frozen=True):
     state: Literal["healthy", "overloaded", "degraded", "recovering"]
     """Overloaded: steps are being skipped. Recovering: work or copies are on their way to other workers.
 
-    Degraded: the loss of one more worker, or of one of several machines, would lose data or stop the jobs.
+    Degraded: losing one more worker, or one of several machines or racks, would lose data or stop the jobs.
     """
     epoch: int
     waiting_for: str
@@ -106,7 +108,7 @@ class Status(Struct, frozen=True):
     """Why steps are being skipped, if they are."""
     silent: list[Silence] = []
     degradation: str = ""
-    """Why the cluster could not go on after the loss of one more worker or machine, if it could not."""
+    """Why the cluster could not go on after the loss of one more worker, machine or rack, if it could not."""
     departed: list[str] = []
     """The names of the workers that have gone during this run, and that no new worker has replaced."""
 

@@ -8,6 +8,7 @@ A term does not end while the worker finds the serving ones out of reach.
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass
 
+from tailrace.protocol.control.failure_groups import groups_by_id, with_both_copies
 from tailrace.protocol.control.placement import JobEntry, Member, Placement
 from tailrace.protocol.control.run_state import RunState
 from tailrace.protocol.state_machine import Link
@@ -87,13 +88,14 @@ class Membership:
         return self._fit(reporters, ticks, priorities_of(placement.jobs))
 
     def note_healed(self, worker: Worker, placement: Placement, ticks: int) -> None:
-        """Ends the terms on its machine, if the cluster waits for it or one other machine serves alone."""
+        """Ends the terms in its failure group, if the cluster waits for it or another group serves alone."""
         worker.is_cut_off = False
-        machine, serving = worker.member.machine, {each.machine for each in placement.members}
-        if worker.member.id in self._awaited or (len(serving) == 1 and machine not in serving):
-            for each in placement.benched:
-                if each.machine == machine:
-                    self.blocklist.release(each.id, ticks)
+        groups = groups_by_id([*placement.members, *placement.benched, worker.member])
+        group, serving = groups[worker.member.id], {groups[member.id] for member in placement.members}
+        if worker.member.id in self._awaited or (len(serving) == 1 and group not in serving):
+            for member in placement.benched:
+                if groups[member.id] == group:
+                    self.blocklist.release(member.id, ticks)
 
     def drop_charges(self) -> None:
         self.has_bad_link = False
@@ -168,20 +170,15 @@ class Membership:
                 silenced.add(name)
         serving = self._fit(list(here.values()), ticks, priorities)
         # A term that cost nothing when it began ends as soon as it would leave the data unsafe.
-        for name in sorted(self._spare - silenced):
-            if _is_needed_for_copies(self.find(name), serving):
-                self.blocklist.release(name, ticks)
+        for name in self._needed_for_copies(self._spare - silenced, serving):
+            self.blocklist.release(name, ticks)
         serving = self._fit(list(here.values()), ticks, priorities)
-        self._on_trial = (silenced | self._spare) & self.blocklist.avoided(ticks)
-        self._spare = {
-            name
-            for name in self.blocklist.avoided(ticks)
-            if not _is_needed_for_copies(self.find(name), serving)
-        }
+        benched = self.blocklist.avoided(ticks)
+        self._on_trial = (silenced | self._spare) & benched
+        self._spare = benched.difference(self._needed_for_copies(benched, serving))
         # A silence may be over at any moment, and the data is not safe until such a worker serves again.
-        for name in sorted(silenced):
-            if _is_needed_for_copies(self.find(name), serving):
-                self.blocklist.shorten(name, ticks)
+        for name in self._needed_for_copies(silenced, serving):
+            self.blocklist.shorten(name, ticks)
         names = [worker.member.id for worker in serving]
         chosen = set(names)
         self._fitness.install(chosen, priorities.keys(), ticks)
@@ -192,14 +189,22 @@ class Membership:
         return serving, [worker for name, worker in here.items() if name not in chosen]
 
     def shorten_terms_beside(self, placement: Placement, ticks: int) -> None:
-        """A second machine may serve and yet be too small for the copies. The others are then needed too."""
-        members = placement.members
-        pairs = ((members[worker], members[standby]) for worker, standby in enumerate(placement.standbys))
-        if shared := {one.machine for one, other in pairs if one.machine == other.machine}:
+        """A second group may serve and yet be too small for the copies. The others are then needed too."""
+        groups = groups_by_id([*placement.members, *(worker.member for worker in self.workers.values())])
+        serving = [groups[member.id] for member in placement.members]
+        if shared := with_both_copies(serving, placement.standbys):
             for name in sorted(self._on_trial & self._spare):
-                if (worker := self.find(name)) is None or worker.member.machine not in shared:
+                if groups.get(name) not in shared:
                     self.blocklist.shorten(name, ticks)
                     self._spare.remove(name)
+
+    def _needed_for_copies(self, names: Iterable[str], serving: Sequence[Worker]) -> list[str]:
+        """Those of these workers that would keep one fault from taking both copies, if they served too."""
+        groups = groups_by_id([worker.member for worker in self.workers.values()])
+        used = {groups[worker.member.id] for worker in serving}
+        return sorted(
+            name for name in names if len(serving) < 2 or (len(used) < 2 and groups.get(name) not in used)
+        )
 
     def _fit(self, workers: list[Worker], ticks: int, priorities: Mapping[int, int]) -> list[Worker]:
         """Returns the workers that are not leaving, can load the pipelines, and are not benched.
@@ -242,10 +247,3 @@ class Membership:
         self.news.append(
             f"evicted the worker at {worker.member.address if worker else 'a lost link'}: {reason}"
         )
-
-
-def _is_needed_for_copies(worker: Worker | None, serving: Sequence[Worker]) -> bool:
-    """Whether one fault would take both copies of the data, unless this worker serves too."""
-    machines = {each.member.machine for each in serving}
-    is_elsewhere = worker is None or worker.member.machine not in machines
-    return len(serving) < 2 or (len(machines) < 2 and is_elsewhere)

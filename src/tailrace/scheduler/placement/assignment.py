@@ -1,11 +1,12 @@
 """Spreading ranks, standbys and coordinators over the workers, moving as little as possible."""
 
 from collections import Counter
-from collections.abc import Mapping, Sequence, Set
+from collections.abc import Hashable, Mapping, Sequence, Set
 from statistics import median
 
 from msgspec.structs import replace
 
+from tailrace.protocol.control.failure_groups import FailureGroup, failure_groups, with_both_copies
 from tailrace.protocol.control.placement import Member, Placement
 from tailrace.scheduler.placement import memory_plan
 from tailrace.scheduler.placement.demand import Bytes, Demand
@@ -15,7 +16,7 @@ MACHINE_SHARE = 0.8
 LEAST_SHARE = 0.5
 """Whatever the others claim, a worker without a limit gets this much of an equal share."""
 PEER_SHARE = 0.5
-"""Of the workers that must stand by for another machine, those with this share of the most memory do so."""
+"""Of the workers that must stand by for another group, those with this share of the most memory do so."""
 TOLERANCE = 0.05
 """Loads that differ by less than this share of the mean are even enough."""
 
@@ -57,8 +58,8 @@ def arrange(
 ) -> Placement:
     """Spreads the ranks and the standbys. `barred` has the workers that each machine's ranks must avoid.
 
-    Second copies go to another machine even if its workers have less memory, and so limit the backlog. They
-    share a machine with the first copies only if the jobs' reservations would not fit on the other.
+    Second copies go to another failure group even if its workers have less memory, and so limit the backlog.
+    They share a group with the first copies only if the jobs' reservations would not fit in the other.
     """
     weights = memory_weights(members, demand) if demand else [1.0] * len(members)
     return _arrange_by(weights, before, members, demand, barred)
@@ -108,7 +109,8 @@ def _arrange_by(
     able = {w for w in roomiest if weights[w] >= 1} | {
         w for w in roomiest[:2] if weights[w] >= STANDBY_WEIGHT
     }
-    elsewhere = _on_a_second_machine(members, able) or _beside_the_largest(members, able)
+    groups = failure_groups(members)
+    elsewhere = _in_a_second_group(members, groups, able) or _beside_the_largest(groups, able)
     apart = _spread(before, members, demand, barred, weights, able | elsewhere)
     optional = elsewhere | {worker for worker in able - {roomiest[0]} if weights[worker] < 1}
     if not (optional and demand):
@@ -126,37 +128,37 @@ def _arrange_by(
 
 
 def exposure(placement: Placement) -> int:
-    """2 if the loss of one worker may take all copies of something, 1 if that of one machine may, else 0."""
+    """2 if the loss of one worker may take all copies of something, 1 if that of one group may, else 0."""
     is_own_standby = any(worker == standby for worker, standby in enumerate(placement.standbys))
     return 2 if is_own_standby else int(keeps_copies_together(placement))
 
 
 def keeps_copies_together(placement: Placement) -> bool:
-    """Whether some worker's standby is on its own machine, although another machine serves."""
-    machines = [member.machine for member in placement.members]
-    return len(set(machines)) > 1 and any(
-        machines[worker] == machines[standby] for worker, standby in enumerate(placement.standbys)
-    )
+    """Whether some worker's standby is in its own failure group, although another group serves."""
+    groups = failure_groups(placement.members)
+    return len(set(groups)) > 1 and bool(with_both_copies(groups, placement.standbys))
 
 
-def _on_a_second_machine(members: Sequence[Member], able: Set[int]) -> set[int]:
-    """If the `able` workers share one machine, returns the roomiest workers of the other machines."""
-    machines = {members[worker].machine for worker in able}
+def _in_a_second_group(members: Sequence[Member], groups: Sequence[FailureGroup], able: Set[int]) -> set[int]:
+    """If the `able` workers share one failure group, returns the roomiest workers of the other groups."""
+    able_groups = {groups[worker] for worker in able}
     limits = {
-        w: each.memory_limit_bytes or 0 for w, each in enumerate(members) if each.machine not in machines
+        worker: member.memory_limit_bytes or 0
+        for worker, member in enumerate(members)
+        if groups[worker] not in able_groups
     }
-    if len(machines) > 1 or not limits:
+    if len(able_groups) > 1 or not limits:
         return set()
     least_bytes = PEER_SHARE * max(limits.values())
     return {worker for worker, limit_bytes in limits.items() if limit_bytes >= least_bytes}
 
 
-def _beside_the_largest(members: Sequence[Member], able: Set[int]) -> set[int]:
-    """If one machine has most of the `able` workers, returns the others, which must stand by for those."""
-    counts = Counter(members[worker].machine for worker in able).most_common()
+def _beside_the_largest(groups: Sequence[FailureGroup], able: Set[int]) -> set[int]:
+    """If one group has most of the `able` workers, returns the others, which must stand by for those."""
+    counts = Counter(groups[worker] for worker in able).most_common()
     if not counts or 2 * counts[0][1] <= len(able):
         return set()
-    return {worker for worker in able if members[worker].machine != counts[0][0]}
+    return {worker for worker in able if groups[worker] != counts[0][0]}
 
 
 def _spread(
@@ -170,7 +172,10 @@ def _spread(
     """Places the ranks by the workers' weights, and the second copies on the `able` workers."""
     moved = new_places(before, members)
     old_standbys = dict(zip(moved, (moved[standby] for standby in before.standbys), strict=True))
-    chosen = standbys([old_standbys.get(w) for w in range(len(members))], [m.machine for m in members], able)
+    groups: Sequence[Hashable] = failure_groups(members)
+    if len({groups[worker] for worker in able}) < 2:  # Copies that must share a rack still avoid one machine.
+        groups = [member.machine for member in members]
+    chosen = standbys([old_standbys.get(worker) for worker in range(len(members))], groups, able)
     known = dict(zip(moved, before.speeds, strict=False))
     speeds = [known.get(worker, 1.0) for worker in range(len(members))]
     speeds = [speed / max(speeds) for speed in speeds]
@@ -240,12 +245,12 @@ def primaries(
 
 
 def standbys(
-    before: Sequence[int | None], machines: Sequence[str], able: Set[int] | None = None
+    before: Sequence[int | None], groups: Sequence[Hashable], able: Set[int] | None = None
 ) -> list[int]:
-    """Gives each worker an `able` one to hold its second copies, on another machine if there is one."""
+    """Gives each worker an `able` one to hold its second copies, in another group if there is one."""
     count = len(machines)
     able = set(range(count)) if able is None else able
-    places: Sequence[object] = machines if len({machines[worker] for worker in able}) > 1 else range(count)
+    places: Sequence[object] = groups if len({groups[worker] for worker in able}) > 1 else range(count)
     chosen: dict[int, int] = {}
     standby_counts = [0] * count
     for worker, old in enumerate(before):

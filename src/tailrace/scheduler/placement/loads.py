@@ -9,6 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from tailrace.protocol.control import memory
+from tailrace.protocol.control.failure_groups import FailureGroup, failure_groups, worst_loss
 from tailrace.protocol.control.placement import Placement
 from tailrace.scheduler.placement.demand import Bytes
 
@@ -22,8 +23,8 @@ class Loads:
         self._placement, count = placement, len(placement.members)
         self._weights = np.array(placement.weights or [1.0] * count)
         self._stands_by = np.isin(np.arange(count), placement.standbys)
-        machines = [member.machine for member in placement.members]
-        self._shares = shares_after_loss(self._weights, machines)
+        groups = failure_groups(placement.members)
+        self._shares = shares_after_loss(self._weights, groups)
         self._holders: dict[int, tuple[NDArray[np.int64], NDArray[np.int64]]] = {}
         """By the size of a run: each rank's primary, and its standby."""
         self.limits = [member.memory_limit_bytes or 0 for member in placement.members]
@@ -31,7 +32,7 @@ class Loads:
         self.working = (self._weights > 0) | self._stands_by
         self.most_share = float(self._shares[1].max())
         """No worker holds more than this share of anything that is spread over all of them."""
-        self.loss = "machine" if 1 < len(set(machines)) < count else "worker"
+        self.loss = worst_loss(groups)
         """What the worst single loss takes away, in a word."""
 
     def everywhere(self, size_bytes: float | Bytes) -> Load:
@@ -61,15 +62,15 @@ class Loads:
         return bool((load <= room)[row, self.working].all())
 
 
-def shares_after_loss(weights: Bytes, machines: Sequence[str]) -> tuple[Bytes, Bytes]:
+def shares_after_loss(weights: Bytes, groups: Sequence[FailureGroup]) -> tuple[Bytes, Bytes]:
     """By worker: the most that it holds of all ranks' bytes after one loss, in one copy and in two."""
-    totals: dict[str, float] = defaultdict(float)
-    for machine, weight in zip(machines, weights.tolist(), strict=True):
-        totals[machine] += weight
+    totals: dict[FailureGroup, float] = defaultdict(float)
+    for group, weight in zip(groups, weights.tolist(), strict=True):
+        totals[group] += weight
     heaviest = sorted(totals, key=totals.__getitem__, reverse=True)[:3]
-    others = np.array([[*(totals[each] for each in heaviest if each != own), 0, 0][:2] for own in machines])
+    others = np.array([[*(totals[group] for group in heaviest if group != own), 0, 0][:2] for own in groups])
     survivors = np.maximum(weights.sum() - np.maximum(others[:, 0], weights.max()), weights.max())
-    # Second copies go to another machine, so all but the heaviest that is left hold everything between them.
+    # Second copies go to another group, so all but the heaviest that is left hold everything between them.
     beside_heaviest = np.maximum(weights.sum() - others.sum(axis=1), weights.max())
     return weights / survivors, weights * np.maximum(2 / survivors, 1 / beside_heaviest)
 

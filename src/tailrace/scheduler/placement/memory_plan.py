@@ -1,7 +1,7 @@
 """What each job reserves of the workers' memory, and whether the reservations fit.
 
 A job reserves what it needs to skip nothing while it keeps up. All of it is counted with its second copy,
-and as it would lie after the loss of a worker or a machine. The rest floats, and `flow/ledger.py` lends it.
+and as it would lie after the loss of a failure group. The rest floats, and `flow/ledger.py` lends it.
 """
 
 from collections.abc import Collection, Iterable, Sequence
@@ -176,7 +176,7 @@ class Budget:
     shortfall: str = ""
     """Why these jobs should not be taken on, with the figures."""
     is_covered: bool = True
-    """Whether the reservations would still fit after the loss of a worker, or of a machine."""
+    """Whether the reservations would still fit after the loss of a worker, a machine or a rack."""
     fits: bool = True
     """Whether they fit on the present workers."""
     runs: bool = True

@@ -5,6 +5,7 @@ from collections.abc import Sequence
 import numpy as np
 
 from tailrace.protocol.control import memory
+from tailrace.protocol.control.failure_groups import failure_groups
 from tailrace.protocol.control.placement import Member, Placement
 from tailrace.scheduler.placement.demand import Demand, document_bytes
 from tailrace.scheduler.placement.loads import results_beyond, shares_after_loss
@@ -14,7 +15,7 @@ AMPLE_CREDITS = 8
 ALIKE = 0.95
 """Machines of one kind differ a little in their memory. A worker with this share of the usual is ordinary."""
 STANDBY_WEIGHT = 0.25
-"""A worker with a lower weight would limit its primary, so it stands by only for want of another machine."""
+"""A worker with a lower weight would limit its primary, so it stands by only for want of another group."""
 SURE_DATA_PART = (1 - memory.RESULT_SHARE - memory.TASK_SHARE) / memory.DATA_SHARE
 """The part of its share that is left for data while the executors use all of theirs."""
 
@@ -53,7 +54,7 @@ def _weights(shares: Sequence[memory.Shares], demand: Demand) -> list[float]:
 def _divisible_shares(members: Sequence[Member], demand: Demand) -> list[memory.Shares]:
     """By worker: its shares, less the data that it would hold however few ranks it had."""
     shares = [memory.divide(member.memory_limit_bytes) for member in members]
-    _, after_loss = shares_after_loss(np.ones(len(members)), [member.machine for member in members])
+    _, after_loss = shares_after_loss(np.ones(len(members)), failure_groups(members))
     results = [2 * claim.spec.result_bytes for claim in demand.claims]
     taken = results_beyond(np.array([share.result_bytes for share in shares]), results, after_loss.max())
     taken += sum(document_bytes(claim.spec) for claim in demand.claims)
