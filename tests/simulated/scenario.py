@@ -52,8 +52,12 @@ OF_SUMMARIES = ("peak", "climb", "peaks")
 
 
 class Cluster:
-    def __init__(self, world, workers, machines=None, has_stand_ins=False):
-        """Without stand-ins it is like a cluster whose workers cannot write beside the contact file."""
+    def __init__(self, world, workers, machines=None, has_stand_ins=False, racks=()):
+        """Without stand-ins it is like a cluster whose workers cannot write beside the contact file.
+
+        `racks` names the rack of each machine in turn.
+        """
+        self._racks = {f"machine{number}": rack for number, rack in enumerate(racks)}
         self.world, self.machines, self.has_stand_ins = world, machines, has_stand_ins
         world.follow_log = self._follow_log
         self._first_claims, self._led = {}, set()
@@ -100,6 +104,7 @@ class Cluster:
         machine = machine or f"machine{number % self.machines if self.machines else number}"
         member = Member(f"worker{number}", f"worker{number}", machine, 64 * MACHINE_BYTES, limit_bytes)
         member = replace(member, stand_in=f"stand-in{number}" if self.has_stand_ins else "")
+        member = replace(member, rack=self._racks.get(machine, ""))
         self.workers.append(self.world.start(member.address, Store(member)))
 
     def retire(self, node):

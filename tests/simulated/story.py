@@ -44,10 +44,17 @@ class Story:
     """A run whose first results have come."""
 
     def __init__(
-        self, workers=2, analysis="total", machines=None, period_s=0.2, has_stand_ins=False, **options
+        self,
+        workers=2,
+        analysis="total",
+        machines=None,
+        period_s=0.2,
+        has_stand_ins=False,
+        racks=(),
+        **options,
     ):
         self.world = World(random.Random(0))
-        self.cluster = Cluster(self.world, workers, machines, has_stand_ins)
+        self.cluster = Cluster(self.world, workers, machines, has_stand_ins, racks)
         self.simulation = Haltable(self.world, SIZE, period_s, **options)
         self.scheduler = self.cluster.scheduler.machine
         self.reader = self.submit(100, analysis)

@@ -11,16 +11,17 @@ from collections.abc import Mapping, Sequence
 from msgspec import Struct
 from msgspec.structs import replace
 
+from tailrace.protocol.control.failure_groups import failure_groups
 from tailrace.protocol.control.placement import Member, Placement
 
 STAND_INS = 3
 
 
 def stand_in_hosts(members: Sequence[Member]) -> list[Member]:
-    """The serving workers that keep stand-ins: one on each of a few machines, or two on a lone machine."""
+    """The workers that keep stand-ins: one in each of a few failure groups, or two in a lone one."""
     able = sorted((member for member in members if member.stand_in), key=lambda member: member.id)
-    by_machine = {member.machine: member for member in able}
-    return [by_machine[name] for name in sorted(by_machine)[:STAND_INS]] if len(by_machine) > 1 else able[:2]
+    by_group = dict(zip(failure_groups(able), able, strict=True))
+    return [by_group[group] for group in sorted(by_group)[:STAND_INS]] if len(by_group) > 1 else able[:2]
 
 
 class Leader(Struct, frozen=True):

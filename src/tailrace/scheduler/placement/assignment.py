@@ -248,7 +248,7 @@ def standbys(
     before: Sequence[int | None], groups: Sequence[Hashable], able: Set[int] | None = None
 ) -> list[int]:
     """Gives each worker an `able` one to hold its second copies, in another group if there is one."""
-    count = len(machines)
+    count = len(groups)
     able = set(range(count)) if able is None else able
     places: Sequence[object] = groups if len({groups[worker] for worker in able}) > 1 else range(count)
     chosen: dict[int, int] = {}

@@ -1,9 +1,9 @@
 """The phase between two epochs, and the rule for when it has heard enough to end.
 
 The log lets only one side of a cut go on. Which side that should be is decided here. A side with most of the
-machines leaves out a silent worker within a second. Any other may itself be the one that is cut off, and if
-it went on, the simulation would stall with the other side. So it waits for `Timeouts.rejoin`, in which the
-others can return or take the log first, unless its workers miss them too and it reaches a rank.
+failure groups leaves out a silent worker within a second. Any other may itself be the one that is cut off,
+and if it went on, the simulation would stall with the other side. So it waits for `Timeouts.rejoin`, in which
+the others can return or take the log first, unless its workers miss them too and it reaches a rank.
 """
 
 from collections.abc import Set
