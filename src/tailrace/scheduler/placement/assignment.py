@@ -3,14 +3,20 @@
 from collections import Counter
 from collections.abc import Hashable, Mapping, Sequence, Set
 from statistics import median
+from typing import TypeAlias
 
+import numpy as np
 from msgspec.structs import replace
+from numpy.typing import NDArray
 
 from tailrace.protocol.control.failure_groups import FailureGroup, failure_groups, with_both_copies
 from tailrace.protocol.control.placement import Member, Placement
 from tailrace.scheduler.placement import memory_plan
 from tailrace.scheduler.placement.demand import Bytes, Demand
 from tailrace.scheduler.placement.weights import STANDBY_WEIGHT, memory_weights
+
+Mask: TypeAlias = NDArray[np.bool_]
+"""A set of workers, with an entry for each. Searching thousands of them in Python would take seconds."""
 
 MACHINE_SHARE = 0.8
 LEAST_SHARE = 0.5
@@ -201,33 +207,36 @@ def primaries(
     workers = [worker for worker, weight in enumerate(weights) if weight > 0]
     mean = sum(sizes) / sum(weights)
     held: dict[int, list[int]] = {worker: [] for worker in workers}
-    loads = dict.fromkeys(workers, 0.0)
+    works = np.array(weights) > 0
+    divisors = np.where(works, weights, 1.0)
+    loads = np.zeros(len(weights))
     """By worker, the bytes of its ranks divided by its weight."""
 
     def give(rank: int, worker: int) -> None:
         held[worker].append(rank)
         loads[worker] += sizes[rank] / weights[worker]
 
-    def allowed(rank: int) -> list[int]:
-        return [w for w in workers if w not in avoided[rank]] or workers if rank in avoided else workers
+    def allowed(rank: int) -> Mask:
+        reached = works & ~_mask(avoided[rank], len(works)) if rank in avoided else works
+        return reached if reached.any() else works
 
     unplaced = []
     for rank, old in enumerate(before):
-        if old in held and (rank not in avoided or old in allowed(rank)):
+        if old in held and (old not in avoided.get(rank, ()) or allowed(rank)[old]):
             give(rank, old)
         else:
             unplaced.append(rank)
-    worker = min(workers, key=loads.__getitem__)
+    worker = _least(loads, works)
     for rank in sorted(unplaced, key=lambda rank: -sizes[rank]):
         if loads[worker] + sizes[rank] / weights[worker] > mean or worker in avoided.get(rank, ()):
-            worker = min(allowed(rank), key=lambda w: loads[w] + sizes[rank] / weights[w])
+            worker = _least(loads + sizes[rank] / divisors, allowed(rank))
         give(rank, worker)
 
     # A worker that some ranks cannot reach may be out of reach for others too, so it is not filled up again.
-    givers, takers = set(workers), set(workers).difference(*avoided.values())
-    while givers and takers:
-        heavy, light = max(givers, key=loads.__getitem__), min(takers, key=loads.__getitem__)
-        gap = loads[heavy] - loads[light]
+    givers, takers = works.copy(), works & ~_mask(set().union(*avoided.values()), len(works))
+    while givers.any() and takers.any():
+        heavy, light = _least(-loads, givers), _least(loads, takers)
+        gap = float(loads[heavy] - loads[light])
         if gap <= TOLERANCE * mean:
             break
         if movable := [rank for rank in held[heavy] if sizes[rank] / weights[light] < gap]:
@@ -237,9 +246,9 @@ def primaries(
             loads[heavy] -= sizes[rank] / weights[heavy]
             give(rank, light)
         elif weights[light] < weights[heavy]:
-            takers.remove(light)
+            takers[light] = False
         else:
-            givers.remove(heavy)
+            givers[heavy] = False
     owner = {rank: worker for worker, ranks in held.items() for rank in ranks}
     return [owner[rank] for rank in range(len(sizes))]
 
@@ -250,26 +259,39 @@ def standbys(
     """Gives each worker an `able` one to hold its second copies, in another group if there is one."""
     count = len(groups)
     able = set(range(count)) if able is None else able
-    places: Sequence[object] = groups if len({groups[worker] for worker in able}) > 1 else range(count)
-    chosen: dict[int, int] = {}
-    standby_counts = [0] * count
+    numbers = {group: number for number, group in enumerate(groups)}
+    has_choice = len({groups[worker] for worker in able}) > 1
+    places = np.array([numbers[group] for group in groups]) if has_choice else np.arange(count)
+    chosen, standby_counts = np.full(count, -1), np.zeros(count)
     for worker, old in enumerate(before):
         if old is not None and old in able and places[old] != places[worker] and not standby_counts[old]:
             chosen[worker] = old
             standby_counts[old] += 1
-    for worker in range(count):
-        if worker not in chosen:
-            ring = (*range(worker + 1, count), *range(worker))
-            apart = (other for other in ring if other in able and places[other] != places[worker])
-            chosen[worker] = min(apart, key=standby_counts.__getitem__, default=worker)
-            standby_counts[chosen[worker]] += 1
+    is_able = _mask(able, count)
+    for worker in np.flatnonzero(chosen < 0).tolist():
+        apart = is_able & (places != places[worker])
+        chosen[worker] = _least(standby_counts, apart, start=worker) if apart.any() else worker
+        standby_counts[chosen[worker]] += 1
     # A worker that joins would otherwise stand by for nobody, while one ends up in every pair.
     for idle in (worker for worker in sorted(able) if not standby_counts[worker]):
-        movable = (w for w in range(count) if standby_counts[chosen[w]] > 1 and places[w] != places[idle])
-        if (worker := next(movable, idle)) != idle:
+        if (movable := (standby_counts[chosen] > 1) & (places != places[idle])).any():
+            worker = int(movable.argmax())
             standby_counts[chosen[worker]] -= 1
             chosen[worker], standby_counts[idle] = idle, 1
-    return [chosen[worker] for worker in range(count)]
+    return [int(standby) for standby in chosen]
+
+
+def _mask(workers: Set[int], count: int) -> Mask:
+    mask = np.zeros(count, bool)
+    mask[list(workers)] = True
+    return mask
+
+
+def _least(values: NDArray[np.float64], among: Mask, start: int = 0) -> int:
+    """Which of these workers has the least value. A tie goes to the first in a ring from `start` on."""
+    values = np.where(among, values, np.inf)
+    first, later = int(values.argmin()), start + int(values[start:].argmin())
+    return later if values[later] == values[first] else first
 
 
 def coordinators(
