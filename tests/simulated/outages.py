@@ -96,9 +96,8 @@ def kill_behind_a_cut(world, lost, cut_s):
 
 
 def machine_with_scheduler(cluster, rng):
-    """Returns one machine's workers, and those with the scheduler first. A lone machine loses one worker."""
+    """Returns the workers of one machine or rack, and those with the scheduler first."""
     workers = cluster.live_workers()
     victim = rng.choice([node for node in workers if node in cluster.scheduler.keepers] or workers)
-    beside = [node for node in workers if node.machine.member.machine == victim.machine.member.machine]
-    beside = beside if len(beside) < len(workers) else [victim]
+    beside = cluster.failing_with(victim)
     return beside, [cluster.scheduler, *beside]

@@ -7,6 +7,7 @@ Seeds from `EXTENDED` on draw more kinds of trouble. Lower ones make none of tho
 once found a fault keeps its story. From `SUMMARISED` on, ranks also send summaries, which pass their other
 tiles. From `SUCCESSIONS` on, the schedulers' clocks disagree, and the living are replaced or refused.
 From `UNATTENDED` on, workers keep stand-ins, and steps must flow while the scheduler's fault lasts.
+From `RACKS` on, machines lie in racks, and what would befall a machine befalls its whole rack.
 """
 
 import random
@@ -42,6 +43,8 @@ EXTENDED = 1_000_000
 SUMMARISED = 1_500_000
 SUCCESSIONS = 1_900_000
 UNATTENDED = 1_950_000
+RACKS = 1_990_000
+RACK_LAYOUTS = ("aabb", "abcabc", "aaab", "aaabc", ["a", "a", "", ""], ["a", "b", "a", "b", ""])
 UNIX_TIME = 1.8e9
 RANK_TIMEOUT_TICKS = 50
 MACHINE_BYTES = 1 << 40
@@ -123,6 +126,13 @@ class Cluster:
     def live_workers(self):
         return [node for node in self.workers if node.alive and not node.machine.refusal]
 
+    def failing_with(self, victim):
+        """The workers of its rack, or else of its machine, or else itself: the most that leaves any over."""
+        own, workers = victim.machine.member, self.live_workers()
+        in_rack = [node for node in workers if own.rack and node.machine.member.rack == own.rack]
+        on_machine = [node for node in workers if node.machine.member.machine == own.machine]
+        return next((nodes for nodes in (in_rack, on_machine) if 0 < len(nodes) < len(workers)), [victim])
+
     def is_repaired(self):
         scheduler = self.scheduler.machine
         placement, progress = scheduler.placement, scheduler.registry.admission.progress
@@ -174,10 +184,7 @@ class Faults:
         return self.cluster.add_worker
 
     def fault_lose_machine(self, victim):
-        machine = victim.machine.member.machine
-        victims = [node for node in self.cluster.live_workers() if node.machine.member.machine == machine]
-        if len(victims) == len(self.cluster.live_workers()):
-            victims = [victim]
+        victims = self.cluster.failing_with(victim)
         for node in victims:
             self.world.kill(node, silently=True)
         return lambda: [(self.world.reboot(node), self.cluster.add_worker()) for node in victims]
@@ -255,7 +262,8 @@ def run(seed, trace=None):
             patches.enter_context(mock.patch.multiple(fragments, INLINE_BYTES=0, FRAGMENT_BYTES=300))
         if seed >= SUMMARISED:
             patches.enter_context(users.in_floats())
-        scenario = _Scenario(rng, trace, seed >= EXTENDED, seed >= SUMMARISED, seed >= UNATTENDED)
+        racks = rng.choice(RACK_LAYOUTS) if seed >= RACKS else ()
+        scenario = _Scenario(rng, trace, seed >= EXTENDED, seed >= SUMMARISED, seed >= UNATTENDED, racks)
         if seed >= EXTENDED and seed % 2:  # Closing ranks wait for the commit, as on slow links.
             scenario.world.intake_s = scenario.simulation.period_s
         if seed >= SUCCESSIONS:
@@ -266,13 +274,14 @@ def run(seed, trace=None):
 
 
 class _Scenario:
-    def __init__(self, rng, trace, extended, summarised, has_stand_ins=False):
+    def __init__(self, rng, trace, extended, summarised, has_stand_ins=False, racks=()):
         self.rng, self.note, self.extended = rng, trace or (lambda *_: None), extended
         with_sparse = self._draws_extra(0.2)
         self.storm = rng.random() < 0.3
         self.world = world = World(rng, rng.choice([0.0005, 0.005, 0.02]), rng.choice([0.001, 0.01, 0.1]))
         world.trace = trace
-        self.cluster = Cluster(world, rng.randint(2, 5), rng.choice([None, None, 2]), has_stand_ins)
+        workers, machines = len(racks) or rng.randint(2, 5), len(racks) or rng.choice([None, None, 2])
+        self.cluster = Cluster(world, workers, machines, has_stand_ins, racks)
         self.size = rng.choice([1, 3, 6])
         self.simulation = Simulation(
             world,

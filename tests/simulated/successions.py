@@ -1,6 +1,7 @@
 """More trouble of the scheduler: skewed clocks, successors to the living, and firewalls that refuse."""
 
 from tailrace.net.locator import WATCH_S
+from tailrace.protocol.control.failure_groups import failure_groups
 from tests.simulated.outages import Outages, machine_with_scheduler
 from tests.simulated.world import KEEPALIVE_S, both_ways
 
@@ -49,14 +50,12 @@ class Successions(Outages):
     def wall_off_a_machine(self):
         """Its living processes seem dead to all others, and all others to them.
 
-        A scheduler with half of the machines is spared. It would see just what it sees when the other machine
-        and the simulation have both crashed, and then it must go on.
+        A scheduler with half of the failure groups is spared. It would see just what it sees when the other
+        group and the simulation have both crashed, and then it must go on.
         """
         workers, with_scheduler = machine_with_scheduler(self.cluster, self.rng)
-        machines = {node.machine.member.machine for node in self.cluster.live_workers()}
-        cuts = self.world.wall_off(
-            self.rng.choice([workers, with_scheduler if len(machines) > 2 else workers])
-        )
+        groups = set(failure_groups([node.machine.member for node in self.cluster.live_workers()]))
+        cuts = self.world.wall_off(self.rng.choice([workers, with_scheduler if len(groups) > 2 else workers]))
         self._last_a_while()
         self.world.heal(cuts)
 

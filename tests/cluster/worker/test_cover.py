@@ -1,4 +1,4 @@
-"""A cluster with the least memory that `submit` accepts, on real processes."""
+"""Which losses a cluster of real processes is covered for."""
 
 import re
 
@@ -57,3 +57,20 @@ def test_a_recipe_goes_on_after_a_loss_and_into_its_next_run_and_the_status_says
         results = job.results("rise", timeout=PATIENCE_S)
         last = next(result for result in results if result.step == 9)
         assert (last.status, last.value) == ("ok", 3 * RANKS * CELLS)
+
+
+def test_the_lags_outlive_the_scheduler_and_every_worker_of_a_rack():
+    with tailrace.LocalCluster(1, "1GB") as cluster, tailrace.Client(cluster.address) as client:
+        rack = [cluster.add_worker(f"node{number}", rack="a") for number in range(3)]
+        cluster.add_worker(rack="b")
+        assert sorted(worker.rack for worker in client.status().workers) == ["", "a", "a", "a", "b"]
+        bridges, x = connect(cluster), client.array("x")
+        job = client.submit({"rise": (x - x.lag(3)).sum(axis=1)})
+        for step in range(6):
+            put(bridges, step)
+            for process in [cluster.scheduler, *rack] if step == 2 else ():
+                process.kill()
+        for bridge in bridges:
+            bridge.close()
+        values = [result.value for result in job.results("rise", timeout=PATIENCE_S)]
+        assert values[3:] == [3 * RANKS * CELLS] * 3

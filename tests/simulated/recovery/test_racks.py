@@ -1,4 +1,9 @@
-"""The loss of a named rack is a single fault: nothing is lost, no step is skipped, and nobody has to act."""
+"""The loss of a named rack is a single fault: nothing is lost, no step is skipped, and nobody has to act.
+
+The analysis `chunked` keeps a state with each rank's two holders, so it notices the loss of any pair.
+"""
+
+from itertools import compress
 
 import pytest
 
@@ -10,7 +15,7 @@ from tests.simulated.unattended import WAYS, befall
 def in_racks(layout):
     """A run with one machine for each letter, which names its rack. A dash stands for no rack."""
     racks = [letter.strip("-") for letter in layout]
-    return Story(workers=len(racks), period_s=1.0, has_stand_ins=True, racks=racks)
+    return Story(len(racks), "chunked", period_s=1.0, has_stand_ins=True, racks=racks)
 
 
 def in_rack(story, rack):
@@ -18,8 +23,9 @@ def in_rack(story, rack):
 
 
 @pytest.mark.parametrize("way", WAYS)
-@pytest.mark.parametrize("with_scheduler", [False, True])
-@pytest.mark.parametrize("layout", ["aaabbbccc", "aaaabc", "aaab", "aaa--"])
+@pytest.mark.parametrize(
+    ("layout", "with_scheduler"), [("aaabbbccc", True), ("aaabc", False), ("aaab", True), ("aaa--", True)]
+)
 def test_no_step_is_skipped_however_many_of_the_machines_the_rack_has(layout, with_scheduler, way):
     story = in_racks(layout)
     world, cluster = story.world, story.cluster
@@ -33,16 +39,22 @@ def test_no_step_is_skipped_however_many_of_the_machines_the_rack_has(layout, wi
     assert story.finish() == []
 
 
-def test_the_same_loss_stops_a_cluster_that_has_named_no_racks():
-    story = in_racks("-" * 9)
-    befall(story.world, story.cluster.workers[:3], "power")
-    story.world.run(0.1)
-    assert not flows(story, 10)
+def test_a_rack_that_would_hold_both_copies_is_survived_only_if_it_is_named():
+    unnamed = in_racks("-" * 9)
+    placement = unnamed.scheduler.placement
+    holders = {placement.members[worker].id for worker in placement.pair(placement.primaries[0])}
+    is_lost = [node.machine.member.id in holders for node in unnamed.cluster.workers]
+    named = in_racks(["a" if lost else "bc"[number % 2] for number, lost in enumerate(is_lost)])
+    for story in (unnamed, named):
+        befall(story.world, list(compress(story.cluster.workers, is_lost)), "power")
+        story.world.run(0.1)
+        assert flows(story, 10) == (story is named)
+    assert named.finish() == []
 
 
 @pytest.mark.parametrize("machine", range(3))
 def test_the_last_rack_still_survives_the_loss_of_one_of_its_machines(machine):
-    story = Story(workers=12, machines=6, period_s=1.0, has_stand_ins=True, racks="aaabbb")
+    story = Story(12, "chunked", machines=6, period_s=1.0, has_stand_ins=True, racks="aaabbb")
     befall(story.world, in_rack(story, "b"), "crash")
     story.world.run(5)
     befall(story.world, [story.cluster.scheduler, *story.cluster.workers[machine::6]], "power")

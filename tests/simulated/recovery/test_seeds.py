@@ -36,7 +36,7 @@ def test_the_promises_hold_through_successions(first):
     assert {seed: found for seed in range(first, first + 10) if (found := scenario.run(seed))} == {}
 
 
-@pytest.mark.parametrize("first", range(scenario.UNATTENDED, scenario.UNATTENDED + 20, 10))
+@pytest.mark.parametrize("first", [scenario.UNATTENDED, scenario.UNATTENDED + 10, scenario.RACKS])
 def test_the_promises_hold_with_stand_ins(first):
     assert {seed: found for seed in range(first, first + 10) if (found := scenario.run(seed))} == {}
 

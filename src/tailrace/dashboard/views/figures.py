@@ -64,9 +64,10 @@ def tables(status: Status) -> dict[str, list[Row]]:
         for job in latest_jobs(status).values()
         for analysis in job.analyses
     ]
+    has_racks = any(worker.rack for worker in status.workers)
     workers = [
         Row(
-            {"worker": worker.name, "machine": worker.machine},
+            {"worker": worker.name, "machine": worker.machine} | ({"rack": worker.rack} if has_racks else {}),
             [
                 Figure("state", "state", "Serving, benched or unreachable.", worker.state),
                 Figure("ranks", "ranks", "Ranks that push to the worker.", worker.ranks),
