@@ -16,28 +16,31 @@ from msgspec.structs import replace
 
 from tailrace.protocol.control.placement import Member, Placement
 from tailrace.protocol.control.progress_report import ProgressReport
-from tailrace.protocol.control.run_state import GivenUp, RunState
+from tailrace.protocol.control.run_state import RunState
 from tailrace.protocol.control.status import SchedulerStatistics
 from tailrace.protocol.state_machine import Ending, Link, Machine, Message, Payload
 from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire import campaign_messages
 from tailrace.protocol.wire import messages as m
+from tailrace.scheduler import overview
 from tailrace.scheduler.broadcast import Broadcast
 from tailrace.scheduler.jobs.recipes import Campaigns
 from tailrace.scheduler.jobs.registry import JobRegistry
 from tailrace.scheduler.jobs.requests import RequestHandler
-from tailrace.scheduler.leadership.entries import Entry, stand_in_hosts
+from tailrace.scheduler.leadership.entries import Entry
 from tailrace.scheduler.leadership.log import Log
-from tailrace.scheduler.membership.absent_workers import AbsentWorkers, departed_workers
+from tailrace.scheduler.membership.absent_workers import AbsentWorkers
 from tailrace.scheduler.membership.applicants import Applicants, refusal_of
 from tailrace.scheduler.membership.rendezvous import Rendezvous, is_rank_of
-from tailrace.scheduler.membership.workers import Membership, Worker, name_workers, priorities_of
+from tailrace.scheduler.membership.silent_ranks import SilentRanks
+from tailrace.scheduler.membership.workers import Membership, Worker, name_workers
 from tailrace.scheduler.phases import Appending, Running
 from tailrace.scheduler.rebalance import Balance, StepBoundaries
 from tailrace.scheduler.recovery.reports import installed_epochs
 from tailrace.scheduler.recovery.sealing import Sealing
 from tailrace.scheduler.recovery.suspect_jobs import CRASHES_BEFORE_REQUESTS_WAIT
 from tailrace.scheduler.recovery.takeover import Takeover
+from tailrace.scheduler.regrouping import Regrouping
 
 
 class Scheduler(Machine):
@@ -68,10 +71,8 @@ class Scheduler(Machine):
         self.phase: Sealing | Appending | Running = Sealing(self, self.membership, self.absences, self.log)
         self._balance, self._boundaries = Balance(self.registry), StepBoundaries()
         self._applicants = Applicants(self)
-        self._giving_up_until = 0
-        """An operator has given up the ranks that are silent, and the workers have until this tick to act."""
-        self._is_run_forming = False
-        """Whether this scheduler has formed a run, some of whose ranks have yet to reach a worker."""
+        self._silent_ranks = SilentRanks(self, self._rendezvous, claim.leader.rank_timeout_ticks)
+        self._regrouping = Regrouping(self, self.membership, self.absences, self.registry)
         self.absences.miss(claim.roster.members + claim.roster.benched)
 
     @property
@@ -141,7 +142,7 @@ class Scheduler(Machine):
                     obstacle = "the end of the run before it"
         # Recordings outlive a cluster, and the time keeps its runs' ids apart from those of another.
         if run := self._rendezvous.form_run(f"{int(self.unix_time):x}{self._epoch:x}", obstacle):
-            self._giving_up_until, self._is_run_forming = 0, True
+            self._silent_ranks.begin_run()
             is_sequel = any(
                 each.cohort and each.instance == run.instances[0] for each in self._rendezvous.joins.values()
             )
@@ -258,8 +259,11 @@ class Scheduler(Machine):
                 | m.Steer()
             ):
                 self._request_handler.enter(link, message, payload)
-            case m.GiveUp():
-                self.send(link, m.Answer(self._give_up(message.worker)))
+            case m.GiveUp(None):
+                self._silent_ranks.give_up()
+                self.send(link, m.Answer("" if self.placement.run else "there is no run"))
+            case m.GiveUp(str(worker)):
+                self.send(link, m.Answer(self.absences.give_up_by_name(worker)))
 
     def _register(self, link: Link, register: m.Register) -> None:
         if stale := self.membership.find(register.member.id):
@@ -286,18 +290,6 @@ class Scheduler(Machine):
                     self._request_handler.refuse(job, error)
                 else:
                     membership.disqualify(worker, pipeline, error)
-
-    def _give_up(self, name: str | None) -> str:
-        if name is None:
-            self._giving_up_until = self.ticks + self.leader.rank_timeout_ticks + TIMEOUTS.failover
-            return "" if self.placement.run else "there is no run"
-        absent = [
-            member for member in self.absences.absent if name in (member.name, member.address, member.machine)
-        ]
-        for member in absent:
-            self.absences.give_up(member.id)
-        silent = name_workers(self.absences.absent) if self.absences.absent else "no worker"
-        return "" if absent else f"no silent worker is called {name!r}; the cluster misses {silent}"
 
     def _direct(self, link: Link, join: m.Join) -> None:
         """Answers a rank of the present run."""
@@ -357,8 +349,9 @@ class Scheduler(Machine):
         while phase.stalled and (admission.run_state.complete or not registry.run):
             self.send(phase.stalled.pop(), m.Drained(self._epoch))
         if admission.progress and admission.progress.present:
-            self._is_run_forming = False
-        admission.give_up_ranks(self._ranks_given_up)
+            self._silent_ranks.is_run_forming = False
+        is_aborted = bool(admission.run_state.schedule.aborted)
+        admission.give_up_ranks(self._silent_ranks.given_up(registry.run, is_aborted=is_aborted))
         registry.end_jobs()
         has_recovered = admission.run_state.complete or self.ticks > TIMEOUTS.rejoin
         if self.log.latest.crashes and has_recovered and not self.log.pending:
@@ -412,63 +405,16 @@ class Scheduler(Machine):
         has_ranks = bool(self.placement.run) and not self._run_state.vacated
         phase.look_for_the_missing(self.placement, self._rendezvous.machines(), has_ranks)
         if phase.may_end(self.placement):
-            self._place(phase, reports)
-
-    @property
-    def _ranks_given_up(self) -> GivenUp:
-        """Which ranks are no longer waited for. Only an operator can end a run whose ranks are all alive."""
-        run, is_aborted = self.registry.run, bool(self.registry.admission.run_state.schedule.aborted)
-        has_rival = self._rendezvous.has_rival(run)
-        if self.ticks < self._giving_up_until or (has_rival and is_aborted):
-            return GivenUp.SILENT
-        if run and (has_rival or self._is_run_forming) and not self._rendezvous.has_rank_of(run):
-            return GivenUp.UNREACHABLE
-        return GivenUp.NONE
+            before = self._balance.apply(self.placement, self.ticks)
+            takeover.conclude(before, reports, phase.may_miss_verdicts(before))
+            self.phase = self._regrouping.prepare(before, reports, entry)
+            self.log.append(entry.installing(self.phase.install.placement, installed_epochs(reports)))
 
     def _awaited(self) -> list[Member]:
         """The silent workers without which the cluster cannot safely go on."""
         if isinstance(self.phase, Sealing):
             return self.phase.awaited(self.placement)
         return self.absences.awaited(self.placement)
-
-    def _place(self, phase: Sealing, reports: dict[str, m.Report]) -> None:
-        """Ends a seal: chooses the serving workers, places ranks and pipelines, and logs that."""
-        before, registry = self._balance.apply(self.placement, self.ticks), self.registry
-        self._takeover.conclude(before, reports, phase.may_miss_verdicts(before))
-        self.absences.regroup(before, reports.keys())
-        priorities = priorities_of(registry.jobs.values())
-        serving, benched = self.membership.select(self.ticks, priorities, self.absences.pairs)
-        for worker in [worker for worker in self.membership.workers.values() if worker.report is None]:
-            self.hangup(self.membership.workers.pop(worker.link).link)
-        registry.set_errors({} if self.absences.absent else self.membership.errors(serving))
-        members = [worker.member for worker in serving], [worker.member for worker in benched]
-        placement = registry.place(
-            before,
-            self._epoch,
-            members,
-            reports,
-            self.membership.blocklist.apply_detours(members[0], self.ticks),
-        )
-        self.membership.shorten_terms_beside(placement, self.ticks)
-        placement = replace(
-            placement,
-            rank_timeout_ticks=self.leader.rank_timeout_ticks,
-            timeout_factor=self.membership.timeout_factor.factor(self.ticks),
-            absent=self.absences.absent,
-            departed=departed_workers(before, placement),
-            former_holders=sorted(self.absences.pairs),
-            cluster=self.log.latest.cluster,
-            schedulers=[self.leader.address, *(host.stand_in for host in stand_in_hosts(placement.members))],
-        )
-        of_run = (report for report in reports.values() if report.placement.run == placement.run)
-        closed = frozenset[int]().union(*(report.closed for report in of_run))
-        install, downloads = m.Install(placement, registry.install(placement), closed), {}
-        for worker in (*serving, *benched):
-            new = sorted(registry.documents.keys() - set(reports[worker.member.id].documents))
-            downloads[worker.link], worker.report = (worker.member.id, [*new, install.name]), None
-        running = Running(serving[placement.root].link, Broadcast(self, registry.documents, install))
-        self.phase = Appending(install, running, downloads)
-        self.log.append(self.log.latest.installing(placement, installed_epochs(reports)))
 
     def _install(self, phase: Appending) -> None:
         """Begins the epoch that the log now has."""
@@ -483,26 +429,15 @@ class Scheduler(Machine):
         for link, join in list(self._rendezvous.joins.items()):
             self._direct(link, join)
 
-    def _knows_less(self) -> bool:
-        """An earlier scheduler's reader would take an empty placement to mean that its job is gone."""
-        return not (self.epochs or self.placement.documents())
-
-    def _supersedes(self, known: tuple[int, int]) -> bool:
-        """Whether a client should drop the placement of this version for the present one."""
-        if self.epochs:
-            return self.placement.version != known
-        return self.placement.version > known and not self._knows_less()
-
     def _overview(self, known: tuple[int, int] | None) -> m.Overview:
-        registry, progress = self.registry, self.registry.admission.progress
-        # A simulation may be restarted before the old one is known to be dead. Then the new arrays are meant.
-        restarted = any(not join.cohort for join in self._rendezvous.joins.values())
-        dying = (
-            (progress.ranks.disconnected or (restarted and not progress.present)) if progress else restarted
+        is_own, state = bool(self.epochs), self._rendezvous.state
+        return m.Overview(
+            self.placement if overview.supersedes(self.placement, known, is_own=is_own) else None,
+            self.placement.run
+            if overview.is_open(self.placement.run, self.registry, self._rendezvous)
+            else "",
+            self.waiting_for,
+            state.reason if state.fatal else "",
+            self.absences.silences(),
+            is_learning=overview.is_learning(self.placement, known, is_own=is_own),
         )
-        is_open = registry.open_run and registry.open_run.id == self.placement.run and not dying
-        rejected = self._rendezvous.state.reason if self._rendezvous.state.fatal else ""
-        placement = self.placement if known is None or self._supersedes(known) else None
-        open_run = self.placement.run if is_open else ""
-        overview = m.Overview(placement, open_run, self.waiting_for, rejected, self.absences.silences())
-        return replace(overview, is_learning=self._knows_less() if known else not self.placement.epoch)

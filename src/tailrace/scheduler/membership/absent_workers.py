@@ -13,6 +13,7 @@ from tailrace.protocol.state_machine import TICK_S, Ending, Link, Machine, Messa
 from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire import messages as m
 from tailrace.scheduler.leadership.entries import Leader
+from tailrace.scheduler.membership.workers import name_workers
 
 REMEMBERED = 64
 """Absent workers that nobody waits for are still named in the status, up to this many."""
@@ -56,6 +57,14 @@ class AbsentWorkers:
     def give_up(self, member_id: str) -> None:
         if self._absent.pop(member_id, None):
             self.dead.add(member_id)
+
+    def give_up_by_name(self, name: str) -> str:
+        """Acts for an operator. Returns the refusal, if no silent worker or machine has that name."""
+        named = [member for member in self.absent if name in (member.name, member.address, member.machine)]
+        for member in named:
+            self.give_up(member.id)
+        silent = name_workers(self.absent) if self.absent else "no worker"
+        return "" if named else f"no silent worker is called {name!r}; the cluster misses {silent}"
 
     def drained(self, member_id: str) -> None:
         """Forgets the pairs of a worker that has handed over all of its data."""

@@ -62,9 +62,14 @@ class Sealing:
         """Whether every report has come that a scheduler in touch with its workers would wait for."""
         # A closing rank does not wait long for its next primary.
         grace_ticks = min(TIMEOUTS.report, TIMEOUTS.suspect_report * placement.timeout_factor)
-        expected = self._membership.expects_reports(
-            placement.members + self._log.latest.roster.members, even_suspects=self._quiet_ticks < grace_ticks
-        )
+        is_early, reports = self._quiet_ticks < grace_ticks, self._membership.reports()
+        serving = {member.id: member for member in placement.members + self._log.latest.roster.members}
+        # A new scheduler has no accusations on record, so it goes by the reports.
+        suspects = {
+            suspect for worker in serving.keys() & reports.keys() for suspect in reports[worker].suspects
+        }
+        members = [member for member in serving.values() if is_early or member.id not in suspects]
+        expected = self._membership.expects_reports(members, even_suspects=is_early)
         return not expected or self._quiet_ticks >= TIMEOUTS.report * placement.timeout_factor
 
     def look_for_the_missing(self, placement: Placement, rank_machines: Set[str], has_ranks: bool) -> None:

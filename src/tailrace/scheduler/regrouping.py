@@ -1,0 +1,59 @@
+"""The end of a seal: choosing the serving workers, and placing the ranks and pipelines on them."""
+
+from msgspec.structs import replace
+
+from tailrace.protocol.control.placement import Placement
+from tailrace.protocol.state_machine import Machine
+from tailrace.protocol.wire import messages as m
+from tailrace.scheduler.broadcast import Broadcast
+from tailrace.scheduler.jobs.registry import JobRegistry
+from tailrace.scheduler.leadership.entries import Entry, stand_in_hosts
+from tailrace.scheduler.membership.absent_workers import AbsentWorkers, departed_workers
+from tailrace.scheduler.membership.workers import Membership, priorities_of
+from tailrace.scheduler.phases import Appending, Running
+
+
+class Regrouping:
+    def __init__(
+        self, machine: Machine, membership: Membership, absences: AbsentWorkers, registry: JobRegistry
+    ) -> None:
+        self._machine, self._membership = machine, membership
+        self._absences, self._registry = absences, registry
+
+    def prepare(self, before: Placement, reports: dict[str, m.Report], entry: Entry) -> Appending:
+        """Works out the epoch that follows the log's latest entry. Workers without a report are dropped."""
+        membership, absences, registry = self._membership, self._absences, self._registry
+        ticks = self._machine.ticks
+        absences.regroup(before, reports.keys())
+        priorities = priorities_of(registry.jobs.values())
+        serving, benched = membership.select(ticks, priorities, absences.pairs)
+        for worker in [worker for worker in membership.workers.values() if worker.report is None]:
+            self._machine.hangup(membership.workers.pop(worker.link).link)
+        registry.set_errors({} if absences.absent else membership.errors(serving))
+        members = [worker.member for worker in serving], [worker.member for worker in benched]
+        placement = registry.place(
+            before,
+            entry.epoch,
+            members,
+            reports,
+            membership.blocklist.apply_detours(members[0], ticks),
+        )
+        membership.shorten_terms_beside(placement, ticks)
+        placement = replace(
+            placement,
+            rank_timeout_ticks=entry.leader.rank_timeout_ticks,
+            timeout_factor=membership.timeout_factor.factor(ticks),
+            absent=absences.absent,
+            departed=departed_workers(before, placement),
+            former_holders=sorted(absences.pairs),
+            cluster=entry.cluster,
+            schedulers=[entry.leader.address, *(host.stand_in for host in stand_in_hosts(placement.members))],
+        )
+        of_run = (report for report in reports.values() if report.placement.run == placement.run)
+        closed = frozenset[int]().union(*(report.closed for report in of_run))
+        install, downloads = m.Install(placement, registry.install(placement), closed), {}
+        for worker in (*serving, *benched):
+            new = sorted(registry.documents.keys() - set(reports[worker.member.id].documents))
+            downloads[worker.link], worker.report = (worker.member.id, [*new, install.name]), None
+        running = Running(serving[placement.root].link, Broadcast(self._machine, registry.documents, install))
+        return Appending(install, running, downloads)
