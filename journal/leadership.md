@@ -63,13 +63,15 @@ It also happens between runs, where no rank marks a side and the scheduler's goe
 | And one whose own link is bad? | A running worker that still hears the scheduler vetoes the claim | A sealed one has no veto, so a scheduler that reaches too few workers is replaced. |
 | And a paused scheduler that wakes? | It takes the lead back | If it exited, a pause of 2 s would break every `tcp://` address and tunnel. |
 
-With real processes on six machines in network namespaces, 32 uneven ranks and 5 s steps, one run each. Nothing was skipped or lost, and nobody acted.
+With real processes on six machines in network namespaces, 32 uneven ranks and 5 s steps. Each figure is one run. Nothing was skipped or lost, and nobody acted.
 
 | The scheduler is | Latest alert, for a fault 20 ms after a put | 50 ms before a put |
 |---|---|---|
 | killed | 0.07 s | 0.08 s |
 | paused | 0.10 s | 0.04 s |
-| powered off, with a worker | 0.08 s | @@ s |
+| powered off, with a worker | 0.08 s | 2.16 and 2.55 s, and 2.61 s with two machines |
+
+That last case first took 3.74 s. A successor then waited the full 0.8 s for a worker that its peers had already missed, where it now waits 0.3 s.
 
 ## A job that kills each scheduler
 

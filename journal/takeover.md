@@ -1,5 +1,7 @@
 # A scheduler that has been out of touch
 
+The [leadership log](leadership.md) has since replaced the question to the ranks, and the waits for workers of which a new scheduler knows nothing.
+
 ## Problem
 
 0.4.0 had one rule for ending a seal: go on 0.8 s after the last report. That suits a scheduler that hears nearly everybody. A reading of the code

@@ -1,6 +1,6 @@
 # 112: A firewall's refusals make living workers pass for dead
 
-State: partly fixed. Harm: lost. Found by the core tester.
+State: fixed. Harm: lost. Found by the core tester.
 
 ## How it showed
 
@@ -15,17 +15,14 @@ The kernel reports that message as `ECONNREFUSED`, just as it does a reset, and 
 - After a refusal, a second socket dials with `IP_RECVERR`. An ICMP message lands in its queue of errors, and a reset does not (`sockets.answers_with_reset`). Only a reset counts.
 - A firewall can send resets too. So while most machines are missing, their refusals count only once a rank or a worker from some other machine has kept a link to the scheduler for 3.4 s (`Sealing._may_be_walled_off`).
 
-**What remains:** a firewall that sends resets between the scheduler's side and the rest, if that side has half of the workers' machines or more and no rank. It sees the ranks' links reset, and the other machine refuse. That is what it sees when the simulation and that machine have both crashed, and then it must publish. So it aborts the run, and the simulation goes on in a new one.
-We put such a firewall up for 20 s in 12 simulated runs. With two or three machines, every step that was accepted before it had its `ok` result.
-In four of those eight runs, about ten steps that were put behind the firewall were `lost`, although a rank was told `accepted` for its own piece once it was lifted. That also follows a real death of another rank.
-With two of four machines on each side, which is more than one fault, an accepted step had no `ok` result in two runs of four.
+- That left a firewall with resets between the scheduler's half of the machines and the rest. That half sees what it would if the other and the simulation had crashed, and it aborted the run.
+  Under [the leadership log](../leadership.md), a half that reaches no rank leaves the other 10 s, in which a stand-in there takes the cluster over.
 
-No rule can settle this form. A killed process with unread bytes resets its links, and so does a machine that has rebooted, and both then refuse every dial. Those are all the packets that the firewall sends.
-The guarantees demand that the run be aborted in the one case, and go on in the other.
+A firewall that resets the links between the ranks and most of the cluster still aborts the run, as the ranks' death would. The manual states that limit.
 
 ## Test
 
-`tests/unit/net/test_refusals.py` uses a real firewall, with IPv4 and IPv6. `tests/simulated/recovery/test_evidence.py` has the firewall that resets, and the three ways in which real deaths are then believed. What remains has a test there that is expected to fail. The case passes.
+`tests/unit/net/test_refusals.py` uses a real firewall, with IPv4 and IPv6. `tests/simulated/recovery/test_evidence.py` has the firewall that resets, and the three ways in which real deaths are then believed. `test_stand_ins.py` has the firewall between two halves. The case passes.
 
 One test had to change. `test_no_epoch_begins_without_both_coordinators_until_they_are_known_to_be_dead` demanded that two refusals among three machines be believed with nobody else in reach. It now has a rank connected, and asserts the same.
 

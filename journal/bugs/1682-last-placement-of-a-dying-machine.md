@@ -1,6 +1,6 @@
 # 1682: A dying machine's last placement forfeits what the other still holds
 
-State: partly fixed. Harm: lost. Found by the lead, in the simulator. Neither the bug nor the fix has been shown on real processes.
+State: fixed. Harm: lost. Found by the lead, in the simulator. Neither the bug nor the fix has been shown on real processes.
 
 ## How it showed
 
@@ -16,30 +16,20 @@ An attack on the first fix showed a second cause, [1821](1821-leaver-released-in
 
 ## Fix
 
-An epoch that begins in doubt publishes nothing until a rank comes to it. So if no serving worker reports such a placement, the new scheduler asks the ranks whether they are still with an earlier one.
-If all are, they also promise never to follow it, and each pipeline goes on from that placement's own `resume` (`Takeover.never_began`). A silent rank is awaited, or given up by an operator.
-The doubt also ends if the missed workers are dead, so one of those must have reported.
-
-A worker whose handover has stalled is no longer let go while the epoch is in doubt.
+A half of the machines begins no epoch until one of the workers that are to serve reaches a rank, or [the leadership log](../leadership.md) has been within its reach for 10 s with no other claim. So that placement is never made.
+A machine that did reach a rank has gone on alone, and its death is then a second fault, which forfeits the states.
 
 ## Test
 
-`tests/simulated/recovery/test_lost_workers.py` has the machine die at once or after 5 s, and with a paused rank. Those three fail without the fix. A fourth shows that the state is still forfeited if a rank came. A fifth, with a dead rank, is expected to fail.
-
-A throwaway sweep of 90 such stories varied the workers, the leaver, the timing, silent deaths, paused ranks and a second restart of the scheduler.
-In 61 of them no rank could reach the cut-off machine. Of those, 32 failed before, 13 with the first rule alone, and none with both.
+`tests/simulated/recovery/test_lost_workers.py` has the machine die at once, after 5 s and after 45 s, with a paused rank, and with a dead one.
 
 ## Cost
 
-A leaving worker that reaches only the scheduler stays until a rank has come to the new epoch, or the missed workers are dead or back.
-
-## What remains
-
-The state is still forfeited if a rank went over to the cut-off machine, which then served alone. It is also forfeited if a rank has ended and so cannot answer, or if no other worker of the leaver's machine reports. In each case the dead machine may have published.
-The other 29 stories, in which ranks could reach that machine, were not judged one by one. Of them, 25 failed before and 24 after.
+With two machines and a solver that holds the GIL, a failover waits for the next `put`, or for 10 s.
 
 ## What did not work
 
+The first fix had the successor ask every rank whether it had come to that placement. A rank that had died could not answer.
 Simply ignoring a placement that only benched workers report was rejected on paper. Its machine may really have gone on with the ranks, and published.
 So was taking one rank's word: another may have come, and the epoch could then commit the steps that it already held.
 Going back to the placement before proved needless, as the newer one says where each pipeline resumed.

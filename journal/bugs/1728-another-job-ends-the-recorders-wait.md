@@ -1,6 +1,6 @@
 # 1728: Another job ends the recorder's wait for its workers
 
-State: open. Harm: lost. Found by a tester of the campaigns' fixes.
+State: fixed. Harm: lost. Found by a tester of the campaigns' fixes.
 
 ## How it showed
 
@@ -12,15 +12,15 @@ The recorder waits only while the cluster has no job at all. Beneath that, by th
 
 ## Fix
 
-None. It would have to be the scheduler's, which would merge two clusters' jobs.
+A new scheduler reads in [the leadership log](../leadership.md) which workers served, and takes no job until they are back, dead or given up.
 
 ## Test
 
-`test_another_job_does_not_end_the_recorders_wait_for_its_workers` in `tests/cluster/campaign/test_absent_recorder.py` is expected to fail.
+`test_a_recorder_waits_for_its_workers_and_no_other_job_takes_their_place` in `tests/cluster/campaign/test_absent_recorder.py`.
 
 ## Cost
 
-None that was measured.
+A leftover contact file whose workers' machines are silent used to delay a new cluster by 40 s. That cluster now waits until they are given up, or the file is removed. After `tailrace stop` it waits for nobody.
 
 ## What did not work
 
