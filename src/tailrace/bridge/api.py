@@ -25,7 +25,7 @@ from tailrace.bridge.timing import AcceptancePredictor
 from tailrace.net import contact, loops
 from tailrace.protocol.arrays.declaration import Block
 from tailrace.protocol.control.steering import SteeringValue
-from tailrace.protocol.wire.documents import COPY_BYTES_PER_S
+from tailrace.protocol.wire.documents import COPY_BYTES_PER_S, PUT_TIMEOUT_S
 from tailrace.protocol.wire.messages import MAX_RANKS, MAX_STEP, Join
 
 WAIT_SHARE = 0.75
@@ -80,7 +80,7 @@ class Bridge:
         rank: int | None = None,
         size: int | None = None,
         comm: Communicator | None = None,
-        put_timeout: float = 0.2,
+        put_timeout: float = PUT_TIMEOUT_S,
         buffer_bytes: int | None = None,
         first_step: int = 0,
     ) -> None:

@@ -279,13 +279,7 @@ def watch(
     "--priority", type=int, default=0, metavar="N", help="No job of a lower priority can hold this one back."
 )
 @flag("--replace", help="Take over from the job of that name. Unchanged analyses keep their states.")
-@click.option(
-    "--adopt",
-    multiple=True,
-    metavar="ANALYSIS=STATE",
-    callback=options.states_by_analysis,
-    help="That analysis goes on from this saved state, whatever made it. It may be repeated.",
-)
+@options.adopt
 @options.timeout(default=60)
 def submit(
     address: str,
@@ -332,6 +326,57 @@ def submit(
             submit(client, wanted)
         else:
             submit_and_keep(client, wanted, Keep(keep, until, keep_states, keep_captures))
+
+
+@app.command(epilog="Several recipes are planned as jobs on one cluster. --keep and --adopt are the first's.")
+@click.argument(
+    "recipes", nargs=-1, required=True, type=click.Path(exists=True, dir_okay=False, path_type=Path)
+)
+@click.option(
+    "--array",
+    "arrays",
+    multiple=True,
+    metavar="NAME=TYPE:SHAPE",
+    help="Such as phi=float32:800x600, then perhaps :static, :every=10 or :dims=x,y. It may be repeated.",
+)
+@click.option("--ranks", metavar="GRID", help="How many ranks lie along each axis, such as 16x16.")
+@options.workers(default=4, help="How many workers the cluster has.")
+@number("--machines", default=1, help="How many machines those are spread over.")
+@options.memory_limit
+@seconds("--period", help="The time between two steps.")
+@seconds("--put-timeout", help="The ranks' put_timeout, if that is neither the default nor as in DIR.")
+@click.option(
+    "--keep",
+    type=click.Path(file_okay=False, path_type=Path),
+    metavar="DIR",
+    help="Take the arrays from this directory, and say which of its states would go on. It is only read.",
+)
+@number("--first-step", type=click.IntRange(0), help="Where the run begins. Default: DIR's last checkpoint.")
+@options.adopt
+@flag("--json", help="Print one JSON object.")
+def plan(
+    recipes: tuple[Path, ...],
+    arrays: tuple[str, ...],
+    ranks: str | None,
+    workers: int,
+    machines: int,
+    memory_limit: int | None,
+    period: float | None,
+    put_timeout: float | None,
+    keep: Path | None,
+    first_step: int | None,
+    adopt: dict[str, str],
+    json: bool,
+) -> None:
+    """Say what RECIPES would read and what a worker needs, with no cluster. It fails if submit would."""
+    if machines > workers:
+        raise click.UsageError(f"{workers} workers cannot be spread over {machines} machines")
+    _interrupt_once()
+    log_as("plan")
+    from tailrace.cli.plan import Cluster, imagined_run, make_plan, show
+
+    run = imagined_run(arrays, ranks, keep, first_step, put_timeout)
+    show(make_plan(recipes, run, Cluster(workers, machines, memory_limit), period, keep, adopt), json)
 
 
 @app.command(epilog=f"{ADDRESS} JOB is the name that the job was submitted under.")

@@ -71,3 +71,12 @@ def states_by_analysis(
         if states.setdefault(analysis, state) != state:
             raise click.BadParameter(f"{analysis!r} can adopt only one state")
     return states
+
+
+adopt = click.option(
+    "--adopt",
+    multiple=True,
+    metavar="ANALYSIS=STATE",
+    callback=states_by_analysis,
+    help="That analysis goes on from this saved state, whatever made it. It may be repeated.",
+)

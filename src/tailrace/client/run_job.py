@@ -60,11 +60,18 @@ class RunJob(Job):
         has_ended = answer.end < longest.steps.stop or answer.latest == answer.end
         return answer.aborted if has_ended else None
 
-    @cached_property
+    @property
     def contract(self) -> "Contract":
         from tailrace.graph import Contract  # Reading results needs no Dask.
+        from tailrace.graph.compile.traffic import Reader, readers_of
 
-        return Contract(self.spec, loops.call(self._directory.run(self.run)).layouts)
+        # The other jobs decide whether an alert gets a summary, and which analyses get copies of their own.
+        fed = [job for job in loops.call(self._directory.present_placement()).fed() if not job.is_peek]
+        running: list[Reader] = []
+        for job in fed if any(job.id == self.id for job in fed) else ():
+            spec = self.spec if job.id == self.id else loops.call(self._directory.fetch(job.outline, JobSpec))
+            running += readers_of(spec.analyses, job.id, job.priority)
+        return Contract(self.spec, loops.call(self._directory.run(self.run)).layouts, self.id, running)
 
     @cached_property
     def spec(self) -> JobSpec:

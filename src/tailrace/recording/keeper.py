@@ -278,6 +278,8 @@ class Keeper:
             self._note()
             asked: Steps = job.spec.by_name()[analysis].steps
             self._recorder.note_definitions(job)
+            with suppress(ClusterError):  # The results must not wait for a scheduler that is away.
+                self._recorder.note_arrays(loops.call(self._directory.run(job.run)))
             self._recorder.record(job, analysis, asked, follower.reading)
 
         follower.task = _Task(lambda: self._persist(job, record))

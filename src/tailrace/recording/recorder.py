@@ -24,7 +24,8 @@ from tailrace.errors import ResultsMissed
 from tailrace.protocol.control.jobs import Steps
 from tailrace.protocol.state.formats import DamagedError
 from tailrace.protocol.state.snapshots import Named, Segment
-from tailrace.recording import manifest, schemas, stores
+from tailrace.protocol.wire.documents import Run
+from tailrace.recording import declarations, manifest, schemas, stores
 from tailrace.recording.archive import Archive
 from tailrace.recording.manifest import LOCK, MISSED, Contents
 
@@ -80,6 +81,8 @@ class Recorder:
         self._mutex, self._is_closed = threading.Lock(), False
         self._archives: dict[str, Archive] | None = None
         """By analysis. None until the stores are opened, and again after a write has failed."""
+        self._declared_in = ""
+        """The run whose arrays it has last written down."""
         self.manifest = Contents(manifest.FORMAT)
         try:
             self.note(format=manifest.FORMAT)
@@ -125,6 +128,16 @@ class Recorder:
         def write(lock: storage.WriterLock) -> None:
             if (definitions := self.manifest.definitions | named) != self.manifest.definitions:
                 self._write_manifest(lock, replace(self.manifest, definitions=definitions))
+
+        self._persist(write)
+
+    def note_arrays(self, run: Run) -> None:
+        """Keeps what the ranks have declared, if this is the latest run."""
+
+        def write(lock: storage.WriterLock) -> None:
+            if run.id != self._declared_in and run.id in [latest.id for latest in self.manifest.runs[-1:]]:
+                declarations.write(lock, run)
+                self._declared_in = run.id
 
         self._persist(write)
 

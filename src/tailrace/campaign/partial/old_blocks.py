@@ -13,7 +13,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from tailrace.campaign import earlier_lags, rechunk
-from tailrace.graph.compile.compiler import bytes_read
+from tailrace.graph.compile.traffic import bytes_read
 from tailrace.protocol.arrays.declaration import Layout
 from tailrace.protocol.control.jobs import AnalysisSpec, JobSpec, StateMap
 from tailrace.protocol.restarts import changes, kept_blocks, kept_elements

@@ -2,7 +2,7 @@
 
 import sys
 from collections import defaultdict
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterator, Mapping
 from contextlib import contextmanager
 from dataclasses import replace
 from threading import Lock
@@ -15,6 +15,7 @@ from tailrace.graph.api.array import VirtualArray
 from tailrace.graph.api.reactions import Analysis, Reaction
 from tailrace.graph.compile import narrow_windows, narrowing, overwriting, resumable, sharing, turnover
 from tailrace.graph.compile.capture_tasks import Sharding
+from tailrace.graph.compile.traffic import bytes_read
 from tailrace.graph.dask import scans
 from tailrace.graph.ir import history
 from tailrace.graph.ir.draws import Draws
@@ -29,7 +30,6 @@ from tailrace.graph.rules.extremes import is_made_of_rounded
 from tailrace.graph.rules.timeline import one_run
 from tailrace.protocol.arrays import boxes
 from tailrace.protocol.arrays.boxes import Box
-from tailrace.protocol.arrays.declaration import Layout
 from tailrace.protocol.arrays.summaries import SummarySpec
 from tailrace.protocol.control.jobs import COORDINATOR, MAX_RESULT_BYTES, AnalysisSpec, JobSpec, Read, Sharer
 from tailrace.protocol.wire import documents, pushdown
@@ -72,16 +72,6 @@ def compile_job(
         ]
     order = list(analyses) if len(specs) < len(analyses) else []
     return JobSpec(name, run, deadline_s, specs, bytes_read(specs, layouts), order)
-
-
-def bytes_read(specs: Sequence[AnalysisSpec], layouts: Mapping[str, Layout]) -> int:
-    """What all ranks together send for one step of these pipelines."""
-    sent = pushdown.on_their_own(specs, layouts)
-    return sum(
-        documents.sent_bytes(read, layouts[read.array].dtype)
-        for rank in {rank for spec in sent for rank in spec.reads}
-        for read in pushdown.distinct(read for spec in sent for read in spec.reads.get(rank, ()))
-    )
 
 
 @without_collecting()

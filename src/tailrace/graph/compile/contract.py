@@ -3,18 +3,20 @@
 from collections import defaultdict
 from collections.abc import Mapping, Sequence
 from html import escape
-from typing import NamedTuple
 
+from msgspec import Struct
 from rich.filesize import decimal
 
+from tailrace.graph.compile.traffic import Reader, Sent, Traffic, readers_of, size_of
 from tailrace.graph.rules.timeline import describe
 from tailrace.protocol.arrays import boxes, index_lists
 from tailrace.protocol.arrays.declaration import Layout
-from tailrace.protocol.control.jobs import JobSpec, Read, Steps
-from tailrace.protocol.wire import documents, pushdown
+from tailrace.protocol.control.jobs import JobSpec, Steps
+
+HEADINGS = ("array", "region", "steps", "sent", "ranks", "bytes", "share")
 
 
-class Reading(NamedTuple):
+class Reading(Struct, frozen=True):
     """What a job reads of one array, on a step that all its analyses use."""
 
     nbytes: int
@@ -29,22 +31,20 @@ class Reading(NamedTuple):
     def share(self) -> float:
         return self.nbytes / self.whole_bytes
 
+    def cells(self) -> tuple[str, ...]:
+        figures = f"{self.ranks:,}", decimal(self.nbytes), _percent(self.share)
+        return self.region, self.steps, self.sent, *figures
+
 
 class Contract:
-    def __init__(self, spec: JobSpec, layouts: Mapping[str, Layout]) -> None:
-        read: dict[str, dict[int, list[Read]]] = defaultdict(lambda: defaultdict(list))
-        steps: dict[str, dict[Steps, None]] = defaultdict(dict)
-        for analysis in pushdown.on_their_own(spec.analyses, layouts):
-            for rank, reads in analysis.reads.items():
-                for one in reads:
-                    read[one.array][rank].append(one)
-                    steps[one.array][analysis.steps] = None
-        lists = {digest: packed for each in spec.analyses for digest, packed in each.index_lists.items()}
+    def __init__(
+        self, spec: JobSpec, layouts: Mapping[str, Layout], job: int = 0, running: Sequence[Reader] = ()
+    ) -> None:
+        """`running` has all the pipelines that the ranks serve, if there are more than those of this job."""
+        own = readers_of(spec.analyses, job)
         self.name = spec.name
-        self.arrays = {
-            name: _reading(layouts[name], read[name], list(steps[name]), lists) for name in sorted(read)
-        }
-        self.nbytes = spec.read_bytes
+        self.arrays = readings(Traffic(running or own, layouts), own)
+        self.nbytes = sum(reading.nbytes for reading in self.arrays.values())
         """The bytes that leave the ranks on a step that every analysis uses, static arrays included."""
         self.share = self.nbytes / (sum(layout.nbytes for layout in layouts.values()) or 1)
         """`nbytes` as a fraction of all the arrays that the simulation declares."""
@@ -54,15 +54,10 @@ class Contract:
         return f"Job {self.name!r} reads {decimal(self.nbytes)} a step, {share} of the output"
 
     def _rows(self) -> Sequence[Sequence[str]]:
-        return [("array", "region", "steps", "sent", "ranks", "bytes", "share")] + [
-            (name, x.region, x.steps, x.sent, f"{x.ranks:,}", decimal(x.nbytes), _percent(x.share))
-            for name, x in self.arrays.items()
-        ]
+        return [HEADINGS, *((name, *reading.cells()) for name, reading in self.arrays.items())]
 
     def __repr__(self) -> str:
-        rows = self._rows()
-        widths = [max(map(len, column)) for column in zip(*rows, strict=True)]
-        return "\n".join([self._title(), *("  ".join(map(str.ljust, row, widths)).rstrip() for row in rows)])
+        return "\n".join([self._title(), *aligned(self._rows())])
 
     def _repr_html_(self) -> str:
         rows = (
@@ -73,26 +68,46 @@ class Contract:
         return f"<table><caption>{escape(self._title())}</caption><tr>{'</tr><tr>'.join(rows)}</tr></table>"
 
 
+def aligned(rows: Sequence[Sequence[str]]) -> list[str]:
+    widths = [max(map(len, column)) for column in zip(*rows, strict=True)]
+    return ["  ".join(map(str.ljust, row, widths)).rstrip() for row in rows]
+
+
+def readings(traffic: Traffic, readers: Sequence[Reader]) -> dict[str, Reading]:
+    """By array: what these pipelines of one job read."""
+    extents: dict[str, list[boxes.Box]] = defaultdict(list)
+    steps: dict[str, dict[Steps, None]] = defaultdict(dict)
+    for _, _, spec in readers:
+        for read in (read for reads in spec.reads.values() for read in reads):
+            extents[read.array].append(index_lists.extent(read.box, read.lists, spec.index_lists))
+            steps[read.array][spec.steps] = None
+    sent = traffic.sent_for(readers)
+    return {
+        name: _reading(traffic.layouts[name], boxes.hull(extents[name]), list(steps[name]), sent[name])
+        for name in sorted(extents)
+    }
+
+
 def _percent(share: float) -> str:
     return f"{100 * share:.3g}%"
 
 
-def _reading(
-    layout: Layout, by_rank: dict[int, list[Read]], steps: list[Steps], lists: index_lists.Table
-) -> Reading:
-    unlisted = ([read.box for read in reads if not read.lists] for reads in by_rank.values())
-    count = sum(boxes.size(box) for own in unlisted for box in boxes.disjoint(own))
-    hull = boxes.hull(index_lists.extent(x.box, x.lists, lists) for reads in by_rank.values() for x in reads)
+def _reading(layout: Layout, hull: boxes.Box, steps: list[Steps], sent: list[Sent]) -> Reading:
+    count = sum(
+        ranks * boxes.size(box)
+        for ranks, reads in sent
+        for box in boxes.disjoint([read.box for read in reads if not read.lists])
+    )
     axes = map(_as_index, hull, layout.shape)
     region = f"{'part of ' * (count < boxes.size(hull))}[{', '.join(axes)}]"
     when = (
         "once" if layout.static else "every step" if Steps() in steps else " and ".join(map(describe, steps))
     )
-    counted = [read for reads in by_rank.values() for read in pushdown.distinct(reads)]
-    forms = sorted({read.narrowed or "elements" for read in counted if not read.summary})
-    forms += ["summaries"] * any(read.summary for reads in by_rank.values() for read in reads)
-    nbytes = sum(documents.sent_bytes(read, layout.dtype) for read in counted)
-    return Reading(nbytes, layout.nbytes, len(by_rank), region, when, " and ".join(forms))
+    every_read = [read for _, reads in sent for read in reads]
+    forms = sorted({read.narrowed or "elements" for read in every_read if not read.summary})
+    forms += ["summaries"] * any(read.summary for read in every_read)
+    senders = sum(ranks for ranks, _ in sent)
+    return Reading(size_of(sent, layout), layout.nbytes, senders, region, when, " and ".join(forms))
 
 
 def _as_index(span: boxes.Span, length: int) -> str:

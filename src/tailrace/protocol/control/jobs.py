@@ -259,7 +259,7 @@ class JobSpec(Struct, frozen=True):
     deadline_s: float | None
     analyses: list[AnalysisSpec]
     read_bytes: int
-    """The bytes that ranks send on one step for all the analyses, with each element counted once."""
+    """The bytes that ranks send on one step for all the analyses, while no other job runs."""
     order: list[str] = []
     """The analyses' names as they were submitted, if some share a pipeline."""
     marks: dict[str, tuple[str, ...]] = {}

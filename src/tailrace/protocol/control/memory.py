@@ -1,6 +1,7 @@
 """How a worker's memory limit is divided. The scheduler plans by it, and the worker enforces it."""
 
 import re
+from collections.abc import Iterable
 from typing import NamedTuple
 
 BASE_BYTES = 100 << 20
@@ -11,6 +12,8 @@ DATA_SHARE = 0.8
 TASK_SHARE = 0.3
 """The most that data and the executors may each take. Together they have what the results leave."""
 RESULT_SHARE = 0.05
+CHECKPOINT_SHARE = 1 / 3
+"""The largest share of the room for data that one job may take to keep all of its checkpoints."""
 LEAST_MEMORY_BYTES = 10**6
 _SIZE = re.compile(r"(\d+\.?\d*(?:e\d{1,2})?|\.\d+) *(?:([kmgt])(b|ib|i|)|b|)")
 
@@ -43,6 +46,11 @@ def divide(limit_bytes: int | None) -> Shares:
     return Shares(
         *(int(share * usable_bytes) for share in (DATA_SHARE, TASK_SHARE, RESULT_SHARE, 1 - RESULT_SHARE))
     )
+
+
+def checkpoint_room(limits: Iterable[int]) -> int:
+    """What workers with these limits have together for one job's checkpoint states."""
+    return int(CHECKPOINT_SHARE * sum(divide(limit).data_bytes for limit in limits))
 
 
 def limit_for(data_bytes: float, task_bytes: float) -> float:

@@ -19,6 +19,8 @@ MOST_STEPS = 64
 """No rank holds more steps than this, and no priority level has more credits."""
 LEAST_SLOTS = 4
 """By default a rank has room for this many pieces: two offers, the current step and one lag."""
+PUT_TIMEOUT_S = 0.2
+"""A bridge's `put_timeout`, unless it is given another."""
 COPY_BYTES_PER_S = 1e9
 """A cautious rate for a rank's copy, which has to fit inside `put_timeout`."""
 PARTS_PER_S = 200_000

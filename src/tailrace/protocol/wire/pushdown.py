@@ -111,12 +111,6 @@ def planned(
     return [replace(spec, reads=spec.reads | changed[n]) if changed[n] else spec for n, _, spec in pipelines]
 
 
-def on_their_own(specs: Sequence[AnalysisSpec], layouts: Mapping[str, Layout]) -> list[AnalysisSpec]:
-    """One job's pipelines, with what the ranks send for them while no other job runs."""
-    ranks = {rank for spec in specs for rank in spec.reads}
-    return planned([(n, 0, spec) for n, spec in enumerate(specs)], layouts, ranks, all_lent=False)
-
-
 def unreduced(spec: AnalysisSpec) -> AnalysisSpec:
     """The same pipeline, with every reduction left to the workers."""
     plain = {

@@ -1,6 +1,6 @@
 """What the running pipelines ask of memory, by rank. It does not depend on the placement."""
 
-from collections.abc import Collection, Hashable, Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from copy import copy
 from itertools import pairwise
 from typing import NamedTuple, Self, TypeAlias
@@ -10,11 +10,11 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from tailrace.protocol.arrays import boxes
-from tailrace.protocol.arrays.boxes import Box
 from tailrace.protocol.control.jobs import COORDINATOR, AnalysisSpec, Read, Steps
 from tailrace.protocol.control.placement import PEEK_PRIORITY
 from tailrace.protocol.wire import documents, pushdown, tiles
 from tailrace.protocol.wire.documents import Run
+from tailrace.protocol.wire.rank_kinds import kinds_of_rank
 
 Bytes: TypeAlias = NDArray[np.float64]
 
@@ -52,7 +52,8 @@ class Demand:
         """By pipeline, even a stopped one: what the workers have found that its results take."""
         known = earlier._kinds if earlier and earlier.run is run else {}
         self._kinds: dict[int, list[int]] = {
-            id(spec): known.get(id(spec)) or _kinds_of_rank(spec, run) for _, _, spec, *_ in claims
+            id(spec): known.get(id(spec)) or kinds_of_rank(spec, run.layouts, run.size)
+            for _, _, spec, *_ in claims
         }
         # Most ranks are like many others, so sizes are worked out for one rank of each kind.
         kinds = np.array([[0] * run.size, *self._kinds.values()])
@@ -226,26 +227,3 @@ def _effort(run: Run, claims: Sequence[Claim], sent: Sequence[AnalysisSpec], ran
         parts += len(boxes.within(held, read.box)) if len(held) > 1 else 1
     listed = sum(boxes.size(read.box) for read in elements if read.lists)
     return _Effort(tile_bytes, parts, listed)
-
-
-def _kinds_of_rank(spec: AnalysisSpec, run: Run) -> list[int]:
-    """By rank: a number that is the same where the reads and the blocks differ only by a shift."""
-
-    def shifted(box: Box, origin: Box) -> Box:
-        return tuple(
-            [
-                (start - at, stop - at, stride)
-                for (start, stop, stride), (at, _, _) in zip(box, origin, strict=True)
-            ]
-        )
-
-    def outline(read: Read, rank: int) -> Hashable:
-        blocks = run.layouts[read.array].boxes_of(rank)
-        return (
-            documents.form_of(read),
-            *[shifted(box, blocks[0]) for box in (read.box, *blocks)],
-        )
-
-    numbers: dict[Hashable, int] = {}
-    outlines = (tuple([outline(read, rank) for read in spec.reads.get(rank, ())]) for rank in range(run.size))
-    return [numbers.setdefault(each, len(numbers)) for each in outlines]

@@ -23,8 +23,6 @@ from tailrace.protocol.wire import messages as m
 from tailrace.worker.storage.replicas import Replicas
 from tailrace.worker.view import Analysis, View
 
-CHECKPOINT_SHARE = 1 / 3
-"""The largest share of the room for data that one job may take to keep all of its checkpoints."""
 TRIES = 2
 ABANDONED_SAVE_TICKS = 300
 """A save is ended and forgotten once no analyst has asked about it for this long."""
@@ -302,7 +300,7 @@ class HelperManager:
                 if 2 * limit >= max(limits)
             ]
             if self._view.serving and _compiler(campaign, roomy) == placement.members[self._view.me].id:
-                room_bytes = int(CHECKPOINT_SHARE * sum(memory.divide(limit).data_bytes for limit in limits))
+                room_bytes = memory.checkpoint_room(limits)
                 details = (campaign.name, placement.run, campaign.deadline_s, campaign.saved, room_bytes)
                 jobs = [job for job in placement.jobs if job.name == campaign.name and job.holds_states]
                 live = [state for job in jobs for state in _live_states(job, run_state)]

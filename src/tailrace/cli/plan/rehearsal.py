@@ -1,0 +1,99 @@
+"""Submits recipes to the workers' own compiler and the scheduler's own registry, with no network between."""
+
+import sys
+from collections.abc import Mapping, Sequence
+from multiprocessing.connection import Connection
+from typing import NamedTuple
+
+from tailrace.campaign.helper_tasks import HelperTask
+from tailrace.campaign.identity.digests import RECURSION_LIMIT
+from tailrace.protocol.control import memory
+from tailrace.protocol.control.placement import Member, Placement
+from tailrace.protocol.wire import documents
+from tailrace.protocol.wire.campaign_messages import Compile, Compiled, Propose
+from tailrace.protocol.wire.documents import Run
+from tailrace.protocol.wire.messages import Fetch, Fetched
+from tailrace.scheduler.jobs.recipes import Campaigns
+from tailrace.scheduler.jobs.registry import JobRegistry
+from tailrace.worker.execution import starting
+
+AMPLE_BYTES = 10**15
+
+
+class Cluster(NamedTuple):
+    """Equal workers, which are spread evenly over the machines."""
+
+    workers: int
+    machines: int
+    memory_limit_bytes: int | None = None
+    """None stands for more than any job needs."""
+
+    def members(self) -> list[Member]:
+        limit = self.memory_limit_bytes or AMPLE_BYTES
+        return [
+            Member(str(worker), "", str(worker % self.machines), limit, limit)
+            for worker in range(self.workers)
+        ]
+
+    def checkpoint_room(self) -> int:
+        return memory.checkpoint_room([self.memory_limit_bytes or AMPLE_BYTES] * self.workers)
+
+
+class CompiledRecipe(NamedTuple):
+    """The two messages that the scheduler gets about a recipe, each with its payload."""
+
+    request: Propose
+    recipe: bytes
+    compiled: Compiled
+    job: bytes
+
+
+class Rehearsal(NamedTuple):
+    registry: JobRegistry
+    placement: Placement
+    refusal: str
+    """That of the first job to be refused, in the words of `submit`."""
+
+
+def compile_recipe(request: Propose, recipe: bytes, run: Run, cluster: Cluster) -> CompiledRecipe:
+    """It uses a process like a worker's helper, since only there are the recipe's reads observed."""
+    campaign, room_bytes = request.campaign, cluster.checkpoint_room()
+    order = Compile(
+        campaign, request.name, run.id, None, request.resume, room_bytes, campaign, adopt=request.adopt
+    )
+    known = {str(campaign): recipe, run.id: documents.pack(run)}
+    ours, theirs = starting.context.Pipe(duplex=False)
+    with theirs:
+        starting.start(helper := starting.context.Process(target=_help, args=(order, known, theirs)))
+    try:
+        return CompiledRecipe(request, recipe, *ours.recv())
+    except EOFError:
+        crashed = Compiled(campaign, run.id, error="compiling the recipe ended its process")
+        return CompiledRecipe(request, recipe, crashed, b"")
+    finally:
+        helper.kill()
+
+
+def _help(order: Compile, known: Mapping[str, bytes], parent: Connection) -> None:
+    sys.setrecursionlimit(RECURSION_LIMIT)
+    task = HelperTask()
+    *_, (message, payload) = task.receive(order, b"")
+    while isinstance(message, Fetch):
+        *_, (message, payload) = task.receive(Fetched(message.name), known[message.name])
+    parent.send((message, payload))
+
+
+def rehearse(recipes: Sequence[CompiledRecipe], run: Run, cluster: Cluster) -> Rehearsal:
+    """Submits the recipes in turn to a new cluster, on which the run has just formed."""
+    registry = JobRegistry()
+    campaigns = Campaigns(registry)
+    registry.open(run)
+    registry.install(placement := registry.place(Placement(), 1, (cluster.members(), []), {}, {}))
+    for request, recipe, compiled, job in recipes:
+        if not (reason := campaigns.propose(request, recipe, placement)):
+            campaigns.note_compiled(compiled, job, placement.members[0].id, placement.epoch)
+            campaigns.serve(placement, ticks=0)
+            reason = registry.table.campaigns[request.campaign].attempts[-1].error
+        if reason:
+            return Rehearsal(registry, placement, f"job {request.name!r} would be refused: {reason}")
+    return Rehearsal(registry, placement, "")
