@@ -10,6 +10,10 @@
 # is the first of a chain, in which each takes over from the one before until the simulation has finished:
 #
 #   KEEP=results LINKS=7 sbatch side_by_side.sbatch modes.py ./restarting.py 100000
+#
+# Run with bash in place of sbatch, it only prints the plan for a recipe. PLAN has further options for that:
+#
+#   KEEP=results PLAN='--array phi=float64:96x64 --ranks 4' bash side_by_side.sbatch modes.py ./restarting.py
 #SBATCH --job-name=tailrace
 #SBATCH --nodes=2
 #SBATCH --exclusive
@@ -25,7 +29,23 @@ simulation=${2:?name the simulation after the analysis script}
 arguments=("$@")
 shift 2
 : "${INTERFACE:=ib0}" "${ANALYSIS_NODES:=1}" "${WORKERS_PER_NODE:=4}" "${WORKER_MEMORY:=4GB}"
-: "${RANKS_PER_NODE:=4}" "${CHECKPOINT_S:=60}" "${FINISH_S:=120}" "${KEEP:=}" "${LINKS:=1}"
+: "${RANKS_PER_NODE:=4}" "${CHECKPOINT_S:=60}" "${FINISH_S:=120}" "${KEEP:=}" "${LINKS:=1}" "${PLAN:=}"
+
+plan() {
+    local options
+    read -ra options <<<"$PLAN"
+    tailrace plan "$analysis" ${KEEP:+--keep "$KEEP"} --memory-limit "$WORKER_MEMORY" \
+        --workers $((ANALYSIS_NODES * WORKERS_PER_NODE)) --machines "$ANALYSIS_NODES" "${options[@]}"
+}
+if [[ -z ${SLURM_JOB_ID:-} ]]; then
+    plan
+    exit
+fi
+# A chain's first job is planned if its arrays are known. Those in KEEP may be out of date, so a refusal ends
+# the job only if PLAN is set.
+if [[ -z ${TAILRACE_AFTER:-} && $KEEP && ($PLAN || -e $KEEP/arrays.json) ]]; then
+    plan || [[ -z $PLAN ]]
+fi
 
 say() { echo "$(date '+%F %T') job $SLURM_JOB_ID: $*" >&2; }
 # Slurm's controller may be away for minutes, and its commands give up much sooner.

@@ -1,7 +1,6 @@
 """Ranks that send summaries and narrower floats, on a cluster of real processes."""
 
 import numpy as np
-import pytest
 from numpy.testing import assert_array_equal
 
 import tailrace
@@ -62,10 +61,22 @@ def test_put_makes_no_pass_over_a_lent_block_for_a_summary(cluster, client, monk
     assert_alerts(alerts, PHI[:, :30], 3)
 
 
-@pytest.mark.xfail(strict=True, reason="bug 522")
 def test_a_contract_counts_a_lagging_analysis_own_copy(cluster, client):
     with run(cluster, {"phi": np.ones((1, 1000, 500, 2))}, {"phi": (1, 1)}) as ranks:
         x = client.array("phi")
         job = client.submit({"sum": x.sum(axis=ALL), "change": (x - x.lag(3))[:, :500].sum(axis=ALL)})
         ranks.put(1)
         assert sum(bridge.statistics().sent_bytes for bridge in ranks.bridges) == job.contract.nbytes
+
+
+def test_a_contract_shows_the_elements_that_an_alert_needs_because_of_other_jobs(cluster, client):
+    with run(cluster, {"phi": PHI}, {"phi": (1,)}) as ranks:
+        x, (bridge,) = client.array("phi"), ranks.bridges
+        first = client.submit({"alert": tailrace.alert(x, above=0)})
+        assert first.contract.nbytes == SUMMARY.size
+        higher = [client.submit({"alert": tailrace.alert(x, above=level)}, priority=1) for level in (1, 2, 3)]
+        assert bridge.wait_for_analysis(PATIENCE_S)
+        receipt = bridge.put({"phi": PHI[0]})
+        assert receipt.wait(PATIENCE_S) == "accepted"
+        assert receipt.nbytes == sum(job.contract.nbytes for job in (first, *higher))
+        assert receipt.distinct_bytes == first.contract.nbytes == PHI[0].nbytes

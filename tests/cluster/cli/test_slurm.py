@@ -149,6 +149,14 @@ def test_the_results_of_a_simulation_that_fails_are_kept_and_one_that_finishes_e
     assert not list(folder.glob("tailrace-*"))
 
 
+def test_a_chain_whose_recipe_would_be_refused_ends_before_the_simulation_starts(slurm, folder):
+    job = start_chain(slurm, folder, PLAN="--array phi=float64:30000x30000 --ranks 64")
+    slurm.wait_for("FAILED")
+    log = (folder / f"slurm-{job}.out").read_text()
+    assert "A worker needs" in log and "would be refused" in log
+    assert not (folder / "kept").exists()
+
+
 @pytest.mark.parametrize("command", ["scancel", "squeue"])
 def test_a_job_ends_although_slurms_controller_is_away_at_first(slurm, folder, tmp_path, command):
     (stand_in := tmp_path / command).write_text(FAILS_AT_FIRST.format(command=shutil.which(command)))

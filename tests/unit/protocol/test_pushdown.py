@@ -16,6 +16,8 @@ from tailrace.bridge.arrays.blocks import all_blocks
 from tailrace.bridge.arrays.cutting import RankContract
 from tailrace.executor.kernels.summaries import summarise
 from tailrace.graph import Contract, compile_job, source
+from tailrace.graph.compile.contract import readings
+from tailrace.graph.compile.traffic import Traffic, readers_of
 from tailrace.protocol.arrays import boxes, declaration
 from tailrace.protocol.arrays.summaries import LEVELS, SUMMARISED, SUMMARY, SummarySpec
 from tailrace.protocol.control.jobs import Timestamp
@@ -277,6 +279,20 @@ def test_the_plan_of_memory_covers_what_a_rank_sends(seed):
             assert ranks.cut(specs, 0, lent, priorities).bulk_bytes <= sum(apart_bytes)
 
 
+@pytest.mark.parametrize("seed", range(20))
+def test_contracts_count_what_the_ranks_cut_out(seed):
+    rng = random.Random(seed)
+    ranks = Ranks("float64", rng)
+    job = compile_job("", {str(n): some_analysis(rng, ranks.x, n) for n in range(8)}, None)
+    sent = {rank: ranks.cut(job.analyses, rank).nbytes for rank in range(len(ranks.declared))}
+    assert Contract(job, ranks.layouts).nbytes == job.read_bytes == sum(sent.values())
+    # Taken as separate jobs, they each count what they share, and leave nothing out.
+    traffic = Traffic(readers := readers_of(job.analyses), ranks.layouts)
+    apart = [reading.nbytes for reader in readers for reading in readings(traffic, [reader]).values()]
+    assert max(apart) <= job.read_bytes <= sum(apart)
+    assert traffic.bytes_by_rank().items() <= sent.items()
+
+
 def test_the_contract_shows_what_is_sent(ranks):
     def shown(**analyses):
         contract = Contract(compile_job("", analyses, None), ranks.layouts)
@@ -285,10 +301,13 @@ def test_the_contract_shows_what_is_sent(ranks):
 
     x, whole_bytes = ranks.x, ranks.layouts["x"].nbytes
     assert shown(alert=tailrace.alert(x)) == ("summaries", 8 * SUMMARY.size)
-    assert shown(alert=tailrace.alert(x), mean=x.mean(axis=1)) == ("elements and summaries", whole_bytes)
+    assert shown(alert=tailrace.alert(x), mean=x.mean(axis=1)) == (
+        "elements and summaries",
+        whole_bytes + 8 * SUMMARY.size,
+    )
     assert shown(mean=x.astype("float32").mean(axis=1)) == ("float32", whole_bytes // 2)
     many = {str(n): tailrace.alert(x, above=n) for n in range(pushdown.MOST_PASSES + 1)}
-    assert shown(**many) == ("elements and summaries", whole_bytes)
+    assert shown(**many) == ("elements and summaries", whole_bytes + 8 * pushdown.MOST_PASSES * SUMMARY.size)
     assert shown(narrow=x.astype("float32"), wide=x[..., 1:]) == ("elements", whole_bytes)
 
 

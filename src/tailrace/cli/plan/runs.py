@@ -91,10 +91,10 @@ def _divided(layouts: dict[str, Layout], ranks: str) -> tuple[dict[str, Layout],
 
 def _on_grid(layout: Layout, grid: tuple[int, ...]) -> Layout:
     """The grid's axes are the array's first. If one is too short or missing, some ranks hold nothing."""
-    spans = [
-        [(start, stop, 1) for start, stop in pairwise(length * part // parts for part in range(parts + 1))]
-        for length, parts in zip_longest(layout.shape, grid, fillvalue=1)
-    ]
+    spans = []
+    for length, parts in zip_longest(layout.shape, grid, fillvalue=1):
+        edges = ((length * part + parts - 1) // parts for part in range(parts + 1))
+        spans.append([(start, stop, 1) for start, stop in pairwise(edges)])
     blocks = {
         rank: box[: len(layout.shape)]
         for rank, box in enumerate(product(*spans))
