@@ -150,7 +150,7 @@ def test_the_results_of_a_simulation_that_fails_are_kept_and_one_that_finishes_e
 
 
 def test_a_chain_whose_recipe_would_be_refused_ends_before_the_simulation_starts(slurm, folder):
-    job = start_chain(slurm, folder, PLAN="--array phi=float64:30000x30000 --ranks 64")
+    job = start_chain(slurm, folder, PLAN="--array phi=float64:96x64 --ranks 4", WORKER_MEMORY="110MB")
     slurm.wait_for("FAILED")
     log = (folder / f"slurm-{job}.out").read_text()
     assert "A worker needs" in log and "would be refused" in log
