@@ -169,3 +169,13 @@ def test_the_arrays_of_format_4_are_read(tmp_path):
     blocks = [tailrace.Block((2,), (start,), (1,), "float64", every=3, **labels) for start in (0, 1)]
     run = imagined_run([], None, tmp_path, None, None)
     assert (run.layouts, run.buffer_bytes, run.put_timeout_s) == (assemble([{"u": blocks}]), [4096], 0.5)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize(
+    "limit", ["3GB", pytest.param("3.2GB", marks=pytest.mark.xfail(strict=True, reason="bug 2531")), "3.51GB"]
+)
+def test_more_memory_does_not_get_a_recipe_refused(tmp_path, limit):
+    field = ("--array", "phi=float64:4000x5000", "--ranks", "8x8")
+    planned = plan(write_recipe(tmp_path, "average"), *field, "--machines", 2, "--memory-limit", limit)
+    assert not planned["refusal"]
