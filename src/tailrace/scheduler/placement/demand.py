@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from tailrace.protocol.arrays import boxes
-from tailrace.protocol.control.jobs import COORDINATOR, AnalysisSpec, Read, Steps
+from tailrace.protocol.control.jobs import COORDINATOR, AnalysisSpec, Steps
 from tailrace.protocol.control.placement import PEEK_PRIORITY
 from tailrace.protocol.wire import documents, pushdown, tiles
 from tailrace.protocol.wire.documents import Run
