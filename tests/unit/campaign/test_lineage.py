@@ -113,6 +113,20 @@ def test_a_sole_candidate_goes_on_unless_the_times_contradict_it(time, follows, 
     assert parent(SCAN[:1], 20, time, simulation=name) == follows
 
 
+@pytest.mark.parametrize("checkpoints", [(), (100,), (10, 100)])
+@pytest.mark.parametrize(
+    "times",
+    [
+        pytest.param([1.3**step for step in range(101)], id="grows on every step"),
+        pytest.param([*(step / 1000 for step in range(98)), 1, 2, 3], id="has just recovered from a shock"),
+    ],
+)
+def test_an_adaptive_time_step_is_judged_by_its_length_at_the_checkpoint(times, checkpoints):
+    runs = [timed("a", 0, times[:100], checkpoints)]
+    assert parent(runs, 100, times[100]) == "a"
+    assert parent(runs, 100, 20 * times[100]) == ""
+
+
 def test_a_clock_that_runs_backwards_contradicts_nothing():
     assert parent([timed("a", 0, range(20, 0, -1), (20,))], 20, 0) == "a"
 
