@@ -1,5 +1,6 @@
 """How many steps are let in, and which jobs are refused."""
 
+import re
 from bisect import bisect_left
 
 import numpy as np
@@ -235,6 +236,24 @@ def test_a_ranks_slots_are_the_pieces_that_its_buffers_hold():
 )
 def test_what_cannot_fit_is_refused_with_the_figures(options, words):
     assert words in plan(**options).shortfall
+
+
+@pytest.mark.parametrize(
+    "analyses",
+    [
+        *([reading(piece_bytes)] for piece_bytes in range(9 * MB, 9 * MB + 1500, 500)),
+        [reading(50 * MB, state_bytes={COORDINATOR: MB})],
+        [reading(50 * MB, result_bytes=40 * MB)],
+        [reading(50 * MB, scratch_bytes={COORDINATOR: 300 * MB})],
+        [reading()] * 100,
+    ],
+)
+def test_a_job_is_accepted_at_the_limit_that_its_refusal_names(analyses):
+    refusal = plan(analyses, limits=[200 * MB] * 4).shortfall
+    named = re.search(r"would need a memory limit of ([\d,.]+ MB)", refusal)[1]
+    limit_bytes = memory.parse_limit(named.replace(",", ""))
+    assert not plan(analyses, limits=[limit_bytes] * 4).shortfall
+    assert plan(analyses, limits=[int(0.95 * limit_bytes)] * 4).shortfall
 
 
 def of_first_rank(*boxes, lists=()):

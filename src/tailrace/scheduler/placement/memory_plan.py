@@ -9,6 +9,7 @@ from dataclasses import dataclass, field
 from math import ceil
 
 import numpy as np
+from msgspec.structs import replace
 
 from tailrace.protocol.control import clocks, memory
 from tailrace.protocol.control.jobs import COORDINATOR, AnalysisSpec
@@ -32,6 +33,8 @@ Each such step makes a new version of the state, so only analyses with a small s
 once.
 """
 MAX_LAG = 512
+PRINTED_BYTES = 100_000
+"""Refusals print sizes in multiples of this."""
 WAY_OUT = "Add workers, raise their --memory-limit, or read less."
 
 
@@ -39,7 +42,7 @@ class Reservations:
     """The reservations of one set of jobs under one placement."""
 
     def __init__(self, placement: Placement, demand: Demand) -> None:
-        self.loads, self.demand = Loads(placement), demand
+        self.loads, self.demand, self._placement = Loads(placement), demand, placement
         loads = self.loads
         self.nothing = loads.everywhere(0)
         self._prices: dict[tuple[Demand, frozenset[int]], Load] = {}
@@ -103,9 +106,8 @@ class Reservations:
         if not loads.fit(self.tasks, loads.tasks):
             worker = int(np.where(loads.working, loads.tasks - self.tasks[AFTER_LOSS], np.inf).argmin())
             return (
-                f"a worker's {len(self.at_once)} executors would need {_mb(self.tasks[AFTER_LOSS, worker])}, "
-                f"and its memory limit of {_mb(loads.limits[worker])} leaves them "
-                f"{_mb(loads.tasks[worker])}. {WAY_OUT}"
+                f"{self._limit_in_words(worker)}: its {len(self.at_once)} executors would need "
+                f"{_mb(self.tasks[AFTER_LOSS, worker])}, and have {_mb(loads.tasks[worker])}. {WAY_OUT}"
             )
         if loads.fit(self.reserved, self.capacity):
             return ""
@@ -113,13 +115,34 @@ class Reservations:
         tightest = (AFTER_LOSS, worker)
         data_bytes = (self.reserved + self.results)[tightest]
         step_bytes = sum(self.steps.values(), self.nothing)[tightest]
-        needed_bytes = memory.limit_for(data_bytes, self.tasks[tightest])
         return (
-            f"a worker would need a memory limit of {_mb(needed_bytes)} and has {_mb(loads.limits[worker])}: "
+            f"{self._limit_in_words(worker)}: "
             f"it would reserve {_mb(step_bytes)} for steps and lags, and {_mb(data_bytes - step_bytes)} for "
             f"state, static arrays and results, with second copies and cover for a lost {loads.loss}. "
             f"{WAY_OUT}"
         )
+
+    def _limit_in_words(self, worker: int) -> str:
+        needed, present = _mb(self._sufficient_limit()), _mb(self.loads.limits[worker])
+        return f"a worker would need a memory limit of {needed} and has {present}"
+
+    def _sufficient_limit(self) -> int:
+        """A limit that would do for the workers that have too little, or 0 if none has.
+
+        With more memory an analysis runs more steps at once, and so reserves more. So the limit is tried out.
+        """
+        needs = map(memory.limit_for, (self.reserved + self.results)[AFTER_LOSS], self.tasks[AFTER_LOSS])
+        workers = zip(needs, self.loads.limits, self.loads.working, strict=True)
+        unmet = [need for need, limit, is_working in workers if is_working and need >= limit]
+        if not unmet:
+            return 0
+        limit_bytes = (int(max(unmet)) // PRINTED_BYTES + 1) * PRINTED_BYTES
+        members = [
+            replace(member, memory_limit_bytes=max(limit_bytes, member.memory_limit_bytes or 0))
+            for member in self._placement.members
+        ]
+        raised = Reservations(replace(self._placement, members=members), self.demand)
+        return raised._sufficient_limit() or limit_bytes
 
     def _of_partitions(self, by_partition: dict[int, int], copies: int) -> Load:
         at_coordinators = self.loads.at_coordinators(by_partition.get(COORDINATOR, 0))
