@@ -12,6 +12,8 @@ from tailrace.client.cluster_status import degradation_of
 from tailrace.protocol.control.placement import Member, Placement
 from tailrace.scheduler.placement.demand import RESERVED_STEPS, STEPS_BESIDE_A_HANG
 from tailrace.scheduler.placement.loads import Loads
+from tests.checker.judge import judge
+from tests.checker.records import Excuses, Record
 from tests.simulated import users
 from tests.simulated.invariants import Invariants
 from tests.simulated.jobs.test_jobs import STUCK_S, statuses, sums_are_right, used
@@ -91,6 +93,11 @@ def assert_all_are_analysed(story, held):
     assert "lost" not in statuses(story.reader)
 
 
+def assert_all_are_summed(story, held):
+    assert_all_are_analysed(story, held)
+    assert sums_are_right(story.reader)
+
+
 @pytest.mark.parametrize("fault", ["kill", "pause"])
 def test_no_step_is_skipped_through_the_loss_of_a_worker(fault):
     with tight_story(JOB) as story:
@@ -123,8 +130,11 @@ def test_ranks_that_hold_the_gil_skip_nothing_on_the_least_memory():
 
 
 @pytest.mark.parametrize("options", [{"holds_gil": True}, {"buffers": 2}])
-def test_ranks_that_are_slow_to_vote_skip_nothing_beside_a_suspended_analysis(options):
+@pytest.mark.parametrize("hangs_at_once", [False, True])
+def test_ranks_that_are_slow_to_vote_skip_nothing_beside_a_suspended_analysis(options, hangs_at_once):
     with tight_story(2 * JOB, **options) as story:
+        if hangs_at_once:
+            story.world.hung.add(200)
         story.submit(200, "total")
         story.world.run(10)
         story.world.hung.add(200)
@@ -186,10 +196,12 @@ def test_a_replacement_takes_over_the_reservation():
 @pytest.mark.parametrize("trouble", ["hangs", "is slow"])
 def test_a_higher_job_gets_its_steps_beside_the_backlog_of_the_job_that_it_displaces(trouble):
     with tight_story(2 * JOB + 1) as story:  # The first job borrows one step, to fill the ranks' buffers.
+        story.submit(200, "total", replaces=100)
+        story.world.run(5)
         if trouble == "hangs":
-            story.world.hung.add(100)
+            story.world.hung.add(200)
         else:
-            story.world.pipeline_task_s[100] = 3
+            story.world.pipeline_task_s[200] = 3
         story.world.run(8)
         higher = story.submit(300, "total", priority=1)
         story.world.run(30)
@@ -290,12 +302,49 @@ def test_the_others_go_on_beside_a_suspended_analysis_after_a_loss(workers, prio
         assert goes_on(story, story.reader)
 
 
+def test_the_others_go_on_beside_a_suspended_analysis_after_a_second_loss():
+    with tight_story(2 * JOB) as story:
+        story.world.hung.add(200)
+        story.submit(200, "total")
+        story.world.run(2 * STUCK_S)
+        for rank in (1, 2):
+            story.world.kill(story.primary(rank))
+            assert goes_on(story, story.reader)
+
+
+def test_close_leaves_a_suspended_analysis_no_pending_step_without_a_scheduler():
+    with tight_story(2 * JOB) as story:
+        world, simulation = story.world, story.simulation
+        world.hung.add(200)
+        story.submit(200, "total")
+        assert world.run(2 * STUCK_S, lambda: story.cursors[200].suspended)
+        held = story.cursors[200].leased
+        world.run(0.3)  # A step whose verdict died with the scheduler would stay pending, hang or no hang.
+        world.kill(story.cluster.scheduler)
+        world.run(5)
+        simulation.last_step = simulation.position + 1
+        assert world.run(12, lambda: all(simulation.closed))
+        assert held and not any(closed.undelivered for closed in simulation.closed)
+
+
+@pytest.mark.parametrize("holds_gil", [False, True])
+def test_a_hung_analysis_keeps_the_steps_that_a_rank_with_nothing_to_send_had_accepted(holds_gil):
+    with tight_story(JOB, analysis="tail", waits=True, holds_gil=holds_gil) as story:
+        held, first = close_beside_a_hang(story), story.simulation
+        open_next_run(story)
+        assert_all_are_analysed(story, held)
+        record = Record(first.logs(), [story.reader.reading])
+        assert judge(record, users.models(SIZE, used(story.reader)), Excuses()) == []
+
+
 @pytest.mark.parametrize("hung_for_s", [4, 2 * STUCK_S])
-@pytest.mark.parametrize("size", [SIZE, 2])
-def test_the_next_run_goes_on_beside_a_hung_analysis_which_keeps_its_steps(hung_for_s, size):
+@pytest.mark.parametrize(("size", "loses_worker"), [(SIZE, False), (2, False), (SIZE, True)])
+def test_the_next_run_goes_on_beside_a_hung_analysis_which_keeps_its_steps(hung_for_s, size, loses_worker):
     with tight_story(2 * (JOB + 1), analysis="climb") as story:
         held = close_beside_a_hang(story, hung_for_s)
         assert statuses(start_next_run(story, "climb", size), 1) == {"ok"}
+        if loses_worker:
+            story.world.kill(story.primary(1))
         assert_all_are_analysed(story, held)
         assert {got.value for got in story.results if got.status == "ok"} == {
             users.cell(SIZE - 1, step) - users.cell(SIZE - 1, before)
@@ -316,7 +365,7 @@ def test_the_next_runs_job_is_told_to_cancel_a_hung_one_that_holds_the_least_mem
 
 
 @pytest.mark.parametrize("workers", [3, 5])
-@pytest.mark.parametrize(("after_s", "next_size"), [(0, 0), (3, 0), (3, 2), (3, SIZE)])
+@pytest.mark.parametrize(("after_s", "next_size"), [(0, 0), (3, 0), (3, 2), (3, SIZE), (3, 2 * SIZE)])
 def test_the_last_steps_of_a_hung_analysis_outlive_the_crash_of_a_worker(workers, after_s, next_size):
     with tight_story(JOB, workers) as story:
         held = close_beside_a_hang(story)
@@ -324,12 +373,11 @@ def test_the_last_steps_of_a_hung_analysis_outlive_the_crash_of_a_worker(workers
         if next_size:
             start_next_run(story, "corner", next_size)
         story.world.kill(story.primary(1))
-        assert_all_are_analysed(story, held)
-        assert sums_are_right(story.reader)
+        assert_all_are_summed(story, held)
 
 
 @pytest.mark.parametrize("rank", [0, 1])
-@pytest.mark.parametrize("after_s", [0, 0.005, 0.02, 0.05])
+@pytest.mark.parametrize("after_s", [0, 0.002, 0.005, 0.01, 0.02, 0.05])
 @pytest.mark.parametrize("is_silent", [False, True])
 def test_they_outlive_a_crash_while_the_ranks_close(monkeypatch, rank, after_s, is_silent):
     with tight_story(JOB) as story:
@@ -348,7 +396,7 @@ def test_they_outlive_a_crash_while_the_ranks_close(monkeypatch, rank, after_s, 
         simulation.last_step = simulation.position + 1
         assert world.run(20, lambda: all(simulation.closed) and not worker.alive)
         world.reboot(worker)
-        assert_all_are_analysed(story, held)
+        assert_all_are_summed(story, held)
 
 
 @pytest.mark.parametrize("has_next_run", [False, True])
@@ -363,7 +411,7 @@ def test_they_outlive_a_silent_worker(has_next_run, fault):
             holder.paused = True
         else:
             story.world.cuts |= both_ways([holder], set(story.cluster.workers) - {holder})
-        assert_all_are_analysed(story, held)
+        assert_all_are_summed(story, held)
 
 
 def test_they_are_copied_again_once_a_lost_worker_is_replaced():
@@ -374,7 +422,7 @@ def test_they_are_copied_again_once_a_lost_worker_is_replaced():
             story.world.kill(story.primary(1))
             story.world.run(5)
             story.cluster.add_worker()
-        assert_all_are_analysed(story, held)
+        assert_all_are_summed(story, held)
 
 
 @pytest.mark.parametrize("workers", [3, 4, 5])
@@ -391,7 +439,8 @@ def test_a_step_is_saved_if_the_root_and_the_scheduler_are_lost_as_the_ranks_han
         story.cluster.restart_scheduler()
         assert world.run(2 * STUCK_S, lambda: all(first.closed))
         assert not any(closed.undelivered for closed in first.closed)
-        assert_all_are_analysed(story, [step])
+        open_next_run(story)
+        assert_all_are_summed(story, [step])
 
 
 @pytest.mark.parametrize("workers", [3, 7])

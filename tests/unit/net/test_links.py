@@ -121,6 +121,18 @@ def test_a_failed_handshake_proves_nothing(use):
     assert link.next() is Ending.UNKNOWN
 
 
+def test_nor_do_both_failed_handshakes_of_a_link_between_workers():
+    link = Link(Use.PLAIN, listening=False)
+    assert link.next() is Ending.REFUSED
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        server.settimeout(WAIT_S)
+        dialler = bulk.dial(link, "token", Use.PLAIN, frames.allocate)
+        loops.call(dialler.open(contact.join(*server.getsockname())))
+        for _ in range(2):
+            server.accept()[0].close()
+        assert link.next() is Ending.UNKNOWN
+
+
 @pytest.mark.parametrize("use", [Use.PLAIN, Use.CONTROL_LINK])
 @pytest.mark.parametrize("reset", [False, True])
 def test_the_peers_close_or_reset_is_evidence(use, reset):
