@@ -75,6 +75,7 @@ class _Identity(Struct):
     folders: tuple[bytes, ...] = ()
     text: str = ""
     reads: bytes = b""
+    sketched: tuple[tuple[int, ...], ...] = ()
 
 
 _SIGNATURE_FIELDS = [name for name in _Identity.__struct_fields__ if name in Signature.__struct_fields__]

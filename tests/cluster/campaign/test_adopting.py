@@ -4,6 +4,7 @@ import re
 from functools import partial
 from pathlib import Path
 
+import numpy as np
 import pytest
 
 import tailrace
@@ -105,3 +106,24 @@ def test_a_state_that_does_not_exist_or_fit_is_refused(cluster, client, tmp_path
             submit(partial(sums, 1, width=2), adopt={"sum": state})
         with pytest.raises(tailrace.JobRefused, match="adopt names 'sun'"):
             submit(partial(sums, 1), adopt={"sun": state})
+
+
+def test_a_sketch_of_another_shape_goes_on_neither_by_adopt_nor_by_its_version(cluster, client, tmp_path):
+    """The two sketches' own arrays have the same shapes."""
+
+    def sketch(repeats, arrays):
+        field = np.repeat(arrays["u"] * 1.0, repeats, axis=1)
+        return {"pod": tailrace.incremental_pca(field, 1, method="sketch", components=False, version=1)}
+
+    job = client.submit(partial(sketch, 8), "edge")
+    last_of(cluster, job, range(2), analysis="pod")
+    job.save(tmp_path)
+    job.cancel()
+    (state,) = {Path(state.folder).name for state in files.read_history(tmp_path).snapshots}
+    submit = partial(client.submit, partial(sketch, 4), name="edge", resume=tmp_path, replace=True)
+    with bridge_at(cluster.address, 2):
+        client.array("u")
+        with pytest.raises(tailrace.JobRefused, match=r"cannot adopt.*a field of another shape"):
+            submit(adopt={"pod": state})
+    _, since, _ = last_of(cluster, submit(), range(2, 5), analysis="pod")
+    assert since == 2

@@ -57,6 +57,7 @@ def sketched_pod(inputs: Inputs, request: Request, spare: int) -> VirtualArray:
     form = pod.Form.of(of_buckets, buckets.dtype, spare)._replace(batch=BATCH, is_single=True)
     advance = partial(_advance, request, folding.hidden_error(x.shape[1:]))
     sketch = scan(advance, partial(pod.initial, of_buckets, form), buckets)
+    scans.mark_sketch(sketch.step, x.shape[1:])
     if _was_scrambled(x, inputs.weights):
         scans.mark_revised(sketch.step, "earlier releases gave this sketch's weights to the wrong cells")
     pca = sketch["pca"]

@@ -108,6 +108,8 @@ class Scan:
     """The reason that `mark_revised` has given."""
     keys: Sequence[str] = ()
     """For each of the states: the keys that lead to it."""
+    sketched: tuple[int, ...] = ()
+    """The shape that `mark_sketch` has given."""
 
 
 class Scanned(Traced):
@@ -236,6 +238,11 @@ def mark_optional(outputs: Any, name: str, first: int = 0) -> None:
 def mark_revised(outputs: Any, reason: str) -> None:
     """Keeps a scan from going on from a state that lacks this mark, because a bug has spoiled that state."""
     _scan_of(outputs).revised = reason
+
+
+def mark_sketch(outputs: Any, shape: tuple[int, ...]) -> None:
+    """Says that a scan's state stands for a field of this shape, which its own shape does not show."""
+    _scan_of(outputs).sketched = shape
 
 
 def _scan_of(outputs: Any) -> Scan:

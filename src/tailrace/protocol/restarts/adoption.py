@@ -49,6 +49,7 @@ def as_made_by(state: Snapshot, analysis: str, new: Signature) -> Snapshot:
         new,
         grid=old.grid,
         shapes=old.shapes,
+        sketched=old.sketched,
         optional=old.optional,
         kept=old.kept,
         whole=new.whole if new.is_unchanged_since(old) else "",

@@ -35,6 +35,8 @@ def why_unfit(old: Signature, new: Signature) -> str:
     # Earlier versions left some arithmetic in float32 that is now widened, and with it the states after it.
     if not only_widens(old.shapes, new.shapes):
         return f"its state had the shape {old.shapes}, and now has {new.shapes}"
+    if old.sketched not in ((), new.sketched):
+        return "its state is a sketch of a field of another shape"
     # A padded state still serves the analysis that it was padded for. Format 1 does not say which that was,
     # so it is taken on trust if nothing shows where its zeros are.
     is_padded_for_it = (
