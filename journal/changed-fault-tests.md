@@ -1,4 +1,4 @@
-# Are the fault tests that 0.6.0 changed still as strict?
+# Are the changed fault tests still as strict?
 
 A fault test that fails calls for a fix of the system. One that is itself wrong may be replaced by one as strict, and then needs a check by somebody who did not write the change.
 A model that wrote none of these changes read every test that has lost a line since 0.5.0 (7ae73ce). Where a change looked looser, it ran the old form on the new code.
@@ -90,3 +90,50 @@ Another model checked the tests that changed with the fixes of partial states an
 | `test_campaigns.py`: the planted bug that drops the lags takes any number of arguments. | As strict. It plants the same bug, and the seeds and assertions are unchanged. |
 | `test_stray_times.py`: the story of a restart asked that the stray step fail, and no longer that the next have no value. | Weaker by itself, since only a unit test then checked the slope after the restart. That fix was undone ([1977](bugs/1977-clock-reset-costs-an-average-two-steps.md)), and the old test is back word for word. |
 | Two unit tests demanded that a long lag is never padded, in `test_earlier_lags.py` and `test_blanks_after_an_edit.py`. | They asserted a means, which cost steps. Their aim, that no edit reads a saved blank, is now checked through files and on values, one step before and just when the blanks are gone. As strict about that. The second one's analysis, a partial state whose own chunks stay the same, has no test of its own any more. |
+
+## Since 0.6.0: memory, parent runs, links and the analyst's code
+
+A model that wrote none of these changes read them against 082635d1. The changes to how an analyst's code is copied and recognised touched no test with a fault in it.
+
+### Looser, and restored
+
+| Change | What was done, and what then failed |
+|---|---|
+| The stories of `test_stranded_steps.py` moved to `test_memory.py`. Three no longer checked the sums, and the crash during `close` had four moments in place of six. | The sums and the moments are back, and so is a next run of twice as many ranks. Nothing failed. |
+| `test_memory.py` lost four stories that do not depend on lean memory: a second loss beside a suspended analysis, a crash while a hung lag waits beside the next run, a rank with nothing to send, and the backlog of a replacement. | All are back, on the ledger's limits. Nothing failed. |
+| Beside ranks that hold the GIL, the hang began later than the job. After the loss of the root and the scheduler, no next run was opened. | The first runs both ways, and the second opens that run again. Nothing failed. |
+| `close` beside a suspended analysis and without a scheduler had no test any more. | It is back, and now demands that no step stay pending. At the old moment it failed: `close` took 30 s, for two later steps whose verdicts had died with the scheduler. Version 0.6.0 does the same 0.3, 1 or 3 s later, and without any hang, so the old moment was luck. The test now lets those verdicts arrive first. |
+| "A failed handshake proves nothing" no longer ran for links between workers, which now dial twice. | A new case fails both tries. It passes. |
+
+### Following from a changed promise
+
+| Change | Verdict |
+|---|---|
+| Memory limits rose in `test_memory.py`, `test_summaries.py`, `test_static_arrays.py`, `test_shared_memory.py`, `test_late_recipes.py`, `test_starting.py`, `test_waiting_and_backlogs.py`, `tight-memory` and `hanging`. | The old limits are below the reservations. Most stories now have just the reservations and a quarter of a step, and the invariants still count each store's bytes. The review did not search for the long checks' least limits again. |
+| The tests of [515](bugs/515-hung-job-blocks-the-next-run.md) and 521 expect a refusal. Those in which a higher job took a lower one's room are gone, as is the case of 350 bytes in `test_neighbours.py`. | Promise 6 now refuses such a job. The new tests demand the name of the job to cancel, and that cancelling it helps. Five jobs, of which four hang, run on the least memory. |
+| The tests of backups that give way, of `degraded` for single copies, of the spare step, `test_backlogs.py` and `without_spare_cover` are gone. | Their mechanisms are gone. Every story of `close` beside a hang now demands that no step stay pending, and `hanging` excuses neither that nor `degraded`, which is stricter. |
+| `test_large_results.py` has a result of 25 steps, not 15, and another bound on a lower job's backlog. | A backlog borrows only half of what floats, so 15 would show nothing. The new bound is narrower. |
+| `test_clocks.py`, `test_campaigns.py` and two cluster tests expect a fresh start where a restart's time goes back, or where two runs could be its parent. | That is promise 7. The oracle allows it only at a run's first step, if the time did go back and the reason says so. Seeds and workloads are unchanged, and a sole candidate with NaN times must still go on. |
+| The expected failure of 402, that a relayed proof is refused, is deleted. | It would forbid tunnels. What it stood for is tested directly: the holder of the port reads nothing, and the four old forgeries fail even with valid checksums. Ranks' links to a `tcp://` address lost their signing, and the manual says what that allows. |
+
+### As strict
+
+| Change | Verdict |
+|---|---|
+| `test_quiet.py` allows an answer 152 bytes, not 100. | The difference is the segment's fixed header. |
+| `test_links.py` and `test_strangers.py` speak in segments. | Bad frames must lie in whole segments, or the checksum would hide them from the parser that is under test. |
+| `test_maintenance.py` plants a ledger that always finds room, in place of one that overrates it fourfold. | A coarser bug, but the stores must show it with the ledger's own check off, and `test_ledger.py` plants finer ones. It is marked slow, so only the full checks run it. |
+| The planted bug of partial states switches off two guards. `test_stray_times.py` lost an expected failure. | The first still demands a wrong `ok`. The second is stricter. |
+
+## Since 0.6.0: ends, launches and retiring workers
+
+Another model that wrote none of these changes read them, and changed none.
+
+| Test | Verdict |
+|---|---|
+| `test_clean_ends.py`, `test_startup.py` | As strict, or stricter. |
+| `test_exits.py`, `test_runs_and_outages.py` | As strict on data, and exact on the new endings. An exception in a multiprocessing child outside `with` no longer gives its cause, which the manual says. |
+| `test_launch.py` | Stricter for MPICH. The case of ranks started by hand now pins a limit, and protects nothing. |
+| `test_slurm.py` | A little weaker, since it waits for the script's own sign before the cancel. Without that wait, and without accounting, the chain ended in 2 of 2 runs. |
+| The simulated `test_leaving.py` | Stricter for states and live runs. Weaker, by the changed promise, for a finished job's unrecorded results: nothing keeps them if both coordinators retire while the taker or the scheduler is silent. The case of a taker that the scheduler is still checking has no exact successor. |
+| The cluster's `test_leaving.py` | Weaker on real processes. A paused peer and a dead scheduler are now only simulated. SIGTERM to a whole idle cluster lost its test. By hand, all exited with 0. |
