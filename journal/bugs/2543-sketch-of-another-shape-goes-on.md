@@ -5,7 +5,7 @@ State: fixed. Harm: wrong. Found by a tester on real processes.
 ## How it showed
 
 A sketch of 600 by 400 cells was adopted by a sketch of the first 300 rows. The manual says that the shape must fit, or the job is refused.
-It ran, and published variances as `ok` that mixed two unrelated sets of buckets. A `version` let the same edit through.
+It ran, and published variances as `ok` that mixed two unrelated sets of buckets. A `version` let the same edit through, in 0.6.0 too.
 
 ## Cause
 
