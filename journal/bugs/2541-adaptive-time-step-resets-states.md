@@ -14,6 +14,7 @@ A restart's first time may lie up to 20 time steps ahead. But a run noted only i
 ## Fix
 
 `Clock` also keeps the time just before each checkpoint's and before the last. Each pair gives the true time step there.
+That alone let one stray time in a pair pass for a clock that runs backwards, which contradicts nothing. An existing test caught it, and such a time is now left out.
 
 Allowing any leap shorter than the time simulated so far would have needed no new data. It was rejected on paper, since a long run would then take up the state of almost any other simulation.
 A restart that itself raises the time step more than twentyfold still starts afresh, as the manual says. `--adopt` brought back both the states and the rows there.

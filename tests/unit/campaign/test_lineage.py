@@ -127,6 +127,12 @@ def test_an_adaptive_time_step_is_judged_by_its_length_at_the_checkpoint(times, 
     assert parent(runs, 100, 20 * times[100]) == ""
 
 
+@pytest.mark.parametrize("stray", [-5, 0, 1000])
+def test_a_stray_time_just_before_the_checkpoint_hides_no_contradiction(stray):
+    runs = [timed("a", 0, [*range(18), stray, 19], (20,))]
+    assert [parent(runs, 20, time) for time in (20, 1, 100)] == ["a", "", ""]
+
+
 def test_a_clock_that_runs_backwards_contradicts_nothing():
     assert parent([timed("a", 0, range(20, 0, -1), (20,))], 20, 0) == "a"
 

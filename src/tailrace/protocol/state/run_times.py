@@ -53,4 +53,14 @@ def moments_of(history: History, run: str) -> list[Moment]:
                 known[step] = time
     for segment in history.segments:
         known |= {step: time for step, time in segment.clock.times if step < stops.get(segment.run, 0)}
-    return sorted(map(Moment._make, known.items()))
+    return _without_strays(sorted(map(Moment._make, known.items())))
+
+
+def _without_strays(moments: list[Moment]) -> list[Moment]:
+    """Leaves out a time that is out of order if the next step's is known, since the two give no time step."""
+    strays = {
+        moment
+        for before, moment, after in zip(moments, moments[1:], moments[2:], strict=False)
+        if after.step == moment.step + 1 and not before.time < moment.time <= after.time
+    }
+    return [moment for moment in moments if moment not in strays]
