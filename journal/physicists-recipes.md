@@ -6,16 +6,16 @@ Do [the copies](one-copy-for-each-call.md) and [the rule for states](observed-re
 
 ## The method
 
-A model that had written none of them made 40 recipes with their helpers and inputs. They use SciPy, xarray, h5py, pandas, YAML, namelists, Numba, f2py, ctypes, scikit-learn, SymPy, Matplotlib, logs and an editable package.
-Each went through a chain of up to four batch jobs under `tailrace submit --keep`, on a new cluster with other ranks, another `TMPDIR` and another job number. Over 20 chains also began under 0.6.0.
+A model that had written none of them made over 40 recipes with their helpers and inputs. They use SciPy, xarray, h5py, pandas, YAML, namelists, Numba, f2py, ctypes, scikit-learn, SymPy, Matplotlib, logs and an editable package.
+Each went through a chain of up to four batch jobs under `tailrace submit --keep`, on a new cluster with other ranks, another `TMPDIR` and another job number. Another 18 chains began under 0.6.0.
 
 The judge was plain Python. After each batch job it ran the present functions on all steps so far. An average had to equal NumPy's since its `since`, so a mixed state shows.
 A reset counted as needless if the functions gave the same values as in the batch job before.
 
 ## What it found
 
-Bugs [2501](bugs/2501-settings-loaded-by-path.md) to [2509](bugs/2509-package-data-fails-every-step.md): six mixed states, two resets in ordinary chains, and one failure.
-Two of the mixed states were right in 0.6.0. They show the price of the rule: equal inputs overrule a different digest, so an input that is not observed gives a wrong answer.
+Bugs [2501](bugs/2501-settings-loaded-by-path.md) to [2512](bugs/2512-text-attribute-of-a-data-array.md): nine mixed states, of which one came from a fix, two resets in ordinary chains, and one failure.
+Three of the mixed states were right in 0.6.0. They show the price of the rule: equal inputs overrule a different digest, so an input that is not observed gives a wrong answer.
 The earlier tests could not see that, since they edited the recipe in each batch job. A test of an input must change nothing else.
 
 Parent runs held. Five members of a scan took turns on one cluster, told apart by names or only by their time steps, on 4, 3, 1 and 6 ranks. A sliced average, a sum over a lag and a PCA equalled NumPy in all 40 runs, and after `adopt`.

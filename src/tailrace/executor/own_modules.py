@@ -85,12 +85,28 @@ def decoded(source: bytes) -> str:
 
 
 def source_of(file: str) -> bytes:
-    """What an import of that file runs. Later copies are passed over, since they hold earlier texts."""
-    copies = [finder.texts for finder in reversed(sys.meta_path) if isinstance(finder, OwnModules)]
+    """What an import of that file runs."""
+    copies = [finder.texts for finder in sys.meta_path if isinstance(finder, OwnModules)]
     sent = [
         text.source for texts in copies for text in texts.values() if Path(text.file) == Path(file).absolute()
     ]
     return sent[0] if sent else Path(file).read_bytes()
+
+
+@contextmanager
+def uninstalled_afterwards() -> Iterator[None]:
+    """Texts that are installed in this block are gone after it, and so are the modules that they made."""
+    finders, lines = [*sys.meta_path], linecache.cache.copy()
+    try:
+        yield
+    finally:
+        for finder in [x for x in sys.meta_path if isinstance(x, OwnModules) and x not in finders]:
+            sys.meta_path.remove(finder)
+            for name, text in finder.texts.items():
+                linecache.cache.pop(text.file, None)
+                if getattr(sys.modules.get(name), "__loader__", None) is text:
+                    del sys.modules[name]
+        linecache.cache.update(lines)
 
 
 def install(texts: Mapping[str, Text]) -> OwnModules:

@@ -170,10 +170,18 @@ def test_a_state_goes_on_whatever_else_has_changed(tmp_path):
 FOUND_LATE = """
 import importlib, pickle, dispatching
 
+def optional(x):
+    try:
+        from local_settings import GAIN
+    except ImportError:
+        return 2
+    return GAIN
+
 FUNCTIONS = {
     "imported": lambda x: importlib.import_module(f"model_{len(x)}").gain(),
     "unpickled": lambda x: pickle.loads(b"cmodel_4\\ngain\\n.")(),
     "looked_up": lambda x: dispatching.by_name("gain"),
+    "removed": optional,
     "commented": lambda x: importlib.import_module(f"commented_{len(x)}").GAIN,
 }
 others = lambda u: {}
@@ -183,13 +191,15 @@ others = lambda u: {}
 def test_own_code_counts_that_a_step_finds_by_a_name_that_it_works_out(tmp_path, monkeypatch):
     monkeypatch.syspath_prepend(tmp_path)
     jobs = two_batch_jobs(tmp_path, FOUND_LATE)
+    (tmp_path / "local_settings.py").write_text("GAIN = 1")
     for number in 1, 2:
         gain = f"def gain(): return {number}\n"
         (tmp_path / "model_4.py").write_text(gain)
         (tmp_path / "dispatching.py").write_text(f"{gain}def by_name(name): return globals()[name]()")
         (tmp_path / "commented_4.py").write_text(f"GAIN = 2  # Batch job {number}")
         found = {name: summary(rows) for name, rows in next(jobs).items()}
-    afresh = dict.fromkeys(["imported", "unpickled", "looked_up"], ([2, 2], 2))
+        (tmp_path / "local_settings.py").unlink(missing_ok=True)
+    afresh = dict.fromkeys(["imported", "unpickled", "looked_up", "removed"], ([2, 2], 2))
     assert found == afresh | {"commented": ([2, 2], 0)}
 
 
@@ -220,8 +230,19 @@ ONLY_INPUTS = {
 spec = importlib.util.spec_from_file_location("settings", "settings.py")
 spec.loader.exec_module(settings := importlib.util.module_from_spec(spec))
 GAIN = settings.GAIN""",
+    "a large package": "import sys; sys.path.append('site'); from group import GAIN",
     "a symbolic link": "GAIN = int(Path('shot').resolve().name)",
 }
+
+
+def install_from_source(site, text):
+    """Leaves what `pip install .` would of the package `group`, which is too large to pass for a helper."""
+    files = {"group/__init__.py": text} | {f"group/part_{number}.py": "" for number in range(120)}
+    record = "".join(f"{name},{hash(source)},{len(source)}\n" for name, source in files.items())
+    files |= {"group-1.dist-info/RECORD": record, "group-1.dist-info/direct_url.json": "{}"}
+    for name, source in files.items():
+        (site / name).parent.mkdir(parents=True, exist_ok=True)
+        (site / name).write_text(source)
 
 
 @pytest.mark.parametrize("kind", ONLY_INPUTS)
@@ -230,6 +251,7 @@ def test_a_change_is_noticed_though_no_other_input_has_changed(tmp_path, kind):
     (tmp_path / "edge.py").write_text(RECIPE % head)
     for number in 1, 2:
         (tmp_path / "settings.py").write_text(f"GAIN = {number}")
+        install_from_source(tmp_path / "site", f"GAIN = {number}")
         (tmp_path / "shot").unlink(missing_ok=True)
         (tmp_path / "shot").symlink_to(str(number))
         rows = batch_job(tmp_path, range(2 * number - 2, 2 * number))

@@ -97,6 +97,10 @@ EDITS = {
         "import xarray\nW = xarray.DataArray(0, attrs={'g': #})\ndef f(x): return W.g",
         "",
     ),
+    "a DataArray's text": (
+        "import xarray\nW = xarray.DataArray(0, attrs={'g': '#'})\ndef f(x): return float(W.g)",
+        "",
+    ),
     "a long double": ("W = np.longdouble(#) / 3\ndef f(x): return W", ""),
     "a path": ("import pathlib\nP = pathlib.Path('/data/#')\ndef f(x): return int(P.name)", ""),
     "a fill value": ("W = np.ma.array([0], mask=True, fill_value=#)\ndef f(x): return W.filled()[0]", ""),

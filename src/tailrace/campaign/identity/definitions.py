@@ -22,6 +22,7 @@ WITH_STATE = {"scan": (), "time_average": (), "incremental_pca": ("components", 
 LOOKING_BACK = {"lag", "window", "derivative"}
 RUN_IN_STEPS = {"apply", "map_blocks"}
 """The calls whose functions do their work in each step, and not while the recipe is traced."""
+WITH_FUNCTIONS = {*RUN_IN_STEPS, "map", "scan"}
 
 
 @dataclass(frozen=True)
@@ -177,6 +178,7 @@ class Definitions:
 
         arguments = self._digests(self._texts, of_virtual)
         arguments.is_for_steps = name in RUN_IN_STEPS
+        arguments.has_functions = name in WITH_FUNCTIONS
         found = arguments.of(dict(given))
         doubt = arguments.doubt or next((x.doubt for x in inputs if x.doubt and of_input(x)), "")
         return _Call(digest(name, found, self._cluster if doubt else None), arguments, inputs, doubt)

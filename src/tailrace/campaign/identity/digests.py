@@ -84,6 +84,8 @@ class Digests:
     def __init__(self, texts: Texts, of_virtual: Callable[[VirtualArray], str] | None = None) -> None:
         """`of_virtual` gives the digest of each virtual array that is met."""
         self.texts, self._of_virtual = texts, of_virtual
+        self.has_functions = False
+        """Whether the values are for the analyst's functions, which may use any part of them."""
         self.is_for_steps = False
         """Whether the functions run only in steps, and so in processes whose imports count for the state."""
         self.doubt = ""
@@ -311,7 +313,12 @@ class Digests:
         return tuple(map(plain, state)) if type(state) is tuple else plain(state)
 
     def _attributes(self, attributes: dict[Any, Any]) -> dict[Any, Any]:
-        """A DataArray's units and numbers. Its other text is a description, and often has a date in it."""
+        """What counts of a DataArray's. Tools add the date to `history` whenever they write it."""
+        if self.has_functions:
+            return {key: item for key, item in attributes.items() if key != "history"}
+        return self._units_and_numbers(attributes)
+
+    def _units_and_numbers(self, attributes: dict[Any, Any]) -> dict[Any, Any]:
         return {
             key: item
             for key, item in attributes.items()

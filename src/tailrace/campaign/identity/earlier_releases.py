@@ -22,6 +22,9 @@ class _EarlierDigests(Digests):
         names = os.environ.keys() & {value for value in held if type(value) is str}
         return variables | {f"${name}": os.environ[name] for name in sorted(names)}
 
+    def _attributes(self, attributes: dict[Any, Any]) -> dict[Any, Any]:
+        return self._units_and_numbers(attributes)
+
     def _searched(self, function: FunctionType) -> dict[str, Any]:
         return {}
 

@@ -8,7 +8,7 @@ import sys
 from collections.abc import Iterator
 from contextlib import suppress
 
-from tailrace.campaign.identity import sources
+from tailrace.campaign.identity import packages, sources
 from tailrace.campaign.identity.digests import digest
 from tailrace.executor.reads.fingerprints import HASHED_BYTES, locate
 from tailrace.executor.reads.subjects import Observed, may_be_analysts
@@ -51,6 +51,7 @@ class Inputs:
             if subject.kind != "module" or os.path.abspath(locate(subject.name)) not in with_text:
                 yield subject, fingerprint(subject), _status(subject)
         yield sorted((name, text.source) for name, text in texts.items())
+        yield packages.built_from_source(imported)
         for name in sorted(imported - texts.keys()):
             file = getattr(sys.modules.get(name), "__dict__", {}).get("__file__")
             if isinstance(file, str) and may_be_analysts(file):

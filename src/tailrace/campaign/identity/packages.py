@@ -1,11 +1,12 @@
 """The installed packages that may be an analyst's own work, and so may change under one version."""
 
 import hashlib
+import re
 import sys
 from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from functools import cache
-from importlib.metadata import distribution, packages_distributions
+from importlib.metadata import distribution, distributions, packages_distributions
 from importlib.util import find_spec
 
 from tailrace.campaign.identity.digests import digest
@@ -19,6 +20,25 @@ def describe(modules: Iterable[str]) -> tuple[tuple[str, str, str], ...]:
     """The name, the version and a digest of the code of each small package that those modules lie in."""
     tops = {name.partition(".")[0] for name in modules} - {"tailrace"} - sys.stdlib_module_names
     return tuple(entry for name in sorted(tops) for entry in _entries(name))
+
+
+def built_from_source(modules: Iterable[str]) -> list[tuple[str, str]]:
+    """A digest of the Python files of each of those modules' packages that came from no index."""
+    tops = {name.partition(".")[0] for name in modules} - {"tailrace"}
+    return [(top, digest(*files)) for top, files in sorted(_source_records().items()) if top in tops]
+
+
+@cache
+def _source_records() -> dict[str, list[str]]:
+    """By package: the installer's lines with the names and hashes of its files."""
+    records: dict[str, list[str]] = {}
+    for package in distributions():
+        record = package.read_text("direct_url.json") and package.read_text("RECORD")
+        for line in sorted((record or "").splitlines()):
+            # SciPy and its kin describe in this file the processor that a site has built them for.
+            if ".py," in line and "__config__.py," not in line:
+                records.setdefault(re.split("[/.]", line)[0], []).append(line)
+    return records
 
 
 def _entries(name: str) -> Iterator[tuple[str, str, str]]:

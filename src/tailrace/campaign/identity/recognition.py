@@ -25,6 +25,7 @@ from tailrace.campaign.identity.earlier_releases import EARLIER_DIGESTS
 from tailrace.campaign.identity.moves import digests_as_in
 from tailrace.campaign.identity.tracing import Trace, Tracer
 from tailrace.campaign.submitted import RecipeCopy, Submitted
+from tailrace.executor import own_modules
 from tailrace.executor.reads.fingerprints import FROM_START, batch_folders
 from tailrace.graph.api.reactions import Reaction
 from tailrace.protocol.restarts import reads
@@ -211,6 +212,6 @@ class Recognition:
         self, copy: RecipeCopy, digests: type[Digests] = Digests, may_write: bool = True
     ) -> list[Trace]:
         """Its trace, or none if it raises. It then proves nothing, and harms nothing."""
-        with suppress(Exception, SystemExit):
+        with suppress(Exception, SystemExit), own_modules.uninstalled_afterwards():
             return [self._tracer.trace(copy, self._run, digests, may_write=may_write)]
         return []
