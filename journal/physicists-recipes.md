@@ -20,7 +20,22 @@ The earlier tests could not see that, since they edited the recipe in each batch
 
 Parent runs held. Five members of a scan took turns on one cluster, told apart by names or only by their time steps, on 4, 3, 1 and 6 ranks. A sliced average, a sum over a lag and a PCA equalled NumPy in all 40 runs, and after `adopt`.
 
+## What a start costs
+
+These are the seconds from the start of `tailrace submit --keep` until `wait_for_analysis` returns. Both versions ran side by side, three times, on a busy machine with 32 cores. The table has the ranges.
+
+| Recipe | Batch job | Version 0.6.0 | Now |
+|---|---|---|---|
+| Only NumPy | The first | 1.4 to 2.6 | 3.4 to 5.9 |
+| | Unchanged | 1.8 to 2.1 | 3.3 to 4.5 |
+| | After an edit | 1.7 to 2.1 | 2.8 to 4.6 |
+| With xarray, SciPy, scikit-learn and Matplotlib | The first | 3.8 to 6.7 | 8.8 to 13.5 |
+| | Unchanged | 3.9 to 5.7 | 5.7 to 7.4 |
+| | After an edit | 3.9 to 4.7 | 10.1 to 14.6 |
+
 ## What is left
+
+A state still goes on after a change to [an HDF5 input that is opened for updating](bugs/2505-input-opened-for-updating.md), or to [a function of a large installed package](bugs/2511-constant-of-a-large-package.md). The manual gives both limits.
 
 These resets follow from the rule, since only a guess could tell that the value does not matter. Each gives a `reason`.
 
