@@ -17,6 +17,7 @@ _COLOURS = {"healthy": "green", "running": "green", "serving": "green"}
 _COLOURS |= {"overloaded": "yellow", "degraded": "yellow", "recovering": "yellow", "benched": "yellow"}
 _COLOURS |= {"aborted": "red", "unreachable": "red", "refused": "red"}
 _UNITS: dict[str, Callable[..., str]] = {"bytes": decimal, "seconds": duration, "ratio": "{:.1%}".format}
+_UNITS |= {"cores": "{:.2f}".format, "bytes_per_second": lambda rate: f"{decimal(round(rate))}/s"}
 _UNWRAPPED = 10_000
 NAMED_SILENT = 20
 
@@ -35,8 +36,6 @@ def show(status: Status, as_json: bool) -> None:
         console.print(Text(f"The run {plain(endings.describe(status.run.reason))}", "red"))
     if status.degradation:
         console.print(Text(f"Degraded: {plain(status.degradation)}. Add a worker.", "yellow"))
-    if status.bottleneck:
-        console.print(Text(f"Steps are being skipped: {plain(status.bottleneck)}", "yellow"))
     for job in status.jobs:
         if job.reason:
             console.print(Text(f"Job {plain(job.name)} is refused: {plain(job.reason)}", "red"))
@@ -52,12 +51,15 @@ def show(status: Status, as_json: bool) -> None:
         )
     if (more := len(status.silent) - NAMED_SILENT) > 0:
         console.print(Text(f"Silent: {more:,} more, which --json lists", "red"))
+    for line in status.overload:  # These come late, since a long status scrolls its start out of sight.
+        console.print(Text(plain(line), "yellow"))
     if status.waiting_for:
         console.print(Text(f"Waiting for {plain(status.waiting_for)}", "yellow"))
 
 
 def table(subject: str, rows: list[Row]) -> Table:
     drawn = Table(box=None, pad_edge=False)
+    rows = [*map(_printed, rows)]
     for label in rows[0].labels or [""]:
         drawn.add_column(label.removesuffix("_name"), overflow="fold")
     for figure in rows[0].figures:
@@ -67,8 +69,15 @@ def table(subject: str, rows: list[Row]) -> Table:
     return drawn
 
 
+def _printed(row: Row) -> Row:
+    """Keeps a row narrow enough for a terminal. A worker's name begins with that of its machine."""
+    labels = {label: name for label, name in row.labels.items() if label != "machine"}
+    return Row(labels, [figure for figure in row.figures if figure.heading])
+
+
 def _cell(figure: Figure) -> Text:
     if isinstance(figure.value, str):
         return Text(figure.value, _COLOURS.get(figure.value, ""))
-    unit = figure.name.removesuffix("_total").rpartition("_")[2]
-    return Text(_UNITS.get(unit, str)(figure.value))
+    name = figure.name.removesuffix("_total")
+    spell = next((spell for unit, spell in _UNITS.items() if name.endswith(unit)), str)
+    return Text(spell(figure.value))

@@ -8,10 +8,11 @@ from typing import Literal
 
 from msgspec.structs import replace
 
+from tailrace.client.diagnosis import Measurements, steps_behind
 from tailrace.client.directory import Directory
 from tailrace.errors import ClusterError
 from tailrace.protocol.control.failure_groups import failure_groups, with_both_copies, worst_loss
-from tailrace.protocol.control.placement import Campaign, JobEntry, Member, Placement
+from tailrace.protocol.control.placement import Campaign, JobEntry, Member, Pipeline, Placement
 from tailrace.protocol.control.run_state import RunState
 from tailrace.protocol.control.status import (
     AnalysisStatus,
@@ -68,16 +69,22 @@ class Survey:
             self._last_seen = placement.run, latest
         run_state = self._last_seen[1] if self._last_seen[0] == placement.run else RunState()
         stall_s = max((each.stall_s for each in current), default=0.0)
-        run = _run(await self._directory.run(placement.run), run_state, stall_s) if placement.run else None
+        measured, run = Measurements(placement, stats), None
+        if placement.run:
+            run = _run(await self._directory.run(placement.run), run_state, stall_s, measured.period_s)
+        diagnosis = measured.diagnose(run_state)
         bottleneck = run_state.bottleneck if placement.fed() else ""
+        bottleneck = bottleneck or (diagnosis.finding if diagnosis else "")
         jobs = [
-            _campaign(each, placement, run_state) if isinstance(each, Campaign) else _job(each, run_state)
-            for each in placement.listed()
+            _campaign(job, placement, run_state, measured)
+            if isinstance(job, Campaign)
+            else _job(job, run_state, measured)
+            for job in placement.listed()
         ]
         workers = _workers(placement, stats)
         silent = _silent(absent or [], workers, current)
         return Status(
-            state_of(placement, stats, run_state),
+            state_of(placement, stats, run_state, bottleneck),
             placement.epoch,
             waiting_for,
             run,
@@ -87,6 +94,7 @@ class Survey:
             silent,
             degradation_of(placement, run_state),
             placement.departed,
+            diagnosis,
         )
 
     async def _probe(self, placement: Placement) -> list[m.WorkerStats | None]:
@@ -113,13 +121,13 @@ def _is_current(placement: Placement, stats: list[m.WorkerStats | None]) -> bool
 
 
 def state_of(
-    placement: Placement, stats: list[m.WorkerStats | None], run_state: RunState
+    placement: Placement, stats: list[m.WorkerStats | None], run_state: RunState, bottleneck: str = ""
 ) -> Literal["healthy", "overloaded", "degraded", "recovering"]:
     if not _is_current(placement, stats) or (placement.run and not run_state.complete):
         return "recovering"
     if degradation_of(placement, run_state):
         return "degraded"
-    return "overloaded" if placement.fed() and run_state.bottleneck else "healthy"
+    return "overloaded" if bottleneck else "healthy"
 
 
 def degradation_of(placement: Placement, run_state: RunState) -> str:
@@ -185,7 +193,7 @@ def _silent(absent: list[Silence], workers: list[WorkerStatus], stats: list[m.Wo
     ]
 
 
-def _run(run: Run, run_state: RunState, stall_s: float) -> RunStatus:
+def _run(run: Run, run_state: RunState, stall_s: float, period_s: float) -> RunStatus:
     arrays = [ArrayStatus(layout.name, layout.shape, layout.dtype) for layout in run.layouts.values()]
     schedule = run_state.schedule
     state: Literal["running", "ended", "aborted"] = "ended" if run_state.has_ended else "running"
@@ -203,16 +211,35 @@ def _run(run: Run, run_state: RunState, stall_s: float) -> RunStatus:
         schedule.aborted,
         run.first_step,
         run.started,
+        period_s,
     )
 
 
-def _job(job: JobEntry, run_state: RunState) -> JobStatus:
+def _analysis(pipeline: Pipeline, run_state: RunState, measured: Measurements) -> AnalysisStatus:
+    cursor, executors = run_state.cursors.get(pipeline.id), measured.executors_of(pipeline)
+    step_s, slowest = max(
+        ((own.step_s, name) for name, own in executors.items() if own.step_s), default=(0.0, "")
+    )
+    return AnalysisStatus(
+        pipeline.name,
+        pipeline.steps,
+        committed=run_state.watermark_of(pipeline).step,
+        suspended=bool(cursor and cursor.suspended),
+        resumed=pipeline.past.note if pipeline.past else "",
+        behind=steps_behind(pipeline, run_state),
+        step_s=step_s,
+        slowest_worker=slowest,
+        step_cpu_s=sum((own.cpu_s for own in executors.values()), 0.0),
+        step_bytes=sum(own.step_bytes for own in executors.values()),
+        memory_bytes=sum(own.memory_bytes for own in executors.values()),
+    )
+
+
+def _job(job: JobEntry, run_state: RunState, measured: Measurements) -> JobStatus:
     analyses, first = [], None
     for pipeline in job.by_name().values():
-        cursor = run_state.cursors.get(pipeline.id)
-        first, watermark = run_state.first_of(pipeline), run_state.watermark_of(pipeline)
-        suspended, resumed = bool(cursor and cursor.suspended), pipeline.past.note if pipeline.past else ""
-        analyses.append(AnalysisStatus(pipeline.name, pipeline.steps, watermark.step, suspended, resumed))
+        first = run_state.first_of(pipeline)
+        analyses.append(_analysis(pipeline, run_state, measured))
     state: Literal["starting", "running", "finished", "cancelled"] = (
         "cancelled" if job.state == "cancelling" else "starting" if first is None else job.state
     )
@@ -220,14 +247,16 @@ def _job(job: JobEntry, run_state: RunState) -> JobStatus:
     return JobStatus(job.name, job.run, state, first, *figures, analyses, job.priority, job.id)
 
 
-def _campaign(campaign: Campaign, placement: Placement, run_state: RunState) -> JobStatus:
+def _campaign(
+    campaign: Campaign, placement: Placement, run_state: RunState, measured: Measurements
+) -> JobStatus:
     """Returns the status of the campaign's latest job, under the campaign's own id."""
     status = JobStatus(campaign.name, "", "waiting", None, 0, 0.0, [], campaign.priority, campaign.id)
     for attempt in campaign.attempts[-1:]:
         if attempt.error:
             status = replace(status, run=attempt.run, state="refused", reason=attempt.error)
         for job in (each for each in placement.jobs if each.id == attempt.job):
-            status = replace(_job(job, run_state), id=campaign.id)
+            status = replace(_job(job, run_state, measured), id=campaign.id)
     if not campaign.is_active:
         return (
             status
@@ -259,6 +288,9 @@ def _workers(placement: Placement, stats: list[m.WorkerStats | None]) -> list[Wo
                 cpu_s=own.cpu_s if own else 0.0,
                 damaged_frames=own.damaged_frames if own else 0,
                 rack=member.rack,
+                cores=own.cores if own else 0.0,
+                received_bytes_per_s=own.received_bytes_per_s if own else 0.0,
+                receiving_share=own.receiving_share if own else 0.0,
             )
         )
     return found

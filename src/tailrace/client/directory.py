@@ -19,6 +19,8 @@ from tailrace.protocol.wire.campaign_messages import Propose
 from tailrace.protocol.wire.documents import Document, Run
 
 M = TypeVar("M", bound=Message)
+LAST_QUESTION_S = 0.5
+"""How long a call that has timed out still waits to learn why."""
 MOST_HANGUPS = 3
 """A job is not sent again once so many schedulers have ended while they had it."""
 
@@ -53,6 +55,7 @@ class Directory:
                     ) from None
                 deadlines.raise_if_late(f"the scheduler at {self._scheduler} ({error})")
                 if time.monotonic() >= deadline:
+                    await self._raise_if_cluster_waits()
                     raise ClusterError(
                         f"no scheduler at {self._scheduler} after {self.timeout_s:g} s: {error}"
                     ) from None
@@ -125,6 +128,15 @@ class Directory:
         if self._run is None or self._run.id != run_id:
             self._run = await self.fetch(run_id, Run)
         return self._run
+
+    async def _raise_if_cluster_waits(self) -> None:
+        """A scheduler answers a request only once workers have acted on it, so its silence may be theirs."""
+        try:
+            overview = await asyncio.wait_for(self.describe_once(), LAST_QUESTION_S)
+        except (ClusterError, TimeoutError):
+            return
+        if overview.waiting_for:
+            raise ClusterError(f"the cluster is still waiting for {overview.waiting_for}") from None
 
     def _remember(self, question: m.Describe, overview: m.Overview) -> m.Overview:
         """A new cluster's epochs may be lower, so versions only order answers that overtook each other."""

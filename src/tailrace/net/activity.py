@@ -11,6 +11,7 @@ import time
 import weakref
 from collections import deque
 from contextlib import suppress
+from operator import sub
 
 from tailrace.net.system.memfd import memfd
 from tailrace.protocol.state_machine import TICK_S
@@ -26,18 +27,20 @@ NICEST = 19
 MOST_DEMOTION = 24
 """Beyond the highest niceness lies SCHED_IDLE, which weighs about as much as a niceness of 26 would."""
 
-# The executor writes the first eight words, and the store the last five.
+# The executor writes the first ten words, and the store the last five.
 _BEGAN_AT, _STEP, _BATCHES, _COST_NS, _THREAD, _BASE_NICENESS, _BUSY_NS, _FINISHED = range(8)
-_DEMOTION, _PROMOTIONS, _TICKS, _LIMIT_BYTES, _OWN_BYTES = range(8, 13)
-_SIZE_BYTES = 13 * 8
+_STEP_NS, _CORE_WAIT_NS = range(8, 10)
+_DEMOTION, _PROMOTIONS, _TICKS, _LIMIT_BYTES, _OWN_BYTES = range(10, 15)
+_SIZE_BYTES = 15 * 8
 _MOST_BYTES = 1 << 62
 
 
-def _scheduled_ns() -> int:
-    """For how long this thread has had a core or waited for one. It stays 0 if the kernel keeps no count."""
+def _scheduled_ns() -> tuple[int, int]:
+    """For how long this thread has had a core, and waited for one. Both stay 0 unless the kernel counts."""
     with suppress(OSError), open("/proc/thread-self/schedstat", "rb", buffering=0) as counts:
-        return sum(map(int, counts.read(64).split()[:2]))
-    return 0
+        ran_ns, waited_ns = map(int, counts.read(64).split()[:2])
+        return ran_ns, waited_ns
+    return 0, 0
 
 
 class Activity:
@@ -47,8 +50,10 @@ class Activity:
         weakref.finalize(self, os.close, self.fd)
         os.ftruncate(self.fd, _SIZE_BYTES)
         self._words = memoryview(mmap.mmap(self.fd, _SIZE_BYTES)).cast("q")
-        self._recent: deque[int] = deque(maxlen=COSTED_STEPS)
-        self._promotions = self._scheduled_ns = 0
+        self._recent: deque[tuple[int, int, int]] = deque(maxlen=COSTED_STEPS)
+        """For each of the latest steps: its CPU time, its whole time, and its wait for a core."""
+        self._promotions, self._scheduled_ns = 0, (0, 0)
+        self._marked_at_ns = self._in_tasks_ns = 0
         self._ticks_by_clock = 0.0
         """When the marked step's work would have begun, had it been done in one stretch."""
         if fd is None:
@@ -59,6 +64,7 @@ class Activity:
     def mark(self, step: int) -> None:
         """Notes the step whose tasks run next, or LOADING or IDLE. Call it before each batch of tasks."""
         self._words[_BATCHES] += 1
+        self._count_time_in_tasks()
         if step != self._words[_STEP]:
             self.count_from(0)
             self._words[_STEP] = step
@@ -84,13 +90,23 @@ class Activity:
         return peak_bytes is None or peak_bytes > self._words[_OWN_BYTES]
 
     def charge(self, cpu_ns: int) -> None:
-        """Takes note of a finished step's CPU time."""
-        before_ns, self._scheduled_ns = self._scheduled_ns, _scheduled_ns()
-        self._words[_BUSY_NS] += self._scheduled_ns - before_ns
+        """Takes note of a finished step's CPU time, and of how long it took."""
+        before, self._scheduled_ns = self._scheduled_ns, _scheduled_ns()
+        ran_ns, waited_ns = map(sub, self._scheduled_ns, before)
+        self._words[_BUSY_NS] += ran_ns + waited_ns
         self._words[_FINISHED] += 1
-        self._recent.append(cpu_ns)
+        self._count_time_in_tasks()
+        # The kernel does not count a task that sleeps, and the clock misses the wait for a core on waking.
+        self._recent.append((cpu_ns, max(self._in_tasks_ns, ran_ns + waited_ns), waited_ns))
+        self._in_tasks_ns = 0
         if len(self._recent) >= SETTLED_STEPS:
-            self._words[_COST_NS] = sum(self._recent) // len(self._recent)
+            means_ns = (sum(column) // len(column) for column in zip(*self._recent, strict=True))
+            self._words[_COST_NS], self._words[_STEP_NS], self._words[_CORE_WAIT_NS] = means_ns
+
+    def _count_time_in_tasks(self) -> None:
+        before_ns, self._marked_at_ns = self._marked_at_ns, time.monotonic_ns()
+        if self._words[_STEP] not in (IDLE, LOADING):
+            self._in_tasks_ns += self._marked_at_ns - before_ns
 
     def take_over(self) -> None:
         """Makes the calling thread, which must be new, the one that runs the tasks."""
@@ -126,6 +142,10 @@ class Activity:
 
     def cost_s(self) -> float:
         return self._words[_COST_NS] / 1e9
+
+    def step_times(self) -> tuple[float, float]:
+        """How many seconds a recent step has taken, and how many of them were a wait for a core."""
+        return self._words[_STEP_NS] / 1e9, self._words[_CORE_WAIT_NS] / 1e9
 
     def worked(self) -> tuple[float, int]:
         """For how many seconds its finished steps have had a core or waited for one, and their number."""

@@ -58,6 +58,7 @@ from tailrace.worker.execution.executors import Executor
 from tailrace.worker.ingest.intake import LARGE_BYTES, Intake
 from tailrace.worker.ingest.link_test import PADDING, LinkTest
 from tailrace.worker.ingest.step_timer import StepTimer
+from tailrace.worker.meter import Meter
 from tailrace.worker.state_machine import Store
 from tailrace.worker.storage.arena import Arena, fault_in
 
@@ -167,8 +168,8 @@ class _StoreShell(Shell[Store]):
         self._step_timer = StepTimer(self._intake, self._test_link, machine.view)
         self._fillers = Fillers()
         self._batches = Batches()
-        self._cpu_s: dict[Link, float] = {}
         self._executors: dict[Link, Executor] = {}
+        self._meter = Meter(machine, self._intake, self._executors)
         self._scratch = scratch.Scratch(self._executors)
         self._unstarted: dict[Link, Died] = {}
         """The links for which no process could be made. The state machine hears of them on the next tick."""
@@ -344,10 +345,8 @@ class _StoreShell(Shell[Store]):
         elif isinstance(message, Assignment):
             to.send(replace(message, intake_s=self._intake.slowest_s))
         elif isinstance(message, WorkerStats):
-            self._cpu_s.update((link, executor.cpu_s()) for link, executor in self._executors.items())
-            cpu_s = time.process_time() + sum(self._cpu_s.values())
-            stats = replace(message, memory_bytes=self._memory_bytes(), cpu_s=cpu_s)
-            to.send(replace(stats, damaged_frames=self.damaged_frames))
+            stats = replace(self._meter.fill_in(message), link_bytes_per_s=self._step_timer.link_bytes_per_s)
+            to.send(replace(stats, memory_bytes=self._memory_bytes(), damaged_frames=self.damaged_frames))
         else:
             to.send(message, payload)
         self._batches.end(to)
@@ -469,6 +468,7 @@ class _StoreShell(Shell[Store]):
         } & self._executors.keys()
         self._step_timer.tick(time.monotonic(), {link: self._executors[link].worked() for link in links})
         self.machine.timing = self._step_timer.timing
+        self._meter.tick()
 
     def _test_link(self, address: str) -> LinkTest:
         test = LinkTest(self._intake, self.token)

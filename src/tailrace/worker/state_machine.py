@@ -371,7 +371,7 @@ class Store(Machine):
             self.closed(link, Ending.UNKNOWN)
 
     def _stats(self) -> m.WorkerStats:
-        """Returns the answer to a `Probe`. The shell fills in the memory and the CPU time."""
+        """Returns the answer to a `Probe`. The shell fills in what has to be measured."""
         merged = self._relay.merged if self._relay else None
         return m.WorkerStats(
             running=self.running,

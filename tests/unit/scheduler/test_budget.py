@@ -310,3 +310,17 @@ def test_the_limit_that_a_refusal_names_is_the_least_that_will_do(workers, depth
     limit = int((float(words.split()[8].replace(",", "")) + 1) * MB)
     assert plan(analyses, [limit - 2 * MB] * workers).shortfall
     assert not plan(analyses, [limit] * workers).shortfall
+
+
+@pytest.mark.parametrize(
+    ("analysis", "do_workers_help"),
+    [
+        (reading(20 * MB), True),
+        (reading(400 * MB), False),
+        (reading(scratch_bytes={COORDINATOR: 900 * MB}), False),
+    ],
+)
+def test_more_workers_are_advised_only_if_enough_of_them_would_make_room(analysis, do_workers_help):
+    shortfall = plan([analysis]).shortfall
+    assert shortfall and ("Add workers" in shortfall) == do_workers_help
+    assert (not plan([analysis], limits=[1000 * MB] * 200).shortfall) == do_workers_help

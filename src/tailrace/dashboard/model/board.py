@@ -141,6 +141,7 @@ class Board:
             run=run,
             banner=conditions.banner(watches, latest, cluster, put),
             status=status,
+            overload=status.overload if status and workers_answer else [],
             counts=_counts(put),
             last_step_age_s=pace.age_s(now) if pace else None,
             verdicts=strip.verdicts,

@@ -41,7 +41,8 @@ def duration(seconds: float) -> str:
 
 def of_cluster(status: Status | None, workers_answer: bool, scheduler_answers: bool) -> Condition:
     if not workers_answer:
-        return Condition("unreachable", "bad", "The cluster does not answer. This is the last that it said.")
+        silent = "No worker answers" if scheduler_answers else "The cluster does not answer"
+        return Condition("unreachable", "bad", f"{silent}. This is the last that was heard.")
     if not scheduler_answers:
         return Condition("no scheduler", "bad", "The scheduler does not answer.")
     if status is None:

@@ -11,6 +11,7 @@ export function size(bytes) {
   return `${number(bytes / 1000 ** power, 3)} ${["B", "kB", "MB", "GB", "TB"][power]}`;
 }
 
+export const duration = (seconds) => (seconds < 1 ? `${number(seconds * 1000, 2)} ms` : `${number(seconds, 3)} s`);
 export const percent = (share) => `${number(share * 100, 3)}%`;
 export const count = (value) => value.toLocaleString("en");
 export const counted = (value, noun) => `${count(value)} ${noun}${value === 1 ? "" : "s"}`;

@@ -5,6 +5,7 @@ import { showPanels } from "./cards.js";
 import { byId, write } from "./dom.js";
 import {
   showAlerts,
+  showAnalyses,
   showCaptures,
   showDisconnected,
   showFlow,
@@ -32,7 +33,8 @@ function show(snapshot) {
   document.body.classList.toggle("stale", !snapshot.up && !snapshot.recorded);
   document.body.classList.remove("disconnected");
   document.body.classList.toggle("recorded", snapshot.recorded);
-  for (const part of [showStates, showFlow, showAlerts, showCaptures, showJobs, showWorkers]) part(snapshot);
+  for (const part of [showStates, showFlow, showAlerts, showCaptures, showJobs, showAnalyses, showWorkers])
+    part(snapshot);
   showToolbar(snapshot.held);
   showPanels(snapshot.panels);
   if (!snapshot.recorded) stalls.refresh([snapshot.status?.run?.id, snapshot.status?.run?.step]);

@@ -1,7 +1,7 @@
 // Everything but the cards: the banner, the states, the strip of steps and the tables.
 
 import { byId, children, fillTable, showCondition, write } from "./dom.js";
-import { clock, count, counted, named, number, percent, size } from "./format.js";
+import { clock, count, counted, duration, named, number, percent, size } from "./format.js";
 import { goTo, view } from "./view.js";
 
 const STRIP_CELLS = 200;
@@ -139,9 +139,11 @@ export function showDisconnected() {
 }
 
 export function showJobs({ jobs, status }) {
-  const rows = jobs.map(({ status: job, share, delay_s }) => ({
+  const isSlow = (job) => job.name === status.diagnosis?.job;
+  const slowFirst = jobs.toSorted((a, b) => isSlow(b.status) - isSlow(a.status));
+  const rows = slowFirst.map(({ status: job, share, delay_s }) => ({
     cells: [
-      { text: job.name, className: `state ${TONES[job.state] ?? "neutral"}` },
+      { text: job.name, className: `state ${isSlow(job) ? "warning" : (TONES[job.state] ?? "neutral")}` },
       String(job.priority),
       share === null ? "" : { text: percent(share), share, className: share < 1 ? "warning" : "" },
       delay_s === null ? job.state : `${number(Math.round(delay_s * 10) / 10, 3)} s`,
@@ -151,8 +153,6 @@ export function showJobs({ jobs, status }) {
     ],
   }));
   fillTable(byId("jobs"), rows);
-  const bottleneck = status?.bottleneck.replace(/^overload: /, "");
-  write(byId("bottleneck"), bottleneck ? `Bottleneck: ${bottleneck}` : "");
   const explain = (state, words) =>
     jobs.flatMap(({ status: job }) => (job.state === state ? [words(job)] : [])).join("\n");
   const refusals = explain("refused", (job) => `${job.name} is refused: ${job.reason}`);
@@ -161,7 +161,33 @@ export function showJobs({ jobs, status }) {
   write(byId("jobs-note"), rows.length ? waits : "No job has been submitted.");
 }
 
-// Every worker is one square. The table names the troubled ones, and then the fullest.
+// The analyses whose steps take the most of their time come first.
+export function showAnalyses({ jobs, status, overload }) {
+  byId("overload-card").hidden = !overload.length;
+  write(byId("overload-title"), overload[0] ?? "");
+  write(byId("overload"), overload.slice(1).join("\n"));
+  const load = ({ step_s, steps: [, , stride] }) => step_s / stride / (status.run?.period_s || Infinity);
+  const analyses = jobs
+    .filter(({ status: job }) => job.state === "running")
+    .flatMap(({ status: job }) => job.analyses.map((own) => ({ ...own, job: job.name, analysis: own.name })))
+    .sort((a, b) => load(b) - load(a));
+  const rows = analyses.map((analysis) => ({
+    className: status.diagnosis && named(status.diagnosis) === named(analysis) ? "warning" : "",
+    cells: [
+      named(analysis),
+      count(analysis.behind),
+      analysis.step_s ? { text: duration(analysis.step_s), share: load(analysis) } : "",
+      analysis.step_s ? duration(analysis.step_cpu_s) : "",
+      size(analysis.step_bytes),
+      size(analysis.memory_bytes),
+    ],
+  }));
+  byId("analyses-card").hidden = !rows.length;
+  fillTable(byId("analyses"), rows);
+  write(byId("period"), status?.run?.period_s ? `a step comes every ${duration(status.run.period_s)}` : "");
+}
+
+// Every worker is one square. The table names the slow one and the troubled ones, and then the busiest.
 export function showWorkers({ status, cluster }) {
   const fullness = (worker) => worker.memory_bytes / worker.memory_limit_bytes || 0;
   const memory = (worker) => `${size(worker.memory_bytes)} of ${size(worker.memory_limit_bytes)}`;
@@ -176,26 +202,35 @@ export function showWorkers({ status, cluster }) {
   );
   const troubled = workers.filter((worker) => worker.state !== "serving");
   const serving = workers.filter((worker) => worker.state === "serving");
+  const isSlow = (worker) => worker.state === "serving" && worker.name === status.diagnosis?.worker;
   const isMany = workers.length > LISTED_WORKERS;
   children(byId("squares"), isMany ? workers.length : 0, "i").forEach((square, place) => {
     const worker = workers[place];
-    square.className = TONES[worker.state];
+    square.className = isSlow(worker) ? "warning" : TONES[worker.state];
     square.style.setProperty("--share", percent(Math.min(1, fullness(worker))));
     square.title = `${worker.name}: ${worker.state}${worker.memory_limit_bytes ? `, ${memory(worker)}` : ""}`;
   });
-  const fullest = isMany ? serving.toSorted((a, b) => fullness(b) - fullness(a)).slice(0, 3) : serving;
-  const rows = [...troubled, ...fullest].map((worker) => ({
-    className: worker.state,
+  const topBy = (figure) => serving.toSorted((a, b) => figure(b) - figure(a)).slice(0, 1);
+  const figures = [(worker) => worker.cores, (worker) => worker.receiving_share, fullness];
+  const shown = new Set([...serving.filter(isSlow), ...troubled, ...(isMany ? figures.flatMap(topBy) : serving)]);
+  const rows = [...shown].map((worker) => ({
+    className: `${worker.state} ${isSlow(worker) ? "warning" : ""}`,
     cells: [
       worker.name,
       stateCell(worker.state, silentS.get(worker.name)),
       String(worker.ranks ?? ""),
-      worker.memory_bytes ? { text: memory(worker), share: fullness(worker) } : "",
+      ...(worker.memory_bytes
+        ? [
+            worker.cores.toFixed(2),
+            { text: `${size(worker.received_bytes_per_s)}/s`, share: worker.receiving_share },
+            { text: size(worker.memory_bytes), share: fullness(worker) },
+          ]
+        : ["", "", ""]),
     ],
   }));
   fillTable(byId("workers"), rows);
   write(byId("serving"), `${serving.length} of ${workers.length} serving`);
   byId("serving").className = serving.length < workers.length ? "warning" : "";
   write(byId("cover"), status?.degradation ? `No cover for a lost worker: ${status.degradation}` : "");
-  write(byId("workers-note"), isMany ? "Squares show memory. Listed: the troubled and the fullest." : "");
+  write(byId("workers-note"), isMany ? "Squares show memory. Listed: the troubled and the busiest." : "");
 }

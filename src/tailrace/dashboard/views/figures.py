@@ -9,6 +9,7 @@ class Figure(NamedTuple):
     name: str
     """As Prometheus has it: the unit comes last, and then `_total` if it only ever grows."""
     heading: str
+    """Empty if `tailrace status` leaves the figure out."""
     meaning: str
     value: float | str
     """A string is a state."""
@@ -39,6 +40,7 @@ def tables(status: Status) -> dict[str, list[Row]]:
                 Figure("accepted_total", "accepted", "Accepted steps.", run.accepted),
                 Figure("skipped_total", "skipped", "Skipped steps.", run.skipped),
                 Figure("stall_seconds", "stall", "The slowest rank's time in its latest put.", run.stall_s),
+                Figure("period_seconds", "period", "The usual time between steps.", run.period_s),
             ],
         )
         for run in filter(None, [status.run])
@@ -59,7 +61,14 @@ def tables(status: Status) -> dict[str, list[Row]]:
     analyses = [
         Row(
             {"job_name": job.name, "analysis": analysis.name},
-            [Figure("next_step", "next step", "All earlier steps are published.", analysis.committed)],
+            [
+                Figure("next_step", "next step", "All earlier steps are published.", analysis.committed),
+                Figure("behind_steps", "behind", "Steps that are put and have no result.", analysis.behind),
+                Figure("step_seconds", "time/step", "A step's time on the slowest worker.", analysis.step_s),
+                Figure("step_cpu_seconds", "CPU/step", "A step's CPU on all workers.", analysis.step_cpu_s),
+                Figure("step_bytes", "reads", "Sent to it for one step.", analysis.step_bytes),
+                Figure("memory_bytes", "memory", "Used by all of its executors.", analysis.memory_bytes),
+            ],
         )
         for job in latest_jobs(status).values()
         for analysis in job.analyses
@@ -73,8 +82,13 @@ def tables(status: Status) -> dict[str, list[Row]]:
                 Figure("ranks", "ranks", "Ranks that push to the worker.", worker.ranks),
                 Figure("memory_bytes", "memory", "Used by the store and executors.", worker.memory_bytes),
                 Figure("memory_limit_bytes", "limit", "The memory limit.", worker.memory_limit_bytes),
-                Figure("received_bytes_total", "received", "Pieces received.", worker.received_bytes),
-                Figure("cpu_seconds_total", "CPU", "Used by the store and executors.", worker.cpu_s),
+                Figure("received_bytes_total", "", "Pieces received.", worker.received_bytes),
+                Figure("cpu_seconds_total", "", "Used by the store and executors.", worker.cpu_s),
+                Figure("busy_cores", "cores", "Cores in use over the last 10 s.", worker.cores),
+                Figure(
+                    "received_bytes_per_second", "traffic", "Over the last 10 s.", worker.received_bytes_per_s
+                ),
+                Figure("link_busy_ratio", "link", "Time with pieces on their way.", worker.receiving_share),
                 Figure("damaged_frames_total", "damaged", "Damaged on its links.", worker.damaged_frames),
             ],
         )

@@ -96,6 +96,7 @@ class BoardSnapshot(Struct, frozen=True, kw_only=True):
     run: Condition
     banner: Condition
     status: Status | None = None
+    overload: list[str] = []
     counts: StepCounts
     last_step_age_s: float | None = None
     verdicts: list[tuple[int, Verdict]]

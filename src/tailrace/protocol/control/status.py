@@ -24,6 +24,11 @@ class WorkerStatus(Struct, frozen=True):
     """How often bytes were damaged on their way to or from the worker, and so were sent again."""
     rack: str = ""
     """Empty if the worker was given none."""
+    cores: float = 0.0
+    """How many cores the store and its executors have kept busy. This and the next two cover 10 s."""
+    received_bytes_per_s: float = 0.0
+    receiving_share: float = 0.0
+    """The share of the time in which some piece was on its way to the worker."""
 
 
 class AnalysisStatus(Struct, frozen=True):
@@ -35,6 +40,20 @@ class AnalysisStatus(Struct, frozen=True):
     """It hangs, and is given no new steps so that the others can go on."""
     resumed: str = ""
     """For a recipe's analysis with state: where that came from in this run, in words."""
+    behind: int = 0
+    """How many of its steps have been put, and have no result yet."""
+    step_s: float = 0.0
+    """How long a recent step has taken on `slowest_worker`, without the waits for its inputs.
+
+    Times are 0 until it has finished three steps. Analyses that share their work each show all of its cost.
+    """
+    slowest_worker: str = ""
+    step_cpu_s: float = 0.0
+    """The CPU time of a recent step, on all workers together."""
+    step_bytes: int = 0
+    """The elements that the ranks send it for a step. Summaries are too small to count."""
+    memory_bytes: int = 0
+    """That of its executors, on all workers together."""
 
 
 class JobStatus(Struct, frozen=True):
@@ -76,6 +95,8 @@ class RunStatus(Struct, frozen=True):
     first_step: int = 0
     started: float = 0.0
     """In Unix time."""
+    period_s: float = 0.0
+    """The usual time between its latest steps, or 0 until that is known."""
 
     @property
     def steps_put(self) -> int:
@@ -92,10 +113,22 @@ class Silence(Struct, frozen=True):
     seconds: float
 
 
+class Diagnosis(Struct, frozen=True):
+    """The analysis that is most to blame for an overload, and the worker that holds it up."""
+
+    job: str
+    analysis: str
+    worker: str
+    """Empty if no worker is known to be slow."""
+    finding: str
+    advice: str
+
+
 class Status(Struct, frozen=True):
     state: Literal["healthy", "overloaded", "degraded", "recovering"]
-    """Overloaded: steps are being skipped. Recovering: work or copies are on their way to other workers.
+    """Overloaded: an analysis has fallen behind, or steps are being skipped.
 
+    Recovering: work or copies are on their way to other workers.
     Degraded: losing one more worker, or one of several machines or racks, would lose data or stop the jobs.
     """
     epoch: int
@@ -105,12 +138,24 @@ class Status(Struct, frozen=True):
     jobs: list[JobStatus]
     workers: list[WorkerStatus]
     bottleneck: str = ""
-    """Why steps are being skipped, if they are."""
+    """Why steps are being skipped, or else why an analysis is behind. Empty if neither is so."""
     silent: list[Silence] = []
     degradation: str = ""
     """Why the cluster could not go on after the loss of one more worker, machine or rack, if it could not."""
     departed: list[str] = []
     """The names of the workers that have gone during this run, and that no new worker has replaced."""
+    diagnosis: Diagnosis | None = None
+
+    @property
+    def overload(self) -> list[str]:
+        """What is slow and what to do about it, in lines for an operator."""
+        slow, lines = self.diagnosis, []
+        if slow:
+            headline = f"Slow: job {slow.job!r}" + (f", on worker {slow.worker}" if slow.worker else "")
+            lines += [headline, f"Why: {slow.finding}", slow.advice and f"What to do: {slow.advice}"]
+        if self.bottleneck and not (slow and slow.finding == self.bottleneck):
+            lines.append(f"Steps are being skipped: {self.bottleneck}")
+        return [line for line in lines if line]
 
 
 class SchedulerStatistics(Struct, frozen=True):

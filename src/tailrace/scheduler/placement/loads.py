@@ -62,6 +62,17 @@ class Loads:
         return bool((load <= room)[row, self.working].all())
 
 
+class LeastLoads(Loads):
+    """What would stay on a worker however many more there were: one rank's bytes, and another's copies."""
+
+    def __init__(self, placement: Placement) -> None:
+        super().__init__(placement)
+        self.most_share = 0.0
+
+    def of_ranks(self, sizes: Bytes, copies: int = 2) -> Load:
+        return self.everywhere(min(sizes.sum(), copies * sizes.max()))
+
+
 def shares_after_loss(weights: Bytes, groups: Sequence[FailureGroup]) -> tuple[Bytes, Bytes]:
     """By worker: the most that it holds of all ranks' bytes after one loss, in one copy and in two."""
     totals: dict[FailureGroup, float] = defaultdict(float)

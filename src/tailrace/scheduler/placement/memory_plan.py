@@ -23,7 +23,7 @@ from tailrace.protocol.wire.documents import (
 )
 from tailrace.scheduler.placement import weights
 from tailrace.scheduler.placement.demand import RESERVED_STEPS, Bytes, Demand, Need, document_bytes, lags_of
-from tailrace.scheduler.placement.loads import AFTER_LOSS, NOW, Load, Loads, results_beyond
+from tailrace.scheduler.placement.loads import AFTER_LOSS, NOW, LeastLoads, Load, Loads, results_beyond
 
 MAX_CREDITS = MOST_STEPS
 RUN_AHEAD_SHARE = 1 / 32
@@ -35,14 +35,13 @@ once.
 MAX_LAG = 512
 PRINTED_BYTES = 100_000
 """Refusals print sizes in multiples of this."""
-WAY_OUT = "Add workers, raise their --memory-limit, or read less."
 
 
 class Reservations:
     """The reservations of one set of jobs under one placement."""
 
-    def __init__(self, placement: Placement, demand: Demand) -> None:
-        self.loads, self.demand, self._placement = Loads(placement), demand, placement
+    def __init__(self, placement: Placement, demand: Demand, spread: type[Loads] = Loads) -> None:
+        self._placement, self.loads, self.demand = placement, spread(placement), demand
         loads = self.loads
         self.nothing = loads.everywhere(0)
         self._prices: dict[tuple[Demand, frozenset[int]], Load] = {}
@@ -107,7 +106,7 @@ class Reservations:
             worker = int(np.where(loads.working, loads.tasks - self.tasks[AFTER_LOSS], np.inf).argmin())
             return (
                 f"{self._limit_in_words(worker)}: its {len(self.at_once)} executors would need "
-                f"{_mb(self.tasks[AFTER_LOSS, worker])}, and have {_mb(loads.tasks[worker])}. {WAY_OUT}"
+                f"{_mb(self.tasks[AFTER_LOSS, worker])}, and have {_mb(loads.tasks[worker])}. {self._way_out()}"
             )
         if loads.fit(self.reserved, self.capacity):
             return ""
@@ -119,7 +118,7 @@ class Reservations:
             f"{self._limit_in_words(worker)}: "
             f"it would reserve {_mb(step_bytes)} for steps and lags, and {_mb(data_bytes - step_bytes)} for "
             f"state, static arrays and results, with second copies and cover for a lost {loads.loss}. "
-            f"{WAY_OUT}"
+            f"{self._way_out()}"
         )
 
     def _limit_in_words(self, worker: int) -> str:
@@ -143,6 +142,11 @@ class Reservations:
         ]
         raised = Reservations(replace(self._placement, members=members), self.demand)
         return raised._sufficient_limit() or limit_bytes
+
+    def _way_out(self) -> str:
+        if Reservations(self._placement, self.demand, LeastLoads).fit(AFTER_LOSS):
+            return "Add workers, raise their --memory-limit, or read less."
+        return "More workers would not be enough. Raise their --memory-limit, or read less."
 
     def _of_partitions(self, by_partition: dict[int, int], copies: int) -> Load:
         at_coordinators = self.loads.at_coordinators(by_partition.get(COORDINATOR, 0))

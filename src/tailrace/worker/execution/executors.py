@@ -129,6 +129,9 @@ class Executor:
         """Its CPU time for a step, or 0 until it has finished a few."""
         return self._activity.cost_s()
 
+    def step_times(self) -> tuple[float, float]:
+        return self._activity.step_times()
+
     def worked(self) -> tuple[float, int]:
         return self._activity.worked()
 

@@ -1,8 +1,9 @@
 """Between an analyst and a worker."""
 
+from math import inf
 from typing import Annotated, TypeAlias
 
-from msgspec import Meta
+from msgspec import Meta, Struct
 
 from tailrace.protocol.control.jobs import FOREVER
 from tailrace.protocol.control.run_state import RunState
@@ -89,6 +90,21 @@ class Probe(Message):
     """From a scheduler that misses a worker: its epoch, that worker's id, and its own address."""
 
 
+class ExecutorStats(Struct, frozen=True, array_like=True):
+    """What one pipeline costs one worker. The first three are means over its latest steps."""
+
+    step_s: float = 0.0
+    """The time that the executor spends on a step, without its waits for inputs."""
+    cpu_s: float = 0.0
+    core_wait_s: float = 0.0
+    task_s: float = 0.0
+    """For how long its present task has run."""
+    memory_bytes: int = 0
+    step_bytes: int = 0
+    ranks: int = 0
+    """How many of the worker's ranks the pipeline reads."""
+
+
 class WorkerStats(Message):
     running: bool
     run_state: RunState
@@ -108,6 +124,16 @@ class WorkerStats(Message):
     ending_run: str = ""
     """Its run, once one of its own ranks has left that."""
     damaged_frames: int = 0
+    cores: float = 0.0
+    received_bytes_per_s: float = 0.0
+    receiving_share: float = 0.0
+    """These three are as in `WorkerStatus`."""
+    link_bytes_per_s: float = inf
+    """What its link can carry. It is infinite until the link has been tested."""
+    period_s: float = 0.0
+    """The usual time between the run's latest steps, or 0 until that is known."""
+    executors: dict[int, ExecutorStats] = {}
+    """By pipeline."""
     heard_leader: str = ""
     """The id of the scheduler whose heartbeats it gets, if it gets any."""
     hears_ranks: bool = False

@@ -1,0 +1,177 @@
+"""Naming the analysis and the worker behind an overload, from the workers' own measurements.
+
+A step's pieces travel to the workers, and executors then work on them. An analysis falls behind once either
+takes longer than the time between its steps, on any one worker. Advice is given only if the figures bear it
+out: more workers help only with work that is spread over the ranks, and only until each has a single rank.
+"""
+
+from collections.abc import Callable, Mapping, Sequence
+from math import floor, inf
+from statistics import median_low
+from typing import NamedTuple
+
+from tailrace.protocol.control.placement import JobEntry, Pipeline, Placement
+from tailrace.protocol.control.run_state import RunState
+from tailrace.protocol.control.status import Diagnosis
+from tailrace.protocol.control.step_timings import FULL_SHARE
+from tailrace.protocol.wire.messages.reading import ExecutorStats, WorkerStats
+
+STEPS_UNDER_WAY = 3
+"""An analysis that keeps up may have a step on the links, one in the executors and one at its coordinator."""
+LEAST_DELAY_S = 2.0
+"""Quick steps are committed in batches, so a shorter backlog than this means nothing."""
+FILLED_SHARE = 0.5
+"""A link that carries less than this share of its capacity is waiting for its senders."""
+NO_CAUSE = "No worker has been slow on average, so the trouble may be over, or have only just begun."
+ADD_WORKERS = "Add workers on further machines"
+
+
+class _Cause(NamedTuple):
+    worker: str
+    finding: str
+    advice: str = ""
+
+
+def steps_behind(pipeline: Pipeline, run_state: RunState) -> int:
+    """How many of the steps that it asks for have been put, and have no result yet."""
+    run_state, first = run_state.seen_by(pipeline), run_state.first_of(pipeline)
+    if first is None or pipeline.ended:
+        return 0
+    end = min(run_state.schedule.reached, run_state.end_of(pipeline))
+    return len(pipeline.steps.between(max(first, run_state.watermark_of(pipeline).step), end))
+
+
+class Measurements:
+    """The answers of a placement's serving workers to one round of probes."""
+
+    def __init__(self, placement: Placement, stats: Sequence[WorkerStats | None]) -> None:
+        self._placement = placement
+        self._workers = {
+            member.name: own for member, own in zip(placement.members, stats, strict=False) if own
+        }
+        self._fed = [
+            (job, pipeline) for job in placement.fed() if not job.is_peek for pipeline in job.pipelines
+        ]
+        self.period_s = median_low([own.period_s for own in self._workers.values() if own.period_s] or [0.0])
+
+    def executors_of(self, pipeline: Pipeline) -> dict[str, ExecutorStats]:
+        """By the worker's name."""
+        workers = self._workers.items()
+        return {name: own.executors[pipeline.id] for name, own in workers if pipeline.id in own.executors}
+
+    def diagnose(self, run_state: RunState) -> Diagnosis | None:
+        """Of the analyses that are behind, explains the one whose steps take the most of their time."""
+        behind = [
+            (job, pipeline, steps)
+            for job, pipeline in self._fed
+            if (steps := steps_behind(pipeline, run_state)) > 1
+            and steps * self._allowed_s(pipeline) >= LEAST_DELAY_S
+        ]
+        if not behind or not run_state.is_open:
+            return None
+        job, pipeline, steps = max(behind, key=lambda late: self._load(late[1]))
+        if self._load(pipeline) >= max(own.receiving_share for own in self._workers.values()):
+            cause = self._long_task(pipeline) or self._slow_tasks(pipeline)
+        else:
+            cause = self._slow_link()
+        if cause is None:
+            job, pipeline, steps = max(behind, key=lambda late: late[2])
+            if steps <= STEPS_UNDER_WAY or run_state.bottleneck:  # The reason for the skips says more.
+                return None
+            is_held_up = run_state.cursors[pipeline.id].is_held_up
+            cause = _Cause("", "It waits for its recorder." if is_held_up else NO_CAUSE)
+        others = f" ({len(behind)} analyses are behind)" if len(behind) > 1 else ""
+        finding = f"{_name(job, pipeline)} is {steps} steps behind{others}. {cause.finding}"
+        return Diagnosis(job.name, pipeline.name, cause.worker, finding, cause.advice)
+
+    def _allowed_s(self, pipeline: Pipeline) -> float:
+        """The time between the pipeline's steps."""
+        return self.period_s * pipeline.steps.stride
+
+    def _load(self, pipeline: Pipeline) -> float:
+        times_s = (max(own.step_s, own.task_s) for own in self.executors_of(pipeline).values())
+        return max(times_s, default=0.0) / self._allowed_s(pipeline)
+
+    def _usual(self, figures: Mapping[str, float], worst: str) -> float:
+        """The median over all workers but the worst. One without a figure has none of that work."""
+        return median_low([figures.get(name, 0.0) for name in self._workers if name != worst] or [0.0])
+
+    def _long_task(self, pipeline: Pipeline) -> _Cause | None:
+        """A step's time is known only once it ends, which that of a hung task never does."""
+        for worker, own in self.executors_of(pipeline).items():
+            if own.task_s > 2 * max(own.step_s, self._allowed_s(pipeline)):
+                finding = f"One of its tasks has run for {own.task_s:.0f} s on worker {worker}."
+                return _Cause(worker, finding, "If it hangs, cancel the job.")
+        return None
+
+    def _slow_tasks(self, pipeline: Pipeline) -> _Cause | None:
+        executors, allowed_s = self.executors_of(pipeline), self._allowed_s(pipeline)
+        times_s = {name: own.step_s for name, own in executors.items()}
+        if max(times_s.values(), default=0.0) < FULL_SHARE * allowed_s:
+            return None
+        worker = max(times_s, key=times_s.__getitem__)
+        slowest, usual_s = executors[worker], self._usual(times_s, worker)
+        finding = (
+            f"It gets a step every {_time(allowed_s)}, and takes {_time(slowest.step_s)} on worker {worker}"
+        )
+        finding += f" ({_time(usual_s)} on most others)." if len(executors) > 1 and usual_s else "."
+        thin = f"thin the analysis to one step in {floor(slowest.step_s / self.period_s / FULL_SHARE) + 1}"
+        if lacks_cores := slowest.step_s - slowest.core_wait_s < FULL_SHARE * allowed_s:
+            costliest = self._greatest_on(worker, lambda executor: executor.cpu_s)
+            finding += (
+                f" It waits for a core for {_time(slowest.core_wait_s)} of that. The worker uses "
+                f"{self._workers[worker].cores:.2f} cores, and the costliest there is {costliest}."
+            )
+        is_coordinator = worker == self._placement.members[pipeline.coordinators[0]].name
+        is_gathered = is_coordinator and len(self._workers) > 1 and slowest.step_s - usual_s >= allowed_s
+        if usual_s >= FULL_SHARE * allowed_s and slowest.ranks > 1 and (lacks_cores or not is_gathered):
+            advice = f"{ADD_WORKERS}, or {thin}."
+        elif lacks_cores:
+            advice = f"Give that worker more cores, stop what else runs on them, or {thin}."
+        elif slowest.ranks <= 1 or is_gathered:
+            advice = f"More workers would not help, since that work lies on one. Speed it up, or {thin}."
+        else:
+            advice = f"Speed it up, or {thin}."
+        return _Cause(worker, finding, advice)
+
+    def _greatest_on(self, worker: str, cost_of_step: Callable[[ExecutorStats], float]) -> str:
+        """Names the analysis that costs the worker the most, given how often each gets a step."""
+        executors = self._workers[worker].executors
+        costs = {
+            _name(job, pipeline): cost_of_step(executors[pipeline.id]) / pipeline.steps.stride
+            for job, pipeline in self._fed
+            if pipeline.id in executors
+        }
+        return max(costs, key=costs.__getitem__, default="")
+
+    def _slow_link(self) -> _Cause | None:
+        shares = {name: own.receiving_share for name, own in self._workers.items()}
+        worker = max(shares, key=shares.__getitem__)
+        own, usual = self._workers[worker], self._usual(shares, worker)
+        if own.receiving_share < FULL_SHARE:
+            return None
+        finding = (
+            f"The link of worker {worker} is busy {own.receiving_share:.0%} of the time, "
+            f"at {own.received_bytes_per_s / 1e6:,.1f} MB/s"
+        )
+        finding += f" (most others: {usual:.0%})." if len(shares) > 1 else "."
+        if reader := self._greatest_on(worker, lambda executor: executor.step_bytes):
+            finding += f" Its largest reader is {reader}."
+        if own.received_bytes_per_s < FILLED_SHARE * own.link_bytes_per_s < inf:
+            advice = "It could carry more, so check the links of its ranks, or read less."
+        elif usual < FULL_SHARE:
+            advice = "Check that link, or read less."
+        elif own.link_bytes_per_s < inf and len(self._placement.primaries) > len(shares):
+            advice = f"{ADD_WORKERS}, or read less."
+        else:
+            advice = "Read less."
+        return _Cause(worker, finding, advice)
+
+
+def _name(job: JobEntry, pipeline: Pipeline) -> str:
+    """Analyses that share their work cannot be told apart, so all of them are named."""
+    return f"analysis {' with '.join(map(repr, pipeline.sharers or [pipeline.name]))} of job {job.name!r}"
+
+
+def _time(seconds: float) -> str:
+    return f"{seconds * 1000:.3g} ms" if seconds < 0.1 else f"{seconds:.2f} s"

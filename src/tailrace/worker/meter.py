@@ -1,0 +1,121 @@
+"""What a worker measures for the status: its own load, and what each analysis costs it.
+
+A single `Probe` must be enough to tell what is slow, so the worker keeps the little history that rates need.
+None of it goes to the scheduler.
+"""
+
+import time
+from collections import deque
+from collections.abc import Mapping
+from itertools import pairwise
+from statistics import median_low
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from tailrace.protocol.state_machine import Link
+from tailrace.protocol.wire.documents import bytes_by_rank
+from tailrace.protocol.wire.messages import WorkerStats
+from tailrace.protocol.wire.messages.reading import ExecutorStats
+from tailrace.worker.execution.executors import Executor
+from tailrace.worker.ingest.intake import Intake
+from tailrace.worker.state_machine import Store
+from tailrace.worker.view import Analysis
+
+SAMPLE_S, SAMPLES = 1.0, 10
+"""Rates are taken over this many samples, which lie at least this far apart."""
+
+
+class _Totals(NamedTuple):
+    at: float
+    cpu_s: float
+    received_bytes: int
+    receiving_s: float
+
+
+class _Step(NamedTuple):
+    at: float
+    reached: int
+
+
+class Meter:
+    def __init__(self, store: Store, intake: Intake, executors: Mapping[Link, Executor]) -> None:
+        self._store, self._intake, self._executors = store, intake, executors
+        self._cpu_s: dict[Link, float] = {}
+        """By executor, with those that have ended."""
+        self._totals = deque([self._read_totals()], SAMPLES)
+        self._steps: deque[_Step] = deque(maxlen=SAMPLES)
+        self._run, self._reached = "", 0
+        self._shares: dict[int, tuple[int, int]] = {}
+        """By pipeline: what `_share_of` has found under the placement `_shares_version`."""
+        self._shares_version = store.view.placement.version
+
+    def tick(self) -> None:
+        now, view = time.monotonic(), self._store.view
+        if now - self._totals[-1].at >= SAMPLE_S:
+            self._totals.append(self._read_totals())
+        run, reached = view.placement.run, view.run_state.schedule.reached
+        if run != self._run or reached < self._reached:
+            self._steps.clear()
+        elif reached > self._reached and not (self._steps and now - self._steps[-1].at < SAMPLE_S):
+            self._steps.append(_Step(now, reached))
+        self._run, self._reached = run, reached
+
+    def fill_in(self, stats: WorkerStats) -> WorkerStats:
+        start, end = self._totals[0], self._read_totals()
+        span_s = end.at - start.at
+        return replace(
+            stats,
+            cpu_s=end.cpu_s,
+            cores=(end.cpu_s - start.cpu_s) / span_s,
+            received_bytes_per_s=(end.received_bytes - start.received_bytes) / span_s,
+            receiving_share=min(1.0, (end.receiving_s - start.receiving_s) / span_s),
+            period_s=self._period_s(),
+            executors={
+                pipeline: self._executor_stats(executor, driver.analysis)
+                for pipeline, driver in self._store.pipelines.drivers.items()
+                if (executor := self._executors.get(driver.link)) and pipeline in self._store.view.analyses
+            },
+        )
+
+    def _read_totals(self) -> _Totals:
+        for link, executor in self._executors.items():  # One that has just died reads as 0.
+            self._cpu_s[link] = max(executor.cpu_s(), self._cpu_s.get(link, 0.0))
+        return _Totals(
+            time.monotonic(), time.process_time() + sum(self._cpu_s.values()), *self._intake.totals()
+        )
+
+    def _period_s(self) -> float:
+        """It takes two samples or more, so that one pause of the simulation counts for nothing."""
+        periods_s = [
+            (end.at - start.at) / (end.reached - start.reached) for start, end in pairwise(self._steps)
+        ]
+        return median_low(periods_s) if len(periods_s) > 1 else 0.0
+
+    def _executor_stats(self, executor: Executor, analysis: Analysis) -> ExecutorStats:
+        step_s, core_wait_s = executor.step_times()
+        ranks, step_bytes = self._share_of(analysis)
+        return ExecutorStats(
+            step_s,
+            executor.cost_s(),
+            core_wait_s,
+            executor.stuck_s(),
+            executor.own_bytes(),
+            step_bytes,
+            ranks,
+        )
+
+    def _share_of(self, analysis: Analysis) -> tuple[int, int]:
+        """How many of this worker's ranks the analysis reads, and how many bytes of theirs on a step."""
+        view, pipeline = self._store.view, analysis.pipeline
+        if self._shares_version != view.placement.version:
+            self._shares, self._shares_version = {}, view.placement.version
+        if pipeline.id not in self._shares:
+            ranks = [rank for rank in view.ranks_of(pipeline) if rank in analysis.spec.reads]
+            layouts, reads = view.run_of(pipeline).layouts, analysis.spec.reads
+            on_steps = {
+                rank: [read for read in reads[rank] if not layouts[read.array].static] for rank in ranks
+            }
+            sizes = bytes_by_rank([replace(analysis.spec, reads=on_steps)], layouts, ranks)
+            self._shares[pipeline.id] = len(ranks), sum(sizes)
+        return self._shares[pipeline.id]

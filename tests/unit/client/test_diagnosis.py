@@ -1,0 +1,83 @@
+"""Which job and worker are blamed for an overload, and whether the advice would help."""
+
+import pytest
+from msgspec.structs import replace
+
+from tailrace.client.diagnosis import Measurements
+from tailrace.protocol.control.jobs import Steps
+from tailrace.protocol.control.placement import JobEntry, Member, Pipeline, Placement, Watermark
+from tailrace.protocol.control.run_state import Cursor, RunState, Schedule
+from tailrace.protocol.wire.messages.reading import ExecutorStats, WorkerStats
+
+WORKERS, REACHED = 24, 100
+QUICK = ExecutorStats(step_s=0.1, cpu_s=0.1, step_bytes=10, ranks=4)
+SLOW = {"step_s": 3.0, "cpu_s": 3.0}
+STARVED = {"step_s": 3.0, "core_wait_s": 2.9}
+FULL_LINK = {"receiving_share": 1.0, "received_bytes_per_s": 1e6, "link_bytes_per_s": 1e6}
+ALL, ONE, COORDINATOR = range(WORKERS), [7], [0]
+
+
+def diagnose(where=(), executor=None, link=None, behind=5, period_s=1.0, stride=1):
+    """Two jobs are equally far behind. The workers in `where` have other figures, for the second job."""
+    pipelines = [Pipeline(number, "a", Steps(stride=stride), 0, coordinators=[0, 1]) for number in (1, 2)]
+    jobs = [
+        JobEntry(pipeline.id, name, "run", "running", 0, 0.0, [pipeline])
+        for pipeline, name in zip(pipelines, ["first", "second"], strict=True)
+    ]
+    members = [Member(str(number), "tcp://host:1", f"cn{number}", 0, 0) for number in ALL]
+    placement = Placement(members=members, primaries=[*ALL] * 4, run="run", jobs=jobs)
+    cursor = Cursor(0, Watermark(REACHED - behind * stride))
+    run_state = RunState(Schedule(reached=REACHED), cursors={1: cursor, 2: cursor})
+    executors = {1: replace(QUICK, cpu_s=0.2, step_bytes=20), 2: QUICK}
+    usual = WorkerStats(True, run_state, 0, 0, 0, 0, period_s=period_s, executors=executors)
+    odd = replace(usual, executors=executors | {2: replace(QUICK, **executor or {})}, **link or {})
+    return Measurements(placement, [odd if worker in where else usual for worker in ALL]).diagnose(run_state)
+
+
+@pytest.mark.parametrize(
+    ("where", "executor", "advice"),
+    [
+        (ALL, SLOW, "Add workers"),
+        (ALL, STARVED, "Add workers"),
+        (ALL, SLOW | {"ranks": 1}, "More workers would not help"),
+        (COORDINATOR, SLOW, "More workers would not help"),
+        (COORDINATOR, STARVED, "Give that worker more cores"),
+        (ONE, STARVED, "Give that worker more cores"),
+        (ONE, SLOW, "Speed it up, or thin the analysis to one step in 4."),
+        (ONE, {"task_s": 9.0}, "If it hangs"),
+    ],
+)
+def test_slow_tasks_are_found_among_jobs_that_are_equally_far_behind(where, executor, advice):
+    found = diagnose(where, executor)
+    assert (found.job, found.worker) == ("second", f"cn{where[0]}:1")
+    assert found.advice.startswith(advice)
+
+
+def test_the_job_that_takes_a_starved_one_s_cores_is_named_too():
+    assert "the costliest there is analysis 'a' of job 'first'" in diagnose(ONE, STARVED).finding
+
+
+@pytest.mark.parametrize(
+    ("where", "link", "advice"),
+    [
+        (ONE, FULL_LINK, "Check that link"),
+        (ALL, FULL_LINK, "Add workers"),
+        (ALL, FULL_LINK | {"link_bytes_per_s": 1e9}, "It could carry more"),
+        (ALL, FULL_LINK | {"link_bytes_per_s": float("inf")}, "Read less"),
+    ],
+)
+def test_a_busy_link_is_named_with_its_largest_reader(where, link, advice):
+    found = diagnose(where, {"step_s": 0.9}, link)
+    assert found.worker == f"cn{where[0]}:1" and found.advice.startswith(advice)
+    assert "largest reader is analysis 'a' of job 'first'" in found.finding
+
+
+def test_a_long_backlog_is_reported_even_without_a_cause():
+    found = diagnose(behind=50)
+    assert "50 steps behind" in found.finding and (found.worker, found.advice) == ("", "")
+
+
+def test_an_analysis_that_keeps_up_is_not_reported():
+    assert diagnose(behind=3) is None
+    assert diagnose(behind=50, period_s=0.001) is None
+    assert diagnose(ALL, SLOW, behind=2, stride=10) is None
