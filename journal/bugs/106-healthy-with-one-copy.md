@@ -13,7 +13,7 @@ The status waited for the run state's `complete` only while some worker was abse
 
 ## Fix
 
-The status is `recovering` until the epoch is `complete`, whatever began it (`state_of` in `client/cluster_status.py`). In the tester's case it now turns `healthy` after 13.5 s.
+The status is `recovering` until the epoch is `complete`, whatever began it (`state_of` in `client/status/survey.py`). In the tester's case it now turns `healthy` after 13.5 s.
 Together with [104](104-unequal-memory-one-machine.md) and [105](105-benched-machine.md), `healthy` means that the loss of any one worker, or of one of several machines, would be survived now.
 
 ## Test

@@ -17,7 +17,7 @@ The loss is what remains of [114](114-suspended-analysis-loses-steps.md). More w
 
 ## Cause
 
-`degradation_of` in `client/cluster_status.py` did not look at the cursors' `single` steps.
+`degradation_of` in `client/status/survey.py` did not look at the cursors' `single` steps.
 
 ## Fix
 

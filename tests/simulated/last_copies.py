@@ -4,7 +4,7 @@ What is needed is taken from the schedulers and the coordinators, and never from
 """
 
 from tailrace.bridge.state_machine import Rank
-from tailrace.client.cluster_status import degradation_of
+from tailrace.client.status.survey import degradation_of
 from tailrace.protocol.control import memory
 from tailrace.protocol.wire.messages import Kind
 from tailrace.scheduler.state_machine import Running

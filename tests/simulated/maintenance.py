@@ -9,7 +9,7 @@ import random
 from contextlib import nullcontext
 from unittest import mock
 
-from tailrace.client.cluster_status import state_of
+from tailrace.client.status.survey import state_of
 from tailrace.protocol.control import memory
 from tailrace.protocol.state_machine import TICK_S
 from tailrace.protocol.timeouts import TIMEOUTS

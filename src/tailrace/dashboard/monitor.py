@@ -7,7 +7,7 @@ import time
 from typing import Self
 
 from tailrace.client import Client
-from tailrace.client.cluster_status import Survey
+from tailrace.client.status.survey import Survey
 from tailrace.dashboard.model.board import Board
 from tailrace.dashboard.readers import POLL_S, TROUBLE, PanelReader, start
 from tailrace.dashboard.views.sheets import Sheet, Viewpoint

@@ -281,3 +281,13 @@ def test_a_rank_that_multiprocessing_has_forked_closes_its_bridge_as_it_ends(
         job = client.submit(field(client.arrays()))
         assert len(list(job.results("u", timeout=PATIENCE_S))) == 1
     assert job.aborted == aborted
+
+
+def test_a_cluster_without_workers_is_not_said_to_lack_its_scheduler(tmp_path):
+    with Command("scheduler", "--contact-file", tmp_path / "contact"):
+        tailrace.Client(tmp_path / "contact").close()  # This waits for the scheduler to start.
+        with (
+            tailrace.Client(tmp_path / "contact", timeout=1) as client,
+            pytest.raises(tailrace.ClusterError, match="still waiting for a worker"),
+        ):
+            client.submit(lambda arrays: {"u": arrays["u"]})

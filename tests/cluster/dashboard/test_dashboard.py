@@ -566,3 +566,47 @@ def test_a_firing_is_listed_although_its_slow_job_has_been_replaced(live, page, 
         expect(page.locator("#alerts tbody td:nth-child(2)")).to_have_text([str(hot_step)])
         expect(page.locator("#alerts-total")).to_have_text("fired on 1 step")
         assert scrape(live)["tailrace_alert_fired_steps_total", "hot", "job"] == 1
+
+
+def test_a_slow_analysis_and_its_worker_are_named_on_the_page_and_in_the_status(live):
+    step_s, period_s = 1.0, 0.2
+
+    def dawdle(values):
+        time.sleep(step_s)
+        return values.sum()
+
+    with one_rank(live.cluster.address) as put, open_page(viewport={"width": 1366, "height": 768}) as page:
+        page.goto(f"{live.url}#token={live.cluster.token}")
+        phi = live.client.array("phi")
+        live.client.submit({"corner": phi[:, 0, 0]}, name="quick")
+        job = live.client.submit({"total": phi.apply(dawdle, shape=(), dtype=float)}, name="dawdler")
+
+        def step_until_measured():
+            put(1.0)
+            time.sleep(period_s)
+            status = live.client.status()
+            return status.diagnosis and "thin" in status.diagnosis.advice and status
+
+        status = eventually(step_until_measured, "a diagnosis")
+        (total,) = next(listed.analyses for listed in status.jobs if listed.name == "dawdler")
+        assert (status.state, status.bottleneck) == ("overloaded", status.diagnosis.finding)
+        assert "More workers would not help" in status.diagnosis.advice
+        assert total.step_s >= step_s > total.step_cpu_s > 0
+        assert total.behind > 1 and total.memory_bytes > 0 and total.step_bytes == 8 * 16 * 8
+        assert all(worker.cores > 0 for worker in status.workers)
+        assert sum(worker.received_bytes_per_s for worker in status.workers) > 0
+
+        for _ in range(20):  # The backlog has to outlast the checks.
+            put(1.0)
+        headline = f"Slow: job 'dawdler', on worker {total.slowest_worker}"
+        expect(page.locator("#overload-title", has_text=headline)).to_be_in_viewport()
+        expect(page.locator("#analyses tbody tr").first).to_contain_text("dawdler / total")
+        expect(page.locator("#workers tbody tr").first).to_contain_text(total.slowest_worker)
+        assert headline in run("status", live.cluster.address)[1]
+        step_seconds = [
+            value for key, value in scrape(live).items() if key[0].endswith("analysis_step_seconds")
+        ]
+        assert max(step_seconds) == pytest.approx(total.step_s, rel=0.5)
+        job.cancel()
+        eventually(lambda: live.client.status().state == "healthy", "health")
+        expect(page.locator("#overload-card")).to_be_hidden()

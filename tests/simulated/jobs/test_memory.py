@@ -8,7 +8,7 @@ import numpy as np
 import pytest
 
 from tailrace.bridge.outbox import Outbox
-from tailrace.client.cluster_status import degradation_of
+from tailrace.client.status.survey import degradation_of
 from tailrace.protocol.control.placement import Member, Placement
 from tailrace.scheduler.placement.demand import RESERVED_STEPS, STEPS_BESIDE_A_HANG
 from tailrace.scheduler.placement.loads import Loads

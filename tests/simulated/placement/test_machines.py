@@ -4,7 +4,7 @@ from functools import partial
 
 import pytest
 
-from tailrace.client.cluster_status import degradation_of, state_of
+from tailrace.client.status.survey import degradation_of, state_of
 from tests.simulated.campaign import Campaign, Run
 from tests.simulated.jobs.test_neighbours import data_room
 from tests.simulated.scenario import MACHINE_BYTES, Cluster

@@ -2,7 +2,7 @@
 
 import pytest
 
-from tailrace.client.cluster_status import _tells_all
+from tailrace.client.status.survey import _tells_all
 from tailrace.worker.cluster.reconnection import Reconnection
 from tests.simulated.story import SIZE, Story
 from tests.simulated.world import World, both_ways

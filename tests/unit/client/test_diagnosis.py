@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from tailrace.client.diagnosis import Measurements
+from tailrace.client.status.diagnosis import Measurements
 from tailrace.protocol.control.jobs import Steps
 from tailrace.protocol.control.placement import JobEntry, Member, Pipeline, Placement, Watermark
 from tailrace.protocol.control.run_state import Cursor, RunState, Schedule

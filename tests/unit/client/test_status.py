@@ -6,7 +6,7 @@ from types import SimpleNamespace
 import pytest
 from msgspec.structs import replace
 
-from tailrace.client.cluster_status import Survey
+from tailrace.client.status.survey import Survey
 from tailrace.errors import ClusterError
 from tailrace.protocol.control.status import Silence
 from tests.unit.scheduler.test_budget import MB, placed

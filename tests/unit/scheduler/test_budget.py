@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from tailrace.client.cluster_status import degradation_of
+from tailrace.client.status.survey import degradation_of
 from tailrace.protocol.arrays.declaration import Layout
 from tailrace.protocol.control import memory
 from tailrace.protocol.control.jobs import COORDINATOR, AnalysisSpec, Program, Read, Steps

@@ -6,7 +6,7 @@ from collections import Counter
 import pytest
 from msgspec.structs import replace
 
-from tailrace.client.cluster_status import degradation_of
+from tailrace.client.status.survey import degradation_of
 from tailrace.protocol.control.failure_groups import failure_groups
 from tailrace.protocol.control.placement import Member, Placement
 from tailrace.protocol.control.run_state import RunState

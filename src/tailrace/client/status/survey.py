@@ -8,8 +8,8 @@ from typing import Literal
 
 from msgspec.structs import replace
 
-from tailrace.client.diagnosis import Measurements, steps_behind
 from tailrace.client.directory import Directory
+from tailrace.client.status.diagnosis import Measurements, steps_behind
 from tailrace.errors import ClusterError
 from tailrace.protocol.control.failure_groups import failure_groups, with_both_copies, worst_loss
 from tailrace.protocol.control.placement import Campaign, JobEntry, Member, Pipeline, Placement

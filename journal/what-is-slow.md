@@ -1,0 +1,39 @@
+# Saying what is slow
+
+## The problem
+
+The status had no figure for an analysis but its next step, and only totals for a worker. It was `healthy` with an analysis 53 steps behind ([2561](bugs/2561-healthy-while-behind.md)).
+Once steps were skipped it named the analysis, but not the worker.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Show the timings that the scheduler has for moving ranks | Rejected on reading them. They cover only the highest priority, so a safety alert hides every other job. They miss a task that sleeps or waits for a file. They are gone for 7.4 s or more after each new placement. |
+| Send each analysis' figures up the relay tree | Rejected on paper. Every progress report would grow, whether anybody looks or not. |
+| Let the client take rates from two rounds of probes | Rejected on paper. `tailrace status` would have to wait for some steps. |
+| Each worker keeps ten samples, and answers a `Probe` with rates. The client finds the cause. | Chosen. The scheduler's messages do not change. An executor reads the clock once more for each batch of tasks, and a store reads its executors' CPU time once a second. |
+
+## The trial
+
+24 workers, each in a network namespace, served 48 ranks of 1 MB a second, ten jobs and an alert of a higher priority. One job read everything, and took 60 ms of CPU for each rank.
+The machine had 32 cores and a load of over 60, so the other workers waited for cores too. A calm status took 21 to 37 ms.
+
+| Trouble | `overloaded` after | Job and worker named after |
+|---|---|---|
+| One worker shares a core with 12 busy processes | 10 s | 10 s |
+| One worker's link carries 6 Mbit/s, and needs 16 | 4 s | 9 s |
+
+The status was read every 2 s. The slow link lost its ranks after 12 s. The crowded worker kept them, since its alert was on time.
+
+## Wrong guesses
+
+- Work first counted as spread if most workers took half as long as the slowest. The advice then flipped between "add workers" and "give that worker more cores" from one status to the next, at 0.57 of 1.08 s and 0.56 of 1.20 s. Now most workers must themselves be full.
+- A worker was first named only if a step took longer than the period. An analysis that took 0.93 s for steps of 1 s then stayed 10 steps behind with no cause. The limit is now 80%, as for moving ranks.
+- Blaming the analysis that is furthest behind names a victim once a window is full. The one whose steps take the largest share of their time is named instead, and with it the costliest analysis or the largest reader on that worker.
+- In the first screenshot the worker's name was in the third line of a paragraph. It is now in a headline. Three more columns made the workers' table unreadable at 80 characters, so the totals are left to `--json` and `/metrics`.
+
+## Limits
+
+Means over 12 steps follow a change slowly if steps are long. A link counts as busy only with pieces, so one that is filled by states or intermediate values gives a backlog without a named worker.
+Only one analysis is explained at a time.

@@ -1,0 +1,1 @@
+"""What `Client.status` returns: a survey of the workers, and a diagnosis of what is slow."""
