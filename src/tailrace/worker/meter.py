@@ -99,7 +99,7 @@ class Meter:
             step_s,
             executor.cost_s(),
             core_wait_s,
-            executor.stuck_s(),
+            executor.unfinished_s(),
             executor.own_bytes(),
             step_bytes,
             ranks,

@@ -44,7 +44,7 @@ def diagnose(where=(), executor=None, link=None, behind=5, period_s=1.0, stride=
         (COORDINATOR, STARVED, "Give that worker more cores"),
         (ONE, STARVED, "Give that worker more cores"),
         (ONE, SLOW, "Speed it up, or thin the analysis to one step in 4."),
-        (ONE, {"task_s": 9.0}, "If it hangs"),
+        (ONE, {"unfinished_s": 9.0}, "If it hangs"),
     ],
 )
 def test_slow_tasks_are_found_among_jobs_that_are_equally_far_behind(where, executor, advice):
@@ -70,6 +70,11 @@ def test_a_busy_link_is_named_with_its_largest_reader(where, link, advice):
     found = diagnose(where, {"step_s": 0.9}, link)
     assert found.worker == f"cn{where[0]}:1" and found.advice.startswith(advice)
     assert "largest reader is analysis 'a' of job 'first'" in found.finding
+
+
+@pytest.mark.parametrize(("step_bytes", "advice"), [(2e6, "Speed it up"), (4e6, "Check that link")])
+def test_of_a_full_link_and_slow_tasks_the_slower_is_named(step_bytes, advice):
+    assert diagnose(ONE, SLOW | {"step_bytes": step_bytes}, FULL_LINK).advice.startswith(advice)
 
 
 def test_a_long_backlog_is_reported_even_without_a_cause():

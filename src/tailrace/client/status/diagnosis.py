@@ -70,10 +70,9 @@ class Measurements:
         if not behind or not run_state.is_open:
             return None
         job, pipeline, steps = max(behind, key=lambda late: self._load(late[1]))
-        if self._load(pipeline) >= max(own.receiving_share for own in self._workers.values()):
-            cause = self._long_task(pipeline) or self._slow_tasks(pipeline)
-        else:
-            cause = self._slow_link()
+        cause = (
+            self._slow_link(self._load(pipeline)) or self._long_step(pipeline) or self._slow_tasks(pipeline)
+        )
         if cause is None:
             job, pipeline, steps = max(behind, key=lambda late: late[2])
             if steps <= STEPS_UNDER_WAY or run_state.bottleneck:  # The reason for the skips says more.
@@ -89,19 +88,23 @@ class Measurements:
         return self.period_s * pipeline.steps.stride
 
     def _load(self, pipeline: Pipeline) -> float:
-        times_s = (max(own.step_s, own.task_s) for own in self.executors_of(pipeline).values())
+        times_s = (max(own.step_s, own.unfinished_s) for own in self.executors_of(pipeline).values())
         return max(times_s, default=0.0) / self._allowed_s(pipeline)
 
     def _usual(self, figures: Mapping[str, float], worst: str) -> float:
         """The median over all workers but the worst. One without a figure has none of that work."""
         return median_low([figures.get(name, 0.0) for name in self._workers if name != worst] or [0.0])
 
-    def _long_task(self, pipeline: Pipeline) -> _Cause | None:
-        """A step's time is known only once it ends, which that of a hung task never does."""
+    def _long_step(self, pipeline: Pipeline) -> _Cause | None:
+        """A step's time is known only once it ends, which it may never do if it hangs or gets no core."""
         for worker, own in self.executors_of(pipeline).items():
-            if own.task_s > 2 * max(own.step_s, self._allowed_s(pipeline)):
-                finding = f"One of its tasks has run for {own.task_s:.0f} s on worker {worker}."
-                return _Cause(worker, finding, "If it hangs, cancel the job.")
+            if own.unfinished_s > 2 * max(own.step_s, self._allowed_s(pipeline)):
+                finding = f"One step has taken {own.unfinished_s:.0f} s so far on worker {worker}."
+                return _Cause(
+                    worker,
+                    finding,
+                    "If it hangs, cancel the job. If not, see what else runs on that machine.",
+                )
         return None
 
     def _slow_tasks(self, pipeline: Pipeline) -> _Cause | None:
@@ -144,11 +147,22 @@ class Measurements:
         }
         return max(costs, key=costs.__getitem__, default="")
 
-    def _slow_link(self) -> _Cause | None:
+    def _link_load(self, own: WorkerStats) -> float:
+        """The share of the time for which the link would be busy, if its largest reader got every step."""
+        needs_bytes_per_s = [
+            own.executors[pipeline.id].step_bytes / self._allowed_s(pipeline)
+            for _, pipeline in self._fed
+            if pipeline.id in own.executors
+        ]
+        return own.receiving_share * max(
+            1.0, max(needs_bytes_per_s, default=0) / max(1.0, own.received_bytes_per_s)
+        )
+
+    def _slow_link(self, tasks_load: float) -> _Cause | None:
         shares = {name: own.receiving_share for name, own in self._workers.items()}
         worker = max(shares, key=shares.__getitem__)
         own, usual = self._workers[worker], self._usual(shares, worker)
-        if own.receiving_share < FULL_SHARE:
+        if own.receiving_share < FULL_SHARE or self._link_load(own) <= tasks_load:
             return None
         finding = (
             f"The link of worker {worker} is busy {own.receiving_share:.0%} of the time, "

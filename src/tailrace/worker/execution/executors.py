@@ -132,6 +132,10 @@ class Executor:
     def step_times(self) -> tuple[float, float]:
         return self._activity.step_times()
 
+    def unfinished_s(self) -> float:
+        """For how many whole seconds it has worked on its present step, with its waits for a core."""
+        return 0.0 if self._activity.step() in (IDLE, LOADING) else self._activity.spent_ticks() * TICK_S // 1
+
     def worked(self) -> tuple[float, int]:
         return self._activity.worked()
 

@@ -97,8 +97,8 @@ class ExecutorStats(Struct, frozen=True, array_like=True):
     """The time that the executor spends on a step, without its waits for inputs."""
     cpu_s: float = 0.0
     core_wait_s: float = 0.0
-    task_s: float = 0.0
-    """For how long its present task has run."""
+    unfinished_s: float = 0.0
+    """How long the step that it is working on has taken so far."""
     memory_bytes: int = 0
     step_bytes: int = 0
     ranks: int = 0
