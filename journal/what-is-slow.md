@@ -26,6 +26,10 @@ The machine had 32 cores and a load of over 60, so the other workers waited for 
 
 The status was read every 2 s. The slow link lost its ranks after 12 s. The crowded worker kept them, since its alert was on time.
 
+At a load of 100, every worker was short of cores before any trouble began. The job was named, but the worker changed from one status to the next, and was never the one that had been slowed.
+That prompted two changes. A link is never more than 100% busy, so it lost to any analysis that took 110% of the period. It is now weighed by what it should carry. And the step in progress now counts with its wait for a core, since one that never ends changes no mean.
+With both, 20 ms for each rank, 14 busy processes and a load of 85, the crowded worker was named after 6 s, and steadily from 11 s. The slow link was named after 8 s.
+
 ## Wrong guesses
 
 - Work first counted as spread if most workers took half as long as the slowest. The advice then flipped between "add workers" and "give that worker more cores" from one status to the next, at 0.57 of 1.08 s and 0.56 of 1.20 s. Now most workers must themselves be full.
