@@ -106,7 +106,8 @@ class Reservations:
             worker = int(np.where(loads.working, loads.tasks - self.tasks[AFTER_LOSS], np.inf).argmin())
             return (
                 f"{self._limit_in_words(worker)}: its {len(self.at_once)} executors would need "
-                f"{_mb(self.tasks[AFTER_LOSS, worker])}, and have {_mb(loads.tasks[worker])}. {self._way_out()}"
+                f"{_mb(self.tasks[AFTER_LOSS, worker])}, and have {_mb(loads.tasks[worker])}. "
+                f"{self._way_out()}"
             )
         if loads.fit(self.reserved, self.capacity):
             return ""
