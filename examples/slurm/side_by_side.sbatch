@@ -52,6 +52,7 @@ say() { echo "$(date '+%F %T') job $SLURM_JOB_ID: $*" >&2; }
 squeue() { until command squeue "$@"; do sleep 2; done; }
 about_job() { squeue --noheader --states=all --jobs="$SLURM_JOB_ID" --format="$1"; }
 commas() { (IFS=, && echo "$*"); }
+lines() { printf '%s\n' "$@"; }
 # Each step has --overlap, or on a shared node it would wait for the other to end.
 step() { srun --overlap --no-kill=off "$@"; }
 
@@ -65,6 +66,32 @@ fi
 first_analysis_node=$((${#nodes[@]} > 1 ? ${#nodes[@]} - ANALYSIS_NODES : 0))
 analysis_nodes=("${nodes[@]:first_analysis_node}")
 simulation_nodes=("${nodes[@]:0:first_analysis_node ? first_analysis_node : 1}")
+
+# Each leaf switch of Slurm's topology counts as a rack. This prints a line for each, the fullest first: how many
+# of its nodes could analyse, its name, and those nodes.
+list_racks() {
+    local rack list own
+    scontrol show topology | sed -n 's/^SwitchName=\(\S*\) Level=0 .*Nodes=\(\S*\).*/\1 \2/p' |
+        while read -r rack list; do
+            mapfile -t own < <(scontrol show hostnames "$list" | grep -xFf <(lines "${nodes[@]:1}"))
+            echo "${#own[@]} $rack ${own[*]}"
+        done | sort -rn | awk '!seen[$3]++' # A rack may have a second switch.
+}
+# If several racks can each give an equal share of the analysis nodes, those come from as many as can. Otherwise
+# no rack is named, since a few nodes would have to hold the second copies of all the others.
+mapfile -t racks < <(list_racks)
+rack_count=$(lines "${racks[@]}" | awk -v wanted="$ANALYSIS_NODES" '$1 * NR >= wanted { n = NR } END { print n + 0 }')
+declare -A rack_of=()
+if ((rack_count > 1 && ANALYSIS_NODES > 1)); then
+    for ((index = 0; index < ANALYSIS_NODES; index++)); do
+        read -ra fields <<<"${racks[index % rack_count]}"
+        analysis_nodes[index]=${fields[-1 - index / rack_count]}
+        rack_of[${analysis_nodes[index]}]=${fields[1]}
+    done
+    mapfile -t simulation_nodes < <(lines "${nodes[@]}" | grep -vxFf <(lines "${analysis_nodes[@]}"))
+elif ((${#racks[@]} > 0 && ANALYSIS_NODES > 1)); then
+    say "the analysis nodes cannot be spread evenly over racks, so the loss of a rack would not be survived"
+fi
 
 # The links of a chain carry one comment. A job that finds another such job in the queue gives way, since the
 # two would overwrite each other's checkpoints. It may have been submitted twice, or requeued after its end.
@@ -228,13 +255,13 @@ done
 # SIGTERM only retires a worker. When Slurm ends the job no other will come, so the signal is repeated.
 run_workers() {
     trap '' USR1 USR2
-    "$@" --machine "$SLURMD_NODENAME" &
+    "$@" --machine "$SLURMD_NODENAME" --rack "${rack_of[$SLURMD_NODENAME]:-}" &
     trap 'while kill $! 2>/dev/null; do sleep 0.5; done' TERM
     wait $!
 }
 step --mpi=none --job-name=workers --kill-on-bad-exit=0 --no-kill --nodelist="$(commas "${analysis_nodes[@]}")" \
     --nodes="${#analysis_nodes[@]}" --ntasks="${#analysis_nodes[@]}" --cpus-per-task="$SLURM_CPUS_ON_NODE" \
-    bash -c "$(declare -f run_workers); run_workers \"\$@\"" workers \
+    bash -c "$(declare -p rack_of; declare -f run_workers); run_workers \"\$@\"" workers \
     tailrace worker "$contact" --interface "$INTERFACE" --count "$WORKERS_PER_NODE" --memory-limit "$WORKER_MEMORY" &
 
 # The cluster waits for silent workers that may hold a last copy. A node that the job has lost never returns to it.

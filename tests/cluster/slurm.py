@@ -54,14 +54,16 @@ NAMESPACES = ("unshare", "--net", "--uts", "--pid", "--mount-proc", "--kill-chil
 
 
 class Slurm:
-    def __init__(self, folder: Path, nodes: int):
+    def __init__(self, folder: Path, nodes: int, topology: str = ""):
         need("slurmctld", "slurmd", "sbatch", "munged", "unshare", "nsenter", "ip")
         if subprocess.run([*NAMESPACES, "true"], capture_output=True).returncode:
             lacking("the right to make namespaces")
         (folder / "state").mkdir()
         (folder / "slurm.conf").write_text(
             CONFIGURATION.format(folder=folder, nodes=nodes, last_port=7000 + nodes)
+            + f"TopologyPlugin=topology/{'tree' if topology else 'none'}\n"
         )
+        (folder / "topology.conf").write_text(topology)
         self._env = {name: value for name, value in os.environ.items() if not name.startswith("SLURM_")}
         self._env |= {"SLURM_CONF": str(folder / "slurm.conf"), "PATH": f"{BIN}:{os.environ['PATH']}"}
         self._daemons = subprocess.Popen(

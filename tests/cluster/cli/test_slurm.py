@@ -25,6 +25,16 @@ SAVES_AT_THE_END = """import sys, tailrace
 with tailrace.Client(sys.argv[1]) as client:
     print(client.submit({"top": client.array("x").max(axis=1)}).results("top").to_pandas().value[0])
 """
+TWO_RACKS = """SwitchName=left Nodes=n[1-3]
+SwitchName=right Nodes=n[4-5]
+SwitchName=top Switches=left,right
+"""
+PRINTS_RACKS = """import sys, time, tailrace
+with tailrace.Client(sys.argv[1]) as client:
+    while len(workers := client.status().workers) < 3:
+        time.sleep(0.1)
+    print(*sorted(f"{worker.machine}:{worker.rack}" for worker in workers))
+"""
 FORGETS = """#!/bin/sh
 case "$*" in *--states=CANCELLED*) exit 0 ;; esac
 exec {command} "$@"
@@ -42,9 +52,11 @@ exec {command} "$@"
 
 
 @pytest.fixture
-def slurm():
+def slurm(request):
+    """A test may give the number of nodes and their topology as its parameter."""
+    nodes, topology = getattr(request, "param", (4, ""))
     # The paths of Slurm's sockets must be short.
-    with tempfile.TemporaryDirectory() as folder, Slurm(Path(folder), nodes=4) as slurm:
+    with tempfile.TemporaryDirectory() as folder, Slurm(Path(folder), nodes, topology) as slurm:
         yield slurm
 
 
@@ -102,6 +114,22 @@ def test_a_chain_outlives_an_analysis_node_and_goes_on_from_the_step_of_a_warnin
     last = int((modes.run == modes.run[0]).sum()) - 1
     assert set(modes.status.values[: last + 1]) <= {"ok", "skipped"}
     assert f"Stopped with a checkpoint after step {last}\n" in (folder / f"slurm-{first}.out").read_text()
+
+
+@pytest.mark.parametrize("slurm", [(5, TWO_RACKS)], indirect=True, ids=["two racks"])
+@pytest.mark.parametrize(
+    ("nodes", "racks", "simulating"),
+    [(5, "n3:left n4:right n5:right", ["n1", "n2"]), (4, "n2: n3: n4:", ["n1"])],
+)
+def test_racks_are_named_if_the_analysis_can_be_spread_evenly(slurm, folder, nodes, racks, simulating):
+    (folder / "racks.py").write_text(PRINTS_RACKS)
+    (folder / "node.sh").write_text('#!/bin/sh\ntouch "$SLURMD_NODENAME.simulated"\n')
+    (folder / "node.sh").chmod(0o755)
+    command = (f"--nodes={nodes}", f"--nodelist=n[1-{nodes}]", "side_by_side.sbatch", "racks.py", "./node.sh")
+    slurm.run("sbatch", *command, cwd=folder, ANALYSIS_NODES="3", WORKERS_PER_NODE="1", **LOCAL)
+    slurm.wait_for("COMPLETED")
+    assert next(folder.glob("analysis-*.out")).read_text().strip() == racks
+    assert sorted(path.stem for path in folder.glob("*.simulated")) == simulating
 
 
 def test_a_chain_goes_on_after_a_link_was_suspended_and_resumed(slurm, folder):
