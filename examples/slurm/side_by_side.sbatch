@@ -35,16 +35,11 @@ plan() {
     local options
     read -ra options <<<"$PLAN"
     tailrace plan "$analysis" ${KEEP:+--keep "$KEEP"} --memory-limit "$WORKER_MEMORY" \
-        --workers $((ANALYSIS_NODES * WORKERS_PER_NODE)) --machines "$ANALYSIS_NODES" "${options[@]}"
+        --workers $((ANALYSIS_NODES * WORKERS_PER_NODE)) --machines "$ANALYSIS_NODES" "${options[@]}" "$@"
 }
 if [[ -z ${SLURM_JOB_ID:-} ]]; then
     plan
     exit
-fi
-# A chain's first job is planned if its arrays are known. Those in KEEP may be out of date, so a refusal ends
-# the job only if PLAN is set.
-if [[ -z ${TAILRACE_AFTER:-} && $KEEP && ($PLAN || -e $KEEP/arrays.json) ]]; then
-    plan || [[ -z $PLAN ]]
 fi
 
 say() { echo "$(date '+%F %T') job $SLURM_JOB_ID: $*" >&2; }
@@ -91,6 +86,12 @@ if ((rack_count > 1 && ANALYSIS_NODES > 1)); then
     mapfile -t simulation_nodes < <(lines "${nodes[@]}" | grep -vxFf <(lines "${analysis_nodes[@]}"))
 elif ((${#racks[@]} > 0 && ANALYSIS_NODES > 1)); then
     say "the analysis nodes cannot be spread evenly over racks, so the loss of a rack would not be survived"
+fi
+
+# A chain's first job is planned if its arrays are known. Those in KEEP may be out of date, so a refusal ends
+# the job only if PLAN is set.
+if [[ -z ${TAILRACE_AFTER:-} && $KEEP && ($PLAN || -e $KEEP/arrays.json) ]]; then
+    plan --racks "$(lines "${rack_of[@]}" | sort -u | wc -l)" || [[ -z $PLAN ]]
 fi
 
 # The links of a chain carry one comment. A job that finds another such job in the queue gives way, since the

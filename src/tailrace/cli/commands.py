@@ -342,6 +342,7 @@ def submit(
 @click.option("--ranks", metavar="GRID", help="How many ranks lie along each axis, such as 16x16.")
 @options.workers(default=4, help="How many workers the cluster has.")
 @number("--machines", default=1, help="How many machines those are spread over.")
+@number("--racks", default=1, help="How many racks the machines are spread over.")
 @options.memory_limit
 @seconds("--period", help="The time between two steps.")
 @seconds("--put-timeout", help="The ranks' put_timeout, if that is neither the default nor as in DIR.")
@@ -360,6 +361,7 @@ def plan(
     ranks: str | None,
     workers: int,
     machines: int,
+    racks: int,
     memory_limit: int | None,
     period: float | None,
     put_timeout: float | None,
@@ -371,12 +373,14 @@ def plan(
     """Say what RECIPES would read and what a worker needs, with no cluster. It fails if submit would."""
     if machines > workers:
         raise click.UsageError(f"{workers} workers cannot be spread over {machines} machines")
+    if racks > machines:
+        raise click.UsageError(f"{racks} racks need at least as many --machines, not {machines}")
     _interrupt_once()
     log_as("plan")
     from tailrace.cli.plan import Cluster, imagined_run, make_plan, show
 
     run = imagined_run(arrays, ranks, keep, first_step, put_timeout)
-    show(make_plan(recipes, run, Cluster(workers, machines, memory_limit), period, keep, adopt), json)
+    show(make_plan(recipes, run, Cluster(workers, machines, memory_limit, racks), period, keep, adopt), json)
 
 
 @app.command(epilog=f"{ADDRESS} JOB is the name that the job was submitted under.")

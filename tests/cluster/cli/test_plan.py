@@ -171,6 +171,15 @@ def test_the_arrays_of_format_4_are_read(tmp_path):
     assert (run.layouts, run.buffer_bytes, run.put_timeout_s) == (assemble([{"u": blocks}]), [4096], 0.5)
 
 
+def test_the_plan_is_for_the_loss_of_a_rack_if_there_are_several(tmp_path):
+    arguments = (write_recipe(tmp_path, "lags"), "--array", "phi=float64:4000x5000", "--ranks", "8x8")
+    arguments += ("--workers", 8, "--machines", 8)
+    one, two = (plan(*arguments, "--racks", racks)["needs"] for racks in (1, 2))
+    assert (one["loss"], two["loss"]) == ("worker", "rack")
+    assert two["memory_limit_bytes"] > one["memory_limit_bytes"]
+    assert "9 racks need at least as many --machines" in commands.run("plan", *arguments, "--racks", 9)[2]
+
+
 @pytest.mark.slow
 @pytest.mark.parametrize(
     "limit", ["3GB", pytest.param("3.2GB", marks=pytest.mark.xfail(strict=True, reason="bug 2531")), "3.51GB"]

@@ -21,18 +21,20 @@ AMPLE_BYTES = 10**15
 
 
 class Cluster(NamedTuple):
-    """Equal workers, which are spread evenly over the machines."""
+    """Equal workers, which are spread evenly over the machines, as those are over the racks."""
 
     workers: int
     machines: int
     memory_limit_bytes: int | None = None
     """None stands for more than any job needs."""
+    racks: int = 1
 
     def members(self) -> list[Member]:
         limit = self.memory_limit_bytes or AMPLE_BYTES
+        machines = (worker % self.machines for worker in range(self.workers))
         return [
-            Member(str(worker), "", str(worker % self.machines), limit, limit)
-            for worker in range(self.workers)
+            Member(str(worker), "", str(machine), limit, limit, rack=str(machine % self.racks))
+            for worker, machine in enumerate(machines)
         ]
 
     def checkpoint_room(self) -> int:

@@ -44,7 +44,7 @@ class Needs(Struct):
     worker_step_bytes: int
     worker_step_bytes_after_loss: int
     loss: str
-    """What the worst single loss takes away: a `worker` or a `machine`."""
+    """What the worst single loss takes away: a `worker`, a `machine` or a `rack`."""
     memory_limit_bytes: int
 
 
@@ -55,6 +55,7 @@ class Plan(Struct):
     first_step: int
     workers: int
     machines: int
+    racks: int
     period_s: float | None
     refusal: str
     analyses: list[AnalysisPlan] = []
@@ -103,7 +104,7 @@ def _compile_files(
 @without_collecting()
 def _plan_for(recipes: Sequence[CompiledRecipe], run: Run, cluster: Cluster, period_s: float | None) -> Plan:
     registry, placement, refusal = rehearse(recipes, run, cluster)
-    plan = Plan(run.size, run.first_step, cluster.workers, cluster.machines, period_s, refusal)
+    plan = Plan(run.size, run.first_step, cluster.workers, cluster.machines, cluster.racks, period_s, refusal)
     if refusal and cluster.memory_limit_bytes:  # The rest of the plan then says what would be enough.
         registry, placement, refusal = rehearse(recipes, run, cluster._replace(memory_limit_bytes=None))
     if refusal:
@@ -155,6 +156,7 @@ def _needs(plan: Plan, needs: Needs) -> list[str]:
 
     megabytes = needs.memory_limit_bytes // 10**6
     limit = f"{megabytes}MB" if megabytes < 1000 else f"{megabytes / 1000:.10g}GB"
+    racks = f" --racks {plan.racks}" if plan.racks > 1 else ""
     rows = [
         ("All ranks send up to", flow(needs.step_bytes)),
         ("One rank sends up to", flow(needs.rank_step_bytes)),
@@ -162,7 +164,7 @@ def _needs(plan: Plan, needs: Needs) -> list[str]:
         (f"After a {needs.loss} is lost", flow(needs.worker_step_bytes_after_loss)),
         (
             "A worker needs",
-            f"--memory-limit {limit}, with --workers {plan.workers} --machines {plan.machines}",
+            f"--memory-limit {limit}, with --workers {plan.workers} --machines {plan.machines}{racks}",
         ),
     ]
     if plan.steps_of_room:
