@@ -29,6 +29,10 @@ the reported slots, the presumed budget and the announcement of static arrays al
 
 The figures for 0.6.0 are those of the report that led to this work. The others are from one run each on a busy machine.
 
+The top rate on shape S did not change. In three alternating runs on an otherwise idle machine it was 46.9, 34.4 and 46.9 steps a second just before (`ebc0292f`), and 40.6, 46.9 and 46.9 after (`76658499`).
+Beside a new job with 250 MB of weights an alert got all 29 steps in four runs of four. So it did on 0.6.0 that day, so the skip that was reported there was not reproduced.
+Its results were up to 2.3 to 5.1 s apart, against 1.6 to 2.9 s, on a machine that was too busy to tell whether that differs.
+
 ## How far ahead
 
 A takeover may take 6 s, so offers reach 6.5 s ahead and at least two steps. A job that is alone on the ranks' slots may now be promised all of them, where it had half.

@@ -138,7 +138,8 @@ class Admission:
         if self.progress and self._batcher.may_offer(self.run_state, running, now, is_full=is_full):
             self._make_offers(self.progress, now)
             started = self.run_state.cursors.keys()
-            while newcomer := self.newcomers.next_in_line(self.run_state, self._funded(), self.progress):
+            funded = [job for job in running if job.id not in self.ledger.waiting]
+            while newcomer := self.newcomers.next_in_line(self.run_state, funded, self.progress):
                 self._take_on(*newcomer, self.progress)
             if self.run_state.cursors.keys() != started:
                 self._make_offers(self.progress, now)
@@ -211,11 +212,6 @@ class Admission:
         )
         for priority in {*agreed, *declined}:
             self._pace.voted(priority, agreed=agreed.count(priority), is_late=priority in declined)
-
-    def _funded(self) -> list[JobEntry]:
-        """The running jobs that have their reservations. Once the run is ending, none needs one."""
-        is_ending = self.progress is not None and self.progress.ranks.left
-        return [job for job in self._running if is_ending or job.id not in self.ledger.waiting]
 
     def _take_on(self, job: JobEntry, first: int, progress: ProgressReport) -> None:
         """Invites a new job to the coming steps from `first` on, or else starts it at once."""
