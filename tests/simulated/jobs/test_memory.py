@@ -534,6 +534,9 @@ def test_pieces_sent_before_their_verdict_go_with_their_cancelled_job():
 
         other = story.submit(200, "rare")
         story.world.run(5)
+        rare, paused = story.scheduler.placement.pipelines()[200].steps, story.simulation.nodes[0].machine
+        # The first step that the rank does not vote for has to be one that only job 100 reads.
+        assert story.world.run(5, lambda: max(paused.session.buffers.reserved) in rare)
         story.simulation.halted.add(0)
         story.world.run(10)
         assert steps_held_for(100) & set(story.scheduler.registry.admission.run_state.offered_to(100))

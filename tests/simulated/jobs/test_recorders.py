@@ -89,8 +89,10 @@ def test_a_replacement_counts_the_steps_that_waited_for_the_recorder(monkeypatch
         reader = HeadReader(world, new.by_name()["chunked"].id, "chunked")
         readers.append(world.start(f"reader{new.id}", reader).machine)
     world.run(5)
-    other = jobs.admission.run_state.cursors[new.by_name()["total"].id]
-    assert other.watermark.state_version >= run.position - 2
+    other = new.by_name()["total"]
+    assert world.run(
+        0.5, lambda: jobs.admission.run_state.watermark_of(other).state_version >= run.position - 2
+    )
     confirm(campaign, campaign.placement.pipelines().values())
     confirmed_at, results = run.position, readers[-1].reading.results
     assert world.run(20, lambda: any(got.status == "ok" and got.step > confirmed_at for got in results))
