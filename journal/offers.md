@@ -47,6 +47,8 @@ Ending the old job sooner would need its coordinators' word that they have publi
   and those promised to nobody. We forgot the last kind, and the checker found steps that were accepted although every analysis had skipped them.
 - **An invitation was overtaken.** At a quick pace the equals were promised a further step before the votes were in, so the job began after all of them. Offers now reach half as far while a job is invited.
 - **Only started jobs decided which steps the ranks keep.** A hung job then kept all 64, no rank could vote for a higher newcomer, and its invitations moved ever further ahead.
+- **After a cancel, a lone new job was never invited,** since nothing is offered while no job has started. It began eight steps late, and those were accepted for nobody.
+  A test of retained results showed it, and we first took that test for outdated. The invited job now counts as started.
 - **A replicated copy no longer proves every offer of its step.** It shows that the oldest was agreed to, since ranks vote in order. For later ones it counts as its own rank's vote, if it names their readers.
 
 ## What it cost

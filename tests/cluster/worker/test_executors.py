@@ -54,7 +54,7 @@ def test_the_results_of_stopped_jobs_give_way_oldest_first(cluster, client):
             jobs.append(client.submit({"field": client.array("x") * 2}))
             ranks.put(6)
             next(jobs[-1].results("field", start=ranks.step - 1, timeout=30))
-            ranks.put(jobs[-1].cancel() + 1 - ranks.step)  # These were promised to the cancelled job alone.
+            jobs[-1].cancel()
 
     def is_readable(job):
         with suppress(tailrace.ResultsMissed):

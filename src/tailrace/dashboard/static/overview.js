@@ -93,7 +93,7 @@ export function showCaptures({ panels, status, recorded }) {
   const capturing = panels.filter((panel) => panel.captures);
   const held = capturing.flatMap((panel) => panel.captures.map((capture) => ({ panel, ...capture })));
   const isEarlier = (capture) => capture.run !== (recorded ? capture.panel.run : status.run?.id);
-  held.sort((a, b) => isEarlier(a) - isEarlier(b) || b.step - a.step);
+  held.sort((a, b) => isEarlier(a) - isEarlier(b) || b.step - a.step || a.panel.key.localeCompare(b.panel.key));
   const atStep = held.filter((capture) => !isEarlier(capture) && capture.step === view.step);
   const clicked = held.find((capture) => captureKey(capture) === clickedCapture);
   const marked = clicked && (isEarlier(clicked) || atStep.includes(clicked)) ? clicked : atStep[0];

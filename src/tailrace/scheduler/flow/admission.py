@@ -219,17 +219,18 @@ class Admission:
         may_invite = not is_replacement and self.newcomers.may_invite(job, first, self.run_state)
         last = max([first + MIN_AHEAD - 1, *leases.promised_to_peers(job, self.run_state, self._jobs)])
         offering, steps = self._new_round(), range(first, last + 1)
-        if may_invite and self._may_offer(progress) and offering.invite(job, steps, self.budget):
+        if may_invite and self._may_offer(progress, job) and offering.invite(job, steps, self.budget):
             self.newcomers.note_invited(job)
             self._record(offering)
         else:
             self._run_state = leases.start_job(self.run_state, job, self._jobs, first)
 
-    def _may_offer(self, progress: ProgressReport) -> bool:
+    def _may_offer(self, progress: ProgressReport, invited: JobEntry | None = None) -> bool:
         schedule = self.run_state.schedule
         is_ending = progress.ranks.left or schedule.aborted
         is_unheard = len(schedule.admitted) - len(schedule.leased) > MOST_UNHEARD
-        return not (is_ending or is_unheard or self.newcomers.holds_first_step(self.run_state, self._running))
+        is_held = self.newcomers.holds_first_step(self.run_state, self._running, invited)
+        return not (is_ending or is_unheard or is_held)
 
     def _make_offers(self, progress: ProgressReport, now: float) -> None:
         """Holds a round of offers, and another for the room that suspending a hung pipeline has made."""

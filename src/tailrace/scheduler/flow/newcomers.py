@@ -46,9 +46,11 @@ class Newcomers:
         due = (job for job in running if job.due_from is not None)
         return [*self._compiling, *(job.priority for job in due if not run_state.has_started(job))]
 
-    def holds_first_step(self, run_state: RunState, running: Sequence[JobEntry]) -> bool:
+    def holds_first_step(
+        self, run_state: RunState, running: Sequence[JobEntry], invited: JobEntry | None = None
+    ) -> bool:
         """Whether nothing is to be offered yet, because no job has started above every awaited recipe."""
-        started = [job.priority for job in running if run_state.has_started(job)]
+        started = [job.priority for job in running if job is invited or run_state.has_started(job)]
         awaited = self.unready(run_state, running) if self._may_wait else []
         return not started or any(priority >= max(started) for priority in awaited)
 
