@@ -25,16 +25,23 @@ from tests.simulated.world import World
 SEEDS = range(1_800_000, 1_900_000)
 ANALYSES = ("total", "chunked", "change", "rare", "corner")
 PATIENCE_S = 200
+LEAST_DATA_BYTES = 2000
+DATA_BYTES = (None, LEAST_DATA_BYTES, 3000, 6000)
+"""A seed draws one of these as the largest worker's room for data. None leaves it ample."""
 
 
 class Stuck(Exception):
     """What the cluster failed to do in time."""
 
 
+def has_least_memory(seed):
+    return random.Random(seed).choice(DATA_BYTES) == LEAST_DATA_BYTES
+
+
 def run(seed, trace=None):
     """Returns the violations. The same seed always gives the same run."""
     rng = random.Random(seed)
-    data_bytes = rng.choice([None, 2000, 3000, 6000])
+    data_bytes = rng.choice(DATA_BYTES)
     with mock.patch.object(memory, "DATA_SHARE", data_bytes / MACHINE_BYTES) if data_bytes else nullcontext():
         return _Maintenance(rng, trace).run()
 

@@ -93,10 +93,11 @@ def test_a_planted_bug_is_caught(bug):
 
 @pytest.mark.slow
 def test_a_plan_that_promises_too_much_memory_is_caught():
-    """The stores show it, even if the ledger's own check does not."""
+    """The stores show it, even if the ledger's own check does not. Only small ones fill up in a run."""
+    seeds = (seed for seed in maintenance.SEEDS[:400] if maintenance.has_least_memory(seed))
     with (
         mock.patch.object(Books, "_is_ample", lambda books: True),
         mock.patch.object(Ledger, "violations", lambda *_: []),
     ):
-        found = (each.what for seed in maintenance.SEEDS[38:78] for each in maintenance.run(seed))
+        found = (violation.what for seed in seeds for violation in maintenance.run(seed))
         assert any("bytes of pieces" in what for what in found)

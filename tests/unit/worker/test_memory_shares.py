@@ -45,7 +45,7 @@ def test_a_worker_over_its_limit_spares_the_largest_executor_if_that_has_the_hig
 
     async def check():
         with mock.patch.object(process, "Arena", return_value=mock.Mock(resident_bytes=0, idle_bytes=0)):
-            shell = process._StoreShell(store.machine, scheduler="scheduler:1", token="")
+            shell = process._StoreShell(store.machine, "127.0.0.1", scheduler="scheduler:1", token="")
         for pipeline, share in ((1, 0.6), (2, 0.5)):
             executor = mock.Mock(**{"own_bytes.return_value": int(share * shell._limit_bytes)})
             shell._executors[store.machine.pipelines.drivers[pipeline].link] = executor
@@ -62,7 +62,7 @@ def test_idle_buffers_go_before_any_executor_is_killed(is_idle, share):
     executor = mock.Mock(**{"own_bytes.return_value": int(share * usable_bytes)})
 
     async def check():
-        shell = process._StoreShell(store.machine, scheduler="scheduler:1", token="")
+        shell = process._StoreShell(store.machine, "127.0.0.1", scheduler="scheduler:1", token="")
         shell._executors[1], buffers = executor, [shell._arena.take(20 << 20) for _ in range(3)]
         await asyncio.gather(*map(fault_in, buffers))
         if is_idle:

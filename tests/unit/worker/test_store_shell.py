@@ -21,7 +21,7 @@ def test_a_worker_prepares_for_the_pieces_of_a_job_that_it_has_downloaded_from_a
             mock.patch.object(process._StoreShell, "tick"),
             mock.patch.object(process._StoreShell, "carry_out"),
         ):
-            shell = process._StoreShell(store.machine, scheduler="", token="")
+            shell = process._StoreShell(store.machine, "127.0.0.1", scheduler="", token="")
             shell.start()
             shell.received(store.links["peer"], m.Fetched("2"), job_document("job2"))
             shell.received(store.links["b"], m.Beat(), b"")
