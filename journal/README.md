@@ -5,6 +5,25 @@ are those that a decision rested on, often from a busy machine. Today's are in [
 
 | Entry | Question |
 |---|---|
+| [cost-of-redesigns.md](cost-of-redesigns.md) | What did checksums, reservations, final offers and stand-ins cost? |
+| [damage.md](damage.md) | Damaged bytes |
+| [earlier-releases.md](earlier-releases.md) | What the releases up to 0.6.0 added and fixed |
+| [endings.md](endings.md) | How a run has ended |
+| [gateway.md](gateway.md) | An analyst with one port |
+| [groups.md](groups.md) | How are regions of any form reduced? |
+| [leadership.md](leadership.md) | Who leads |
+| [ledger.md](ledger.md) | Reserving memory, and lending the rest |
+| [observed-reads.md](observed-reads.md) | Observed reads, and one rule for when a state goes on |
+| [offers.md](offers.md) | Offers that never change, one for each priority |
+| [one-copy-for-each-call.md](one-copy-for-each-call.md) | One copy for each call |
+| [parent-runs.md](parent-runs.md) | Which run a restart follows |
+| [partial-states.md](partial-states.md) | A partial state on other ranks |
+| [physicists-recipes.md](physicists-recipes.md) | An independent attempt with physicists' recipes |
+| [plan.md](plan.md) | Planning a run without a cluster |
+| [racks.md](racks.md) | Racks, as failure groups |
+| [replay.md](replay.md) | How does saved output get into a cluster? |
+| [retiring.md](retiring.md) | Retiring a worker, and stopping a cluster |
+| [what-is-slow.md](what-is-slow.md) | Saying what is slow |
 | [names.md](names.md) | What are things called, and what were they called in the older entries? |
 | [fewer-mechanisms.md](fewer-mechanisms.md) | Which mechanisms could be deleted or merged, and why do the others stay? |
 | [takeover.md](takeover.md) | What may a scheduler believe after it has been out of touch? |

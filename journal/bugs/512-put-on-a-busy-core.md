@@ -16,8 +16,7 @@ None. The kernel's share has none.
 
 ## Test
 
-`test_put_keeps_its_bound_on_a_core_with_60_busy_processes` in `tests/cluster/bridge/test_busy_core.py` is expected to fail.
-A fast copy can fit into one turn on the core, so the mark is not strict.
+None, since it is a limit.
 
 ## What did not work
 

@@ -138,16 +138,16 @@ def test_a_cancel_during_a_failover_keeps_the_results_that_the_scheduler_had_yet
     assert [got.step for got in late.reading.results] == [got.step for got in story.results]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 116")
-def test_no_step_is_accepted_for_its_sake_by_a_rank_that_is_cut_off_during_the_cancel():
+def test_a_rank_that_is_cut_off_during_the_cancel_accepts_only_the_steps_offered_before():
     story = behind_an_alert(period_s=0.1)
     world, simulation = story.world, story.simulation
     simulation.halted = set(range(SIZE))
     world.run(0.3)
     world.cuts |= (cuts := both_ways(simulation.nodes[3:4], story.cluster.workers))
+    run_state = story.scheduler.registry.admission.run_state
+    position = max(run_state.steps_of(200)) + 1
     story.cluster.cancel(200)
     world.run(0.2)
-    position = simulation.position
     simulation.go_on()
     world.run(0.2)
     world.heal(cuts)
