@@ -128,3 +128,19 @@ def test_no_step_that_it_asks_for_is_accepted_for_nobody(monkeypatch):
     late.compile()
     used = {got.step for results in late.finish() for got in results if got.status == "ok"}
     assert {step for step, (receipt,) in late.run.receipts.items() if receipt.status == "accepted"} <= used
+
+
+def test_it_is_tried_again_once_the_job_that_had_its_room_has_ended(monkeypatch):
+    with data_room(3.5 * 8 * LENGTH):
+        late = Late(monkeypatch, 64)
+        world, table = late.world, late.cluster.scheduler.machine.registry.table
+        world.run(0.5)
+        late.compile()
+        late.run.put()
+        world.start("proposer", Proposer(world, 3000, 1))
+        assert world.run(5, lambda: 3000 in table.campaigns and table.campaigns[3000].attempts)
+        assert "would need a memory limit" in table.campaigns[3000].attempts[-1].error
+        late.cluster.cancel(TOTAL)
+        assert world.run(5, lambda: not table.campaigns[3000].attempts[-1].error)
+        last = late.finish()[-1][-1]
+        assert (last.step, last.status) == (STEPS - 1, "ok")

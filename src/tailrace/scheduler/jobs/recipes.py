@@ -93,6 +93,8 @@ class Campaigns:
         """By pipeline: the tick at which the states that were held for a save are let go."""
         self._wanted_since: dict[str, int] = {}
         """By run id, the tick at which the run first needed a recipe. Only the present run has an entry."""
+        self._unfinished: set[int] = set()
+        """The jobs that were unfinished at the last look, apart from peeks. The end of one frees memory."""
 
     @property
     def _table(self) -> JobTable:
@@ -186,7 +188,7 @@ class Campaigns:
                 self._table.let_go(old.id)
 
     def _retry_refused(self, run: str, memory_bytes: float) -> None:
-        """A lack of room is not final, since workers may join, or a recorder may free a job's captures."""
+        """A lack of room is not final: workers may join, a job may end, or a recorder may free captures."""
         for campaign in [each for each in self._table.campaigns.values() if each.is_active and each.attempts]:
             *earlier, last = campaign.attempts
             if last.run == run and 0 < last.refused_at_bytes < memory_bytes:
@@ -269,8 +271,10 @@ class Campaigns:
                 self._start(campaign, offer, placement)
             del self._offers[offer.compiled.campaign]
         self._note_run()
+        unfinished = {job.id for job in registry.unfinished() if not job.is_peek}
+        has_job_ended, self._unfinished = bool(self._unfinished - unfinished), unfinished
         if registry.open_run:
-            self._retry_refused(run, _memory_bytes(placement))
+            self._retry_refused(run, inf if has_job_ended else _memory_bytes(placement))
         self._drop_orphans(placement)
         self._held_until = {pipeline: until for pipeline, until in self._held_until.items() if ticks < until}
         admission.release_states(keep=self._held_until.keys())
