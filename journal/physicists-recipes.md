@@ -33,9 +33,15 @@ These are the seconds from the start of `tailrace submit --keep` until `wait_for
 | | Unchanged | 3.9 to 5.7 | 5.7 to 7.4 |
 | | After an edit | 3.9 to 4.7 | 10.1 to 14.6 |
 
+## A check of the fixes
+
+Another model then ran 17 new chains before the same judge, with one change for each batch job. The fixes held on what they had been made for, but their neighbours gave five more mixed states.
+Three are fixed: [2621](bugs/2621-lstat-is-not-observed.md), [2622](bugs/2622-old-copy-hides-a-change.md) and [2623](bugs/2623-name-and-coordinate-units.md). The only needless reset came from an attribute of a DataArray that its function did not use.
+
 ## What is left
 
-A state still goes on after a change to [an HDF5 input that is opened for updating](bugs/2505-input-opened-for-updating.md), or to [a function of a large installed package](bugs/2511-constant-of-a-large-package.md). The manual gives both limits.
+A state still goes on after a change to [an HDF5 input that is kept open for updating](bugs/2505-input-opened-for-updating.md), to [the machine code of a large package](bugs/2511-constant-of-a-large-package.md),
+or to [a working folder whose name a step uses](bugs/2624-use-of-the-working-folders-name.md), and after [a module appears](bugs/2625-module-that-appears.md) that a step had looked for.
 
 These resets follow from the rule, since only a guess could tell that the value does not matter. Each gives a `reason`.
 

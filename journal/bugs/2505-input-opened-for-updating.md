@@ -1,6 +1,6 @@
 # 2505: An HDF5 input that is opened with `r+` is not compared
 
-State: fixed. Harm: wrong. Found by [the tester of physicists' recipes](../physicists-recipes.md).
+State: partly fixed. Harm: wrong. Found by [the tester of physicists' recipes](../physicists-recipes.md).
 
 ## How it showed
 
@@ -12,12 +12,20 @@ HDF5 writes a flag into each file that it opens in that mode. The file then pass
 
 ## Fix
 
-Only a file that the code makes, empties or appends to is its output. This one does change during the run, so by the rule it is data, and the first `reason` now says that no change of it resets the state. The manual says to open inputs with `"r"`.
+Only a file that the code makes, empties or appends to is its output.
+HDF5 takes its flag out again when it closes the file, so only the date changes. The observer now notes the date that a file had when it was opened for updating. If that is from before the run, the contents after each step decide.
+A log differs by its second step, and is data from then on.
+
+## Cost
+
+Such an input is hashed after each step that opens it. Hashing 100 MiB took 67 ms.
+A log that was there before the state began, and was written only once before a checkpoint, passes for an input. A later write then resets that state.
 
 ## Test
 
-`test_an_input_that_hdf5_marks_when_it_opens_it_is_said_to_be_data` in `tests/cluster/campaign/test_observed_reads.py`.
+`test_an_input_that_hdf5_only_marks_while_it_is_open_counts_by_its_contents` in `tests/cluster/campaign/test_observed_reads.py`.
 
 ## What remains
 
-The state still goes on after such a file is replaced. Comparing contents in place of dates was not built: it would hash the file on every step, and reset the state of a function that keeps its HDF5 log open.
+A file that is still open when the step ends has the flag in it, so it is data, and the first `reason` says so. The state goes on after such a file is replaced.
+Comparing it would reset the state in every batch job. `test_so_does_one_that_is_kept_open` is the expected failure.

@@ -1,6 +1,6 @@
 # 2511: A changed constant of a group's large package is mixed into a state
 
-State: fixed. Harm: wrong. Found by [the tester of physicists' recipes](../physicists-recipes.md).
+State: partly fixed. Harm: wrong. Found by [the tester of physicists' recipes](../physicists-recipes.md).
 
 ## How it showed
 
@@ -12,12 +12,16 @@ A package of over 100 files was no input, and equal inputs overrule the digest.
 
 ## Fix
 
-A package that did not come from an index is an input at any size, by the hashes that its installer has recorded.
+A package that did not come from an index is an input at any size, by the hashes that its installer has recorded for its Python files.
+That left the package's functions, and constants that a step looks up in it: 1,086 for 1,300. So a state now keeps a digest of those hashes for each such package that its functions use.
+Any edit of the package under one version resets that state, even one of a comment.
+At first the look-up of a version imported modules between two traces. They passed for inputs of the second, and reset a state on another processor, so they are now left out.
 
 ## Test
 
-`test_a_change_is_noticed_though_no_other_input_has_changed` in `tests/cluster/campaign/test_observed_reads.py`.
+`test_a_change_is_noticed_though_no_other_input_has_changed` and `test_a_function_of_a_large_package_counts_by_what_its_installer_has_recorded` in `tests/cluster/campaign/test_observed_reads.py`.
 
 ## What remains
 
-A *function* of such a package counts by its name, as in 0.6.0, and the manual now gives that limit. Nothing tells a group's package from a SciPy that the site has patched.
+The machine code of a large package does not count, since nothing tells a group's edit from a SciPy that a site has built for each processor. Nor does a large package from an index or from conda.
+A case of `test_what_counts_of_a_large_package_that_was_built_from_source` in `tests/unit/campaign/test_identity.py` is the expected failure.

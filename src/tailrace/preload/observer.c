@@ -65,12 +65,23 @@ static void note_open(int folder, const char *path, int reads, int has_written) 
     if (has_written) note_path('w', folder, path);
 }
 
+/* HDF5 gives a new date to each file that it opens for updating, so the date is noted as it was before. */
+static void note_date(int file) {
+    struct stat status;
+    char date[32], inode[32];
+    if (tailrace_event_log < 0 || fstat(file, &status)) return;
+    snprintf(date, sizeof date, "%lld%09ld", (long long)status.st_mtim.tv_sec, status.st_mtim.tv_nsec);
+    snprintf(inode, sizeof inode, "%llu", (unsigned long long)status.st_ino);
+    note('u', date, inode);
+}
+
 static int opened(int file, int folder, const char *path, int flags) {
     int access = flags & O_ACCMODE, is_emptied = flags & (O_TRUNC | O_EXCL);
     int writes = access == O_WRONLY || (access == O_RDWR && flags & (O_CREAT | O_TRUNC));
     if (!(flags & O_DIRECTORY)) {
         note_open(folder, path, access != O_WRONLY && !is_emptied, writes && file >= 0);
     }
+    if (access == O_RDWR && !writes && file >= 0) note_date(file);
     return file;
 }
 
@@ -102,21 +113,23 @@ static int opened(int file, int folder, const char *path, int flags) {
     }
 
 /* Code that was built for a C library before 2.33 calls `__xstat`, which a later one does not let us look up. */
-#define STAT_FUNCTIONS(bits)                                                           \
-    STAND_IN(int, stat##bits, (const char *path, struct stat *status)) {               \
+#define STAT_FUNCTIONS(name, old_name, flags)                                          \
+    STAND_IN(int, name, (const char *path, struct stat *status)) {                     \
         note_path('e', AT_FDCWD, path);                                                \
-        return ORIGINAL(stat##bits)(path, status);                                     \
+        return ORIGINAL(name)(path, status);                                           \
     }                                                                                  \
-    STAND_IN(int, __xstat##bits, (int version, const char *path, struct stat *status)) { \
+    STAND_IN(int, old_name, (int version, const char *path, struct stat *status)) {    \
         (void)version;                                                                 \
         note_path('e', AT_FDCWD, path);                                                \
-        return fstatat(AT_FDCWD, path, status, 0);                                     \
+        return fstatat(AT_FDCWD, path, status, flags);                                 \
     }
 
 OPEN_FUNCTIONS()
 OPEN_FUNCTIONS(64)
-STAT_FUNCTIONS()
-STAT_FUNCTIONS(64)
+STAT_FUNCTIONS(stat, __xstat, 0)
+STAT_FUNCTIONS(stat64, __xstat64, 0)
+STAT_FUNCTIONS(lstat, __lxstat, AT_SYMLINK_NOFOLLOW)
+STAT_FUNCTIONS(lstat64, __lxstat64, AT_SYMLINK_NOFOLLOW)
 
 STAND_IN(int, access, (const char *path, int mode)) {
     note_path('e', AT_FDCWD, path);

@@ -240,6 +240,7 @@ def install_from_source(site, text):
     files = {"group/__init__.py": text} | {f"group/part_{number}.py": "" for number in range(120)}
     record = "".join(f"{name},{hash(source)},{len(source)}\n" for name, source in files.items())
     files |= {"group-1.dist-info/RECORD": record, "group-1.dist-info/direct_url.json": "{}"}
+    files["group-1.dist-info/METADATA"] = "Name: group\nVersion: 1\n"
     for name, source in files.items():
         (site / name).parent.mkdir(parents=True, exist_ok=True)
         (site / name).write_text(source)
@@ -292,12 +293,108 @@ def test_each_batch_job_may_have_its_own_folders(tmp_path, recipe):
     assert len(job) == 7 and {name: summary(rows) for name, rows in job.items()} == expected
 
 
-def test_an_input_that_hdf5_marks_when_it_opens_it_is_said_to_be_data(tmp_path):
-    head = (
-        "FUNCTIONS = dict(mean=lambda x: h5py.File('changing.h5', 'r+')['gain'][()]); others = lambda u: {}"
-    )
-    reason = next(two_batch_jobs(tmp_path, head))["mean"].reason[0].item()
-    assert "reads the file 'changing.h5', which changed during the run" in reason
+def batch_jobs_in(tmp_path, folders, head):
+    """Runs one recipe from each folder in turn, and yields the summaries."""
+    (tmp_path / "kept").mkdir()
+    (recipe := tmp_path / "edge.py").write_text(RECIPE % f"{head}\nothers = lambda u: dict()")
+    for number, name in enumerate(folders):
+        (folder := tmp_path / name).mkdir(parents=True, exist_ok=True)
+        if folder != tmp_path:
+            (folder / "kept").symlink_to(tmp_path / "kept")
+        job = batch_job(folder, range(2 * number, 2 * number + 2), recipe=str(recipe))
+        yield {name: summary(rows) for name, rows in job.items()}
+
+
+def test_an_old_copy_in_the_new_folder_hides_no_change_of_the_file_that_is_read(tmp_path):
+    head = "FUNCTIONS = dict(mean=lambda x: np.loadtxt(Path(__file__).with_name('gain')))"
+    jobs = batch_jobs_in(tmp_path, [".", "next"], head)
+    (gain := tmp_path / "gain").write_text("1")
+    next(jobs)
+    (tmp_path / "next").mkdir()
+    shutil.copy(gain, tmp_path / "next")
+    gain.write_text("2")
+    assert next(jobs) == {"mean": ([2, 2], 2)}
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 2624")
+def test_a_state_starts_afresh_whose_steps_take_a_number_from_their_folders_name(tmp_path):
+    head = "START = Path.cwd()\nFUNCTIONS = dict(mean=lambda x: START.name)"
+    _, second = batch_jobs_in(tmp_path, ["1", "2"], head)
+    assert second == {"mean": ([2, 2], 2)}
+
+
+LOOKED_FOR = """
+from importlib.util import find_spec
+FUNCTIONS = {"mean": lambda x: 2 if find_spec(f"local_{len(x)}") else 1}
+"""
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 2625")
+def test_a_module_counts_that_a_step_had_looked_for_in_vain(tmp_path, monkeypatch):
+    monkeypatch.syspath_prepend(tmp_path)
+    jobs = batch_jobs_in(tmp_path, [".", "."], LOOKED_FOR)
+    next(jobs)
+    (tmp_path / "local_4.py").touch()
+    assert next(jobs) == {"mean": ([2, 2], 2)}
+
+
+FOR_UPDATING = """
+def gain(name, mode):
+    with h5py.File(name, mode) as file:
+        return file["gain"][()]
+
+def logged(x):
+    with h5py.File("log.h5", "r+") as file:
+        file[str(x[0])] = x
+    return 1
+
+held = functools.cache(lambda name: h5py.File(name, "r+"))
+FUNCTIONS = {
+    "replaced": lambda x: gain("replaced.h5", "r+"),
+    "appendable": lambda x: gain("appendable.h5", "a"),
+    "same": lambda x: gain("same.h5", "r+"),
+    "log": logged,
+    "held": lambda x: held("held.h5")["gain"][()],
+}
+"""
+
+
+def write_gains(folder, names, gain):
+    for name in names:
+        with h5py.File(folder / f"{name}.h5", "w") as file:
+            file["gain"] = gain
+
+
+def test_an_input_that_hdf5_only_marks_while_it_is_open_counts_by_its_contents(tmp_path):
+    changing, others = ["replaced", "appendable"], ["same", "log", "held"]
+    jobs = batch_jobs_in(tmp_path, [".", "."], FOR_UPDATING)
+    write_gains(tmp_path, changing + others, 1)
+    next(jobs)
+    write_gains(tmp_path, changing, 2)
+    assert next(jobs) == dict.fromkeys(changing, ([2, 2], 2)) | dict.fromkeys(others, ([1, 1], 0))
+    reason = tailrace.open_results(tmp_path / "kept")["held"].reason[0].item()
+    assert "reads the file 'held.h5', which changed during the run" in reason
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 2505")
+def test_so_does_one_that_is_kept_open(tmp_path):
+    jobs = batch_jobs_in(tmp_path, [".", "."], FOR_UPDATING + "FUNCTIONS = dict(held=FUNCTIONS['held'])")
+    for number in 1, 2:
+        write_gains(tmp_path, ["held"], number)
+        found = next(jobs)
+    assert found == {"held": ([2, 2], 2)}
+
+
+def test_a_function_of_a_large_package_counts_by_what_its_installer_has_recorded(tmp_path, monkeypatch):
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path / "site"), prepend=":")
+    monkeypatch.syspath_prepend(tmp_path / "site")
+    jobs = batch_jobs_in(tmp_path, ["."] * 3, "import group\nFUNCTIONS = dict(mean=group.gain, other=len)")
+    for gain, since in (1, 0), (1, 0), (20, 4):
+        install_from_source(tmp_path / "site", f"def gain(x): return {gain}")
+        assert next(jobs) == {"mean": ([gain, gain], since), "other": ([4, 4], 0)}
 
 
 COMPILED = """

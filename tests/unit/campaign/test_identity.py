@@ -101,6 +101,15 @@ EDITS = {
         "import xarray\nW = xarray.DataArray(0, attrs={'g': '#'})\ndef f(x): return float(W.g)",
         "",
     ),
+    "a DataArray's name": (
+        "import xarray\nW = xarray.DataArray(0, name='#')\ndef f(x): return float(W.name)",
+        "",
+    ),
+    "the units of a DataArray's coordinate": (
+        "import xarray\nW = xarray.DataArray([0], [('r', [0], {'units': '#'})])\n"
+        "def f(x): return float(W.r.units)",
+        "",
+    ),
     "a long double": ("W = np.longdouble(#) / 3\ndef f(x): return W", ""),
     "a path": ("import pathlib\nP = pathlib.Path('/data/#')\ndef f(x): return int(P.name)", ""),
     "a fill value": ("W = np.ma.array([0], mask=True, fill_value=#)\ndef f(x): return W.filled()[0]", ""),
@@ -341,6 +350,35 @@ def test_an_installed_helper_counts_by_its_text_until_its_version_changes(tmp_pa
     old = installed(1, "1.0")
     assert "the installed package 'lab' has changed" in restart(old, installed(2, "1.0")).note
     assert restart(old, installed(2, "1.1")).origin
+
+
+@pytest.mark.parametrize(
+    ("file", "installer", "counts"),
+    [
+        ("flux.py", "pip", True),
+        ("__config__.py", "pip", False),
+        ("flux.py", "conda", False),
+        pytest.param("flux.so", "pip", True, marks=pytest.mark.xfail(strict=True, reason="bug 2511")),
+    ],
+)
+def test_what_counts_of_a_large_package_that_was_built_from_source(tmp_path, file, installer, counts):
+    (info := tmp_path / "group-1.dist-info").mkdir()
+    (info / "METADATA").write_text("Name: group\nVersion: 1\n")
+    (info / "INSTALLER").write_text(installer)
+    (info / "direct_url.json").write_text("{}")
+    (tmp_path / "group").mkdir()
+    for name in "__init__", *range(ownership.MOST_FILES):
+        (tmp_path / f"group/{name}.py").touch()
+
+    def described(file_hash):
+        (info / "RECORD").write_text(f"group/__init__.py,,\ngroup/{file},sha256={file_hash},1\n")
+        with (
+            mock.patch.object(sys, "path", [str(tmp_path), *sys.path]),
+            mock.patch.object(packages, "_source_records", packages._source_records.__wrapped__),
+        ):
+            return packages.describe(["group.flux"])
+
+    assert (described("before") != described("after")) == counts
 
 
 def test_a_state_with_a_value_for_each_block_does_not_serve_other_blocks():

@@ -81,11 +81,12 @@ def texts_behind(recipe: object) -> Texts:
 class Digests:
     """It remembers each object by its `id`, so it serves only while none of them changes."""
 
+    has_functions = False
+    """Whether the values are for the analyst's functions, which may use any part of them."""
+
     def __init__(self, texts: Texts, of_virtual: Callable[[VirtualArray], str] | None = None) -> None:
         """`of_virtual` gives the digest of each virtual array that is met."""
         self.texts, self._of_virtual = texts, of_virtual
-        self.has_functions = False
-        """Whether the values are for the analyst's functions, which may use any part of them."""
         self.is_for_steps = False
         """Whether the functions run only in steps, and so in processes whose imports count for the state."""
         self.doubt = ""
@@ -125,7 +126,8 @@ class Digests:
                 return "dask", self._computed(value)
             case _ if _package(type(value)) == "xarray" and hasattr(value, "variable"):  # A DataArray.
                 coords = sorted((str(name), each.dims, each.values) for name, each in value.coords.items())
-                return "labelled", value.values, value.dims, coords, self._attributes(value.attrs)
+                attributes = self._attributes(value.attrs)
+                return "labelled", value.values, value.dims, coords, attributes, *self._other_labels(value)
             case Labels():
                 return "labels", value.dims, sorted(value.coords.items()), value.units, value.coord_units
             case _ if type(value) in (tuple, list):
@@ -317,6 +319,11 @@ class Digests:
         if self.has_functions:
             return {key: item for key, item in attributes.items() if key != "history"}
         return self._units_and_numbers(attributes)
+
+    def _other_labels(self, array: Any) -> Iterable[Any]:
+        """A function may also use a DataArray's name, and the attributes of its coordinates."""
+        coords = sorted((str(name), self._attributes(coord.attrs)) for name, coord in array.coords.items())
+        return (array.name, coords) if self.has_functions else ()
 
     def _units_and_numbers(self, attributes: dict[Any, Any]) -> dict[Any, Any]:
         return {

@@ -25,6 +25,9 @@ class _EarlierDigests(Digests):
     def _attributes(self, attributes: dict[Any, Any]) -> dict[Any, Any]:
         return self._units_and_numbers(attributes)
 
+    def _other_labels(self, array: Any) -> Iterable[Any]:
+        return ()
+
     def _searched(self, function: FunctionType) -> dict[str, Any]:
         return {}
 

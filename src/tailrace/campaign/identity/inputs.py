@@ -32,7 +32,9 @@ class Inputs:
         return observed
 
     def imported(self) -> set[str]:
-        return sys.modules.keys() - self._modules_before
+        """`importlib_metadata` loads more of itself when Tailrace looks a version up, so that is left out."""
+        new = sys.modules.keys() - self._modules_before
+        return {name for name in new if not name.startswith("importlib_metadata.")}
 
     def digest(self) -> str:
         """It is empty if the code may have read what cannot be observed."""

@@ -17,27 +17,31 @@ _distributions = cache(packages_distributions)
 
 
 def describe(modules: Iterable[str]) -> tuple[tuple[str, str, str], ...]:
-    """The name, the version and a digest of the code of each small package that those modules lie in."""
+    """The name, the version and a digest of the code of each such package that those modules lie in."""
     tops = {name.partition(".")[0] for name in modules} - {"tailrace"} - sys.stdlib_module_names
-    return tuple(entry for name in sorted(tops) for entry in _entries(name))
+    return tuple(entry for name in sorted(tops) for entry in [*_entries(name)] or built_from_source([name]))
 
 
-def built_from_source(modules: Iterable[str]) -> list[tuple[str, str]]:
-    """A digest of the Python files of each of those modules' packages that came from no index."""
+def built_from_source(modules: Iterable[str]) -> list[tuple[str, str, str]]:
+    """The same for packages of any size that came from no index, by the hashes of their Python files."""
     tops = {name.partition(".")[0] for name in modules} - {"tailrace"}
-    return [(top, digest(*files)) for top, files in sorted(_source_records().items()) if top in tops]
+    records = sorted(_source_records().items())
+    return [(top, f"{version} recorded", digest(*files)) for (top, version), files in records if top in tops]
 
 
 @cache
-def _source_records() -> dict[str, list[str]]:
-    """By package: the installer's lines with the names and hashes of its files."""
-    records: dict[str, list[str]] = {}
+def _source_records() -> dict[tuple[str, str], list[str]]:
+    """By package and version: the installer's lines with the names and hashes of its files."""
+    records: dict[tuple[str, str], list[str]] = {}
     for package in distributions():
-        record = package.read_text("direct_url.json") and package.read_text("RECORD")
-        for line in sorted((record or "").splitlines()):
+        # Conda's packages come from an index, though they name the folder in which they were built.
+        if not package.read_text("direct_url.json") or "conda" in (package.read_text("INSTALLER") or ""):
+            continue
+        version = package.version
+        for line in sorted((package.read_text("RECORD") or "").splitlines()):
             # SciPy and its kin describe in this file the processor that a site has built them for.
             if ".py," in line and "__config__.py," not in line:
-                records.setdefault(re.split("[/.]", line)[0], []).append(line)
+                records.setdefault((re.split("[/.]", line)[0], version), []).append(line)
     return records
 
 
@@ -51,7 +55,7 @@ def _entries(name: str) -> Iterator[tuple[str, str, str]]:
 
 @cache
 def _entries_at(name: str, origin: str) -> list[tuple[str, str, str]]:
-    if (files := files_of_small_package(origin)) is None:  # A library changes only with its version.
+    if (files := files_of_small_package(origin)) is None:
         return []
     texts = [text and text.digest for text in (SourceFile(str(file)).text() for file in files)]
     installed = [*map(distribution, _distributions().get(name, ()))]

@@ -171,17 +171,21 @@ class Recognition:
         return f"{culprit} differs each time the recipe is run"
 
     def _changed_reads(self, analysis: str, earlier: Iterable[Signature]) -> bytes:
-        def fingerprint(subject: reads.Subject) -> str:
-            if analysis in self._moved:  # It will look in the new folder, even for a file that is not there.
-                subject = subject._replace(name=subject.name.rpartition(FROM_START)[2])
-            return self._tracer.fingerprints.of(subject)
-
         before = {entry for old in earlier for entry in reads.unpack(old.reads).items()}
         compared = [
             (subject, fingerprint) for subject, fingerprint in before if reads.is_compared(fingerprint)
         ]
-        now = {subject: fingerprint(subject) for subject, _ in compared}
+        now = {subject: self._present_fingerprint(analysis, subject) for subject, _ in compared}
         return reads.pack({subject: now[subject] for subject, old in compared if now[subject] != old})
+
+    def _present_fingerprint(self, analysis: str, subject: reads.Subject) -> str:
+        """If a path may mean either of two files and those differ, the result matches no earlier read."""
+        names, old_place = {subject.name}, subject.name.replace(FROM_START, "/")
+        if analysis in self._moved:  # It will look in the new folder, even for a file that is not there.
+            names = {subject.name.rpartition(FROM_START)[2]}
+        elif subject.kind == "file" and os.path.isfile(old_place):
+            names.add(old_place)
+        return " ".join(sorted({self._tracer.fingerprints.of(subject._replace(name=name)) for name in names}))
 
     @cached_property
     def _repeated(self) -> list[Trace]:

@@ -33,6 +33,8 @@ class _Arrays(dict[str, VirtualArray]):
 class CapturedValues(Digests):
     """Digests of a whole recipe, which may do anything with what a call's digest leaves out."""
 
+    has_functions = True
+
     def _attributes(self, attributes: dict[Any, Any]) -> dict[Any, Any]:
         return attributes
 

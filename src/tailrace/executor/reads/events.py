@@ -27,6 +27,8 @@ class Kind(StrEnum):
 
     READ = "r"
     WRITE = "w"
+    UPDATE = "u"
+    """It has opened a file in a mode such as "r+". The name is its inode, and the context its date then."""
     EXISTS = "e"
     LIST = "l"
     GLOB = "g"

@@ -38,6 +38,8 @@ class Observed:
     subjects: set[Subject] = field(default_factory=set)
     written: set[Subject] = field(default_factory=set)
     """Those of the files that were also made, replaced or appended to."""
+    dates_at_opening_ns: dict[int, int] = field(default_factory=dict)
+    """By inode, for the files that were opened for updating."""
     incidental: set[Subject] = field(default_factory=set)
     """What may matter too, but seldom does: variables that libraries ask for, and installed data files."""
     is_complete: bool = True
@@ -56,6 +58,8 @@ class Picker:
         for event, count in counts.items():
             if event.kind is Kind.EXTERNAL:
                 observed.is_complete = False
+            elif event.kind is Kind.UPDATE:
+                observed.dates_at_opening_ns.setdefault(int(event.name), int(event.context))
             elif event.kind in (Kind.VARIABLE, Kind.VARIABLE_AT_IMPORT, Kind.VARIABLE_IN_C):
                 _add_variable(observed, event)
             elif event.kind is Kind.MODULE or count > counts[event._replace(kind=Kind.HOUSEKEEPING)]:

@@ -21,6 +21,8 @@ class Watcher:
         self._log: EventLog | None = event_log()
         self._is_in_run = is_in_run
         self._picker, self._began_ns = Picker(), time.time_ns()
+        self._updatable: dict[int, set[str]] = {}
+        """By inode, the fingerprints so far of each file from before the run that was opened for updating."""
         self.fingerprints = Fingerprints()
 
     def __enter__(self) -> None:
@@ -44,6 +46,9 @@ class Watcher:
         """Those reads as a state keeps them."""
         if not (observed and self._log):
             return b""
+        for inode, date_ns in observed.dates_at_opening_ns.items():
+            if date_ns <= self._began_ns:
+                self._updatable.setdefault(inode, set())
         found = {}
         with self._log.turned(on=False):
             for subject in observed.subjects:
@@ -59,8 +64,25 @@ class Watcher:
         except OSError:
             is_new = is_written
         if is_new and (is_written or self._is_in_run):
-            return OUTPUT if is_written else DATA
+            return OUTPUT if is_written else self._despite_new_date(subject)
         return self.fingerprints.of(subject)
+
+    def _despite_new_date(self, subject: Subject) -> str:
+        """HDF5 marks a file while that is open for updating. Only its contents afterwards show a change."""
+        status = os.stat(locate(subject.name))
+        so_far = self._updatable.get(status.st_ino)
+        if so_far is None or len(so_far) > 1 or _is_open(status):
+            return DATA
+        so_far.add(fingerprint := self.fingerprints.of(subject))
+        return fingerprint
+
+
+def _is_open(file: os.stat_result) -> bool:
+    for descriptor in os.listdir("/proc/self/fd"):
+        with suppress(OSError):  # The listing's own descriptor is closed by now.
+            if os.path.samestat(os.fstat(int(descriptor)), file):
+                return True
+    return False
 
 
 class TaskReads:
