@@ -23,7 +23,7 @@ The search repeats only what the registry asks: the recipe's size, and room for 
 We compared it with whole rehearsals for 40 random mixes of one to three jobs, on up to 16 workers. Each was refused one step below the named limit, and taken at 1, 1.05, 1.3 and 2 times it.
 On real processes, `tests/cluster/cli/test_plan.py` has jobs taken at the limit, and refused 1 MB below it in the same words.
 
-More memory can get a recipe refused, which a plain bisection would miss ([2531](bugs/2531-more-memory-is-refused.md)). Three of the 40 mixes were also taken at 0.8 times the limit.
+More memory can get a job refused, since an earlier one then keeps more checkpoints, which a plain bisection would miss ([2531](bugs/2531-more-memory-is-refused.md)). Three of the 40 mixes were also taken at 0.8 times the limit.
 So the search comes from above, and names the limit from which on all will do.
 
 ## Time

@@ -2,14 +2,17 @@
 
 import json
 import re
+from contextlib import ExitStack
 
 import click
 import numpy as np
 import pytest
 
 import tailrace
+from tailrace.campaign.recipes import ALL_VERSIONS, COPIES
 from tailrace.cli.plan import imagined_run
 from tailrace.protocol.arrays.declaration import assemble
+from tailrace.protocol.control import memory
 from tailrace.protocol.state import formats
 from tests.cluster import batch_jobs, commands, playing
 from tests.cluster.commands import Command
@@ -18,6 +21,7 @@ FIELD = ("--array", "phi=float64:1000x1500", "--ranks", "2x2")
 RECIPES = {
     "lags": '{"sum": x.sum(axis=(1, 2)), "change": (x - x.lag(3))[:, :200].sum(axis=(1, 2))}',
     "average": '{"average": tailrace.time_average(x).max(axis=(1, 2))}',
+    "both": '{"average": tailrace.time_average(x).max(axis=(1, 2)), "old": (x * x.lag(20)).max(axis=(1, 2))}',
     "event": '{"event": tailrace.capture(x, when=x.max(axis=(1, 2)) > 3, before=2)}',
 }
 LABELLED = """import tailrace
@@ -181,10 +185,33 @@ def test_the_plan_is_for_the_loss_of_a_rack_if_there_are_several(tmp_path):
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize(
-    "limit", ["3GB", pytest.param("3.2GB", marks=pytest.mark.xfail(strict=True, reason="bug 2531")), "3.51GB"]
-)
+@pytest.mark.parametrize("limit", ["3GB", "3.2GB", "3.51GB"])
 def test_more_memory_does_not_get_a_recipe_refused(tmp_path, limit):
     field = ("--array", "phi=float64:4000x5000", "--ranks", "8x8")
     planned = plan(write_recipe(tmp_path, "average"), *field, "--machines", 2, "--memory-limit", limit)
     assert not planned["refusal"]
+
+
+@pytest.mark.slow
+def test_a_recipe_without_room_for_earlier_checkpoints_keeps_the_latest_in_each_run(tmp_path):
+    """Five versions of its state take under a third of the memory, but do not fit beside its lags."""
+    file, state_bytes = write_recipe(tmp_path, "both"), 1000 * 1500 * 8
+    limit_bytes = plan(file, *FIELD, "--workers", 2)["needs"]["memory_limit_bytes"]
+    assert COPIES * ALL_VERSIONS * state_bytes < 0.9 * memory.checkpoint_room([limit_bytes] * 2)
+    with tailrace.LocalCluster(2, limit_bytes) as cluster, tailrace.Client(cluster.address) as client:
+        for step in range(2):
+            with ExitStack() as stack:
+                bridges = [stack.enter_context(quarter(cluster.address, rank, step)) for rank in range(4)]
+                if step == 0:
+                    assert commands.run("submit", cluster.address, file)[0] == 0
+                assert all(bridge.wait_for_analysis(60) for bridge in bridges)
+                for bridge in bridges:
+                    bridge.put({"phi": np.full((500, 750), 2.0 * step)}, checkpoint=True, wait=False)
+                assert client.status().state == "healthy"
+                results = client.job("both").results("average", timeout=60)
+                assert next(result for result in results if result.step == step).value == step
+
+
+def quarter(address, rank, first_step):
+    block = tailrace.Block((1000, 1500), (500 * (rank // 2), 750 * (rank % 2)), (500, 750), "float64")
+    return tailrace.Bridge(address, rank=rank, size=4, arrays={"phi": block}, first_step=first_step)

@@ -41,8 +41,9 @@ def least_limit(cluster: Cluster, placement: Placement, demand: Demand, recipe_s
 
     def versions_at(limit_bytes: int) -> tuple[int, ...]:
         room_bytes = cluster._replace(memory_limit_bytes=limit_bytes).checkpoint_room()
-        stateful = ([claim.spec for claim in claims if claim.spec.snapshots] for claims in jobs)
-        return tuple(kept_versions(specs, room_bytes) for specs in stateful)
+        stateful = ([claim.spec for claim in claims if claim.spec.snapshots] for claims in jobs[:-1])
+        # The last job keeps one version if no more fit, while the earlier ones give none back for it.
+        return (*(kept_versions(specs, room_bytes) for specs in stateful), 1)
 
     # Just below the limit that was found, a job may keep fewer checkpoints, and so fit all the same.
     place = len(LIMITS) - 1

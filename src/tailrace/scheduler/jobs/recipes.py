@@ -583,8 +583,7 @@ class Campaigns:
             segments = [replace(each, unserved=False) if each.run == run.id else each for each in segments]
             segments = lineage.adopting(segments, {state.run for state in adopted.values()})
             job = registry.jobs[job_id]
-            assert not isinstance(spec, str)
-            pasts = self._possible_sources(campaign, job_id, spec, history, adopted)
+            pasts = self._possible_sources(campaign, job_id, registry.spec_of(job_id), history, adopted)
             pipelines = [
                 replace(
                     pipeline,

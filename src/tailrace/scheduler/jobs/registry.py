@@ -87,6 +87,10 @@ class JobRegistry:
     def unfinished(self) -> list[JobEntry]:
         return [job for job in self.jobs.values() if not job.is_over]
 
+    def spec_of(self, job_id: int) -> JobSpec:
+        """A running job as it was taken on."""
+        return self._specs[job_id]
+
     def has_started(self, job: JobEntry) -> bool:
         return self.admission.run_state.has_started(job)
 
@@ -142,11 +146,19 @@ class JobRegistry:
         self.documents[run.id] = documents.pack(run)
 
     def submit(self, request: Submit, packed: Payload, placement: Placement, campaign: int = 0) -> str:
-        """Takes a job on, or returns why not. `campaign` is the recipe that it was compiled from."""
+        """Takes a job on, or returns why not. `campaign` is the recipe that it was compiled from.
+
+        A job that has no room for the states of its earlier checkpoints keeps only the latest.
+        """
         if isinstance(spec := self._validate(request, packed), str):
             return spec
         if isinstance(plan := self._plan(request, spec, placement, campaign), str):
-            return plan
+            if all(analysis.snapshots <= 1 for analysis in spec.analyses):
+                return plan
+            analyses = [replace(analysis, snapshots=min(1, analysis.snapshots)) for analysis in spec.analyses]
+            smaller = documents.pack(replace(spec, analyses=analyses))
+            # The first refusal is the one to give, since the limit that it names keeps all checkpoints.
+            return plan if self.submit(request, smaller, placement, campaign) else ""
         job = self._entry(request, spec, plan, placement.epoch, campaign)
         self._apply(job, spec, plan)
         self.documents[job.document] = packed
@@ -204,7 +216,7 @@ class JobRegistry:
         """
         assert self.run
         job, demand = claims[0].job, self._demand(claims)
-        if self.has_predecessor(job, campaign):
+        if self.has_predecessor(job, campaign) and not self._keeps_more_checkpoints(claims):
             return True
         if not self.admission.budget.is_covered:
             return _is_light(job, demand)
@@ -217,6 +229,14 @@ class JobRegistry:
         return not memory_plan.plan(
             assignment.arrange(placement, placement.members, alone, self._barred), alone
         ).shortfall
+
+    def _keeps_more_checkpoints(self, claims: Sequence[Claim]) -> bool:
+        """Whether the job asks for several checkpoints, where the last one of its name had room for one."""
+        namesakes = (job for job in self.jobs.values() if job.name == claims[0].job_name)
+        latest = max(namesakes, key=lambda job: job.revision, default=None)
+        pasts = [pipeline.past for pipeline in latest.pipelines if pipeline.past] if latest else []
+        had_one = any(past.checkpoints == 1 for past in pasts)
+        return had_one and any(claim.spec.snapshots > 1 for claim in claims)
 
     def blocked_jobs(self) -> list[tuple[JobEntry, str]]:
         """The jobs that wait for memory which will not come free, each with the words to refuse it in."""
