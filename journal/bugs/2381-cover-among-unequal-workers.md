@@ -11,9 +11,12 @@ In 2 of 950 random histories, a worker held more pieces than its share after one
 `loads.shares_after_loss` estimates the next placement from the workers' weights. It misses two things. A worker may come to stand by for two others, since a small one stands by for nobody.
 And if one worker has more weight than all the others together, the estimate does not let those take all of its share.
 
+Seed 321 is the first case: a worker comes to hold 11 of 12 ranks, where 10 were estimated. Seed 342 is the second. Its large worker was its own standby, so that cluster had no cover for this loss in any case.
+
 ## Fix
 
 None. Working out the real placement for each possible loss would be exact, but costs one placement for each machine at every submit.
+Counting a third share wherever a worker stands by for nobody was rejected on paper, since one small joiner would raise all reservations by half.
 
 ## Test
 

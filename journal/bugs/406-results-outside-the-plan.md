@@ -6,6 +6,8 @@ State: partly fixed. Harm: stops. Found by the stress tester.
 
 Executors now take turns with their temporary values. Six results of 18 MB on workers of 500 MB peaked at 409 MB, and that case passes. Twelve peaked at 552 and 568 MB, down from 981, and remain an expected failure:
 their latest and next results alone are 432 MB beside the interpreters' 105.
+Keeping an executor's loan until its result is committed would make the next results take turns too. It was not built, since a commit needs the other workers' loans, and two analyses could wait for each other.
+Values of a known size have a like gap, which is [2611](2611-values-in-transit-outside-the-plan.md).
 
 The sections below tell how things stood before that.
 
