@@ -143,6 +143,13 @@ def test_clocks_that_are_close_decide_only_by_an_exact_fit(time, follows):
     assert parent(runs, 20, time) == follows
 
 
+@pytest.mark.parametrize(("end", "follows"), [(41, "a"), (40, "")])
+def test_a_short_run_whose_pace_happens_to_fit_does_not_displace_one_that_reached_the_step(end, follows):
+    """Unless "a" has put step 40 at that very time, "b" may have got there too, on a cluster that died."""
+    uneven = [step + (step % 2) / 4 for step in range(end)]
+    assert parent([timed("a", 0, uneven, (40,)), timed("b", 0, range(12), (10,))], 40, 40) == follows
+
+
 @pytest.mark.parametrize(("clock", "follows"), [(11, "a"), (0, ""), (30, "a")])
 def test_the_states_have_the_times_that_older_releases_did_not_note_for_the_runs(clock, follows):
     states = [

@@ -60,6 +60,10 @@ def choose(history: History, new: Segment, first: Moment | None) -> str:
         found = [run for run in found if fits[run] >= least] or [
             run for run in new.long_shots if fits[run] >= (least if run in reached else Fit.EXACT)
         ]
+        if found and reached.isdisjoint(found):
+            # A pace that is carried on past a run's known end may fit by chance. So it rules out no run
+            # that is known to have got there.
+            found += [run for run in new.candidates if run in reached and fits[run] >= Fit.DIFFERS]
     return found[0] if len(found) == 1 else ""
 
 

@@ -39,7 +39,8 @@ def fit(moments: Sequence[Moment], first_step: int, first: Moment) -> Fit:
     error = abs(last.time + pace * (first.step - last.step) - first.time)
     if error <= ROUNDING * pace:
         return Fit.EXACT
-    return Fit.DIFFERS if error > CLEAR_MISS * pace else Fit.UNKNOWN
+    # With uneven time steps the pace misleads, and the run may itself have put that step at that time.
+    return Fit.DIFFERS if error > CLEAR_MISS * pace and first not in moments else Fit.UNKNOWN
 
 
 def moments_of(history: History, run: str) -> list[Moment]:
