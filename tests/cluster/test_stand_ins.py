@@ -69,6 +69,15 @@ def test_those_who_were_given_an_address_follow_a_stand_in_and_stop_ends_it(clus
     )
 
 
+def test_stop_names_a_worker_that_has_only_just_fallen_silent(cluster, caplog):
+    with tailrace.Client(cluster.address) as client:
+        names = {worker.address: worker.name for worker in client.status().workers}
+        with paused(cluster.workers[1].pids):
+            client.stop_cluster()
+    warnings = [message for message in caplog.messages if "may not have stopped" in message]
+    assert [warning.split()[1] for warning in warnings] == [names[cluster.workers[1].address]]
+
+
 def test_a_paused_scheduler_is_replaced_and_takes_the_lead_back(cluster):
     address = cluster.scheduler.address
     os.chmod(cluster.address, 0o640)

@@ -97,11 +97,15 @@ class Directory:
     async def stop_cluster(self) -> None:
         """The scheduler tells the workers that it has a link to. Each is also told directly, and awaited."""
         await self.describe()
-        await self.ask(m.Stop(), m.Answer)
         workers = [*self.placement.members, *self.placement.benched, *self.placement.absent]
+        # Once the workers have stopped, a silent one cannot be told from the others.
+        probes = (self.probe(worker.address) for worker in workers)
+        answers = await asyncio.gather(*probes, return_exceptions=True)
+        await self.ask(m.Stop(), m.Answer)
         await asyncio.gather(*(self._stop_worker(worker.address) for worker in workers))
-        for worker in self.placement.absent:
-            logger.warning("Worker %s is silent, and may not have stopped.", worker.name)
+        for worker, answer in zip(workers, answers, strict=True):
+            if not isinstance(answer, m.WorkerStats):
+                logger.warning("Worker %s is silent, and may not have stopped.", worker.name)
 
     async def _stop_worker(self, address: str) -> None:
         with suppress(ClusterError):  # It gives no answer, and its link closes as it ends.
