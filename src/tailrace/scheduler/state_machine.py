@@ -186,6 +186,8 @@ class Scheduler(Machine):
                 self.seal()
             case m.Report(epoch=self._epoch) as report, Sealing() as sealing:
                 sealing.hear(worker, report)
+            case m.Accuse(self._epoch, suspects), Sealing() as sealing:
+                sealing.add_suspects(worker, suspects)
             case m.Ping(), Sealing() as sealing:
                 sealing.reaches_rank = True
             case ProgressReport(epoch=self._epoch) as progress, Running() as running:

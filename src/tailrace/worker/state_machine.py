@@ -22,6 +22,7 @@ from tailrace.protocol.wire import messages as m
 from tailrace.protocol.wire.documents import Run
 from tailrace.worker.cluster.departure import Departure, irreplaceable_data
 from tailrace.worker.cluster.downloads import Downloads
+from tailrace.worker.cluster.indirect_probe import IndirectProbe
 from tailrace.worker.cluster.peers import Peers
 from tailrace.worker.cluster.reconnection import Reconnection
 from tailrace.worker.cluster.relay import Relay
@@ -67,6 +68,7 @@ class Store(Machine):
         self._timestamps = Timestamps()
         self._peers = Peers(self)
         self._reconnection = Reconnection(self)
+        self._indirect_probe = IndirectProbe(self)
         self._replicas = Replicas(
             self, self._peers, self.view, added=self._added, replicated=self._replicated
         )
@@ -138,6 +140,8 @@ class Store(Machine):
             self._scheduler_link.tell_once(message)
         elif link in self._reconnection.links:
             self._reconnection.answered()
+        elif link == self._indirect_probe.link:
+            self._indirect_probe.end()
         elif self._ranks.owns(link):
             self._ranks.receive(link, message, payload, isinstance(message, m.Complaint) and self._stale)
         elif self.pipelines.owns(link):
@@ -158,6 +162,8 @@ class Store(Machine):
             self._downloads.abandon()
         elif link in self._reconnection.links:
             self._reconnection.links.remove(link)
+        elif link == self._indirect_probe.link:
+            self._indirect_probe.end()
         elif self._ranks.owns(link):
             self._ranks.closed(link, ending)
         elif self.pipelines.owns(link):
@@ -182,6 +188,8 @@ class Store(Machine):
             is_sending=not (self.is_drained or self.suspects or self._scheduler_link.stale_ticks)
         )
         self._reconnection.watch()
+        if accusation := self._indirect_probe.watch(self.view.placement.timeout_factor):
+            self._scheduler_link.tell(accusation)
         self.stand_in.watch(self.view.placement)
         for link in self._peers.watch(heard):
             self.hangup(link)
@@ -254,6 +262,8 @@ class Store(Machine):
                 self._amend(replace(placement, campaigns=message.campaigns))
             case m.Ping():
                 self._control_links.ping()
+            case m.LookFor():
+                self._indirect_probe.begin(message)
             case m.Wait(fatal=True):
                 self.refusal = message.reason
             case m.Wait():  # It applies again on a new link.

@@ -46,6 +46,25 @@ def test_the_other_of_two_machines_does_not_take_the_cluster_with_it(way):
     assert story.finish() == []
 
 
+@pytest.mark.parametrize("machine", [0, 1])
+@pytest.mark.parametrize("has_scheduler", [False, True])
+def test_one_of_two_machines_that_sends_but_hears_nothing_costs_no_step(machine, has_scheduler):
+    """Its accusation has the other machine's workers sealed before they have missed a heartbeat."""
+    story = Story(workers=4, machines=2, period_s=1.0, has_stand_ins=True)
+    world, cluster = story.world, story.cluster
+    deaf = [*on_machine(cluster, machine), *[cluster.scheduler] * has_scheduler]
+    cuts = both_ways(deaf, set(world.nodes.values()) - {*deaf, world.files})
+    world.cuts |= {(sender, receiver) for sender, receiver in cuts if receiver in deaf}
+    world.run(1.5)
+    world.cuts |= cuts  # TCP stops sending when nothing is acknowledged.
+    assert flows(story, 5)
+    world.run(20)
+    assert {got.status for got in story.results[3:]} == {"ok"}
+    world.heal(cuts)
+    assert world.run(15, cluster.is_repaired)
+    assert story.finish() == []
+
+
 def test_a_stand_in_that_alone_misses_the_scheduler_leaves_it_alone():
     story = Story(workers=3, has_stand_ins=True)
     other = next(node for node in story.cluster.workers if node is not story.primary(0))

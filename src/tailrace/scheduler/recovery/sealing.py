@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from tailrace.protocol.control.placement import Member, Placement
 from tailrace.protocol.state_machine import Link, Machine
 from tailrace.protocol.timeouts import TIMEOUTS
-from tailrace.protocol.wire.messages import Ping, Report, Seal
+from tailrace.protocol.wire.messages import LookFor, Ping, Report, Seal
 from tailrace.scheduler.leadership.log import Log
 from tailrace.scheduler.leadership.sides import is_majority, lacks_half
 from tailrace.scheduler.membership.absent_workers import AbsentWorkers
@@ -33,6 +33,8 @@ class Sealing:
         self._placements: dict[tuple[int, int], Placement] = {}
         """By version, the placements that have been seen, which no further report needs to repeat."""
         self._pinged: set[Link] = set()
+        self._looked_for: set[str] = set()
+        """The silent workers that another has been asked to probe."""
         self._stalled_at = 0
 
     @property
@@ -57,6 +59,11 @@ class Sealing:
         worker.is_cut_off = report.is_cut_off
         self._absences.found(worker.member.id)
         self._membership.accuse(worker.member.id, report.suspects)
+
+    def add_suspects(self, worker: Worker, suspects: list[str]) -> None:
+        """Adds to a worker's report the workers that it has found silent since."""
+        if worker.report:
+            worker.report = replace(worker.report, suspects=worker.report.suspects + suspects)
 
     def has_expected_reports(self, placement: Placement) -> bool:
         """Whether every report has come that a scheduler in touch with its workers would wait for."""
@@ -84,6 +91,7 @@ class Sealing:
         if self._is_out_of_touch(placement):
             # The accusations date from the same trouble. Any that still holds will be made again.
             self._membership.drop_charges()
+            self._probe_indirectly(self._silent(placement.members)[0])
         side = self._membership.likely_to_serve(placement, self._machine.ticks)
         if has_ranks and lacks_half([worker.member for worker in side], self._missing(placement.members)):
             for link in sorted({worker.link for worker in side} - self._pinged):
@@ -116,6 +124,15 @@ class Sealing:
     @property
     def _quiet_ticks(self) -> int:
         return self._machine.ticks - self._reported_at
+
+    def _probe_indirectly(self, silent: Member) -> None:
+        """Asks a worker whether it misses the silent one too. It may have been sealed before it could."""
+        if silent.id in self._looked_for:
+            return
+        self._looked_for.add(silent.id)
+        reporters = ((worker.link, worker.report) for worker in self._membership.workers.values())
+        link, epoch = next((link, report.epoch) for link, report in reporters if report)
+        self._machine.send(link, LookFor(epoch, silent))
 
     def _missing(self, members: list[Member]) -> list[Member]:
         reports = self._membership.reports()

@@ -103,6 +103,13 @@ class Accuse(Message):
     """Whether a suspect is still heard, so that only one of its links is at fault."""
 
 
+class LookFor(Message):
+    """Asks a sealed worker to probe one that the scheduler misses, and to accuse it if it stays silent."""
+
+    epoch: int
+    member: Member
+
+
 class Unreachable(Message):
     """From a standby: the ranks of these machines reach it, but not their primary."""
 
@@ -167,6 +174,7 @@ AboutMembers: TypeAlias = (
     | Pull
     | Amend
     | Accuse
+    | LookFor
     | Unreachable
     | Unfit
     | Drained
