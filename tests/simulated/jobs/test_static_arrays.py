@@ -42,7 +42,8 @@ def test_its_wait_costs_an_alert_no_step(story, priority, needs):
     story.world.run(10)
     assert (statuses(alert), statuses(newcomer)) == ({"ok"}, set())
     story.world.hung.clear()
-    assert story.world.run(5 + AHEAD_S, lambda: "ok" in statuses(newcomer))
+    # A job that reads more than the alert starts after the steps that were promised to the alert.
+    assert story.world.run(5 + AHEAD_S * (needs == "elements"), lambda: "ok" in statuses(newcomer))
     assert statuses(alert) == {"ok"}
 
 

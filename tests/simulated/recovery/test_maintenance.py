@@ -80,7 +80,7 @@ PLANTED = {
         Store, "_report", _report_what_was_heard
     ),
     "memory outranks a second machine": mock.patch.object(
-        assignment, "_on_a_second_machine", lambda *_: set()
+        assignment, "_in_a_second_group", lambda *_: set()
     ),
 }
 
