@@ -79,9 +79,7 @@ PLANTED = {
     "timestamps are reported only after the news of the end": mock.patch.object(
         Store, "_report", _report_what_was_heard
     ),
-    "memory outranks a second machine": mock.patch.object(
-        assignment, "_in_a_second_group", lambda *_: set()
-    ),
+    "memory outranks a second machine": mock.patch.object(assignment, "_in_a_second_group", lambda *_: set()),
 }
 
 
