@@ -8,7 +8,7 @@ import tailrace
 from tests.cluster.own_code_samples import RECIPE_FOLDER, RESTART, batch_job
 
 
-@pytest.mark.parametrize("release", ["0.5.0", "0.6.0"])
+@pytest.mark.parametrize("release", ["0.5.0", "0.6.0", "format-4"])
 def test_the_states_of_an_analysts_own_code_go_on_after_an_upgrade(tmp_path, release):
     folder = shutil.copytree(RECIPE_FOLDER, tmp_path / "recipe")
     sample = RECIPE_FOLDER.with_name(f"own-code-{release}.tar.xz")
