@@ -58,7 +58,7 @@ class Command:
         return code
 
     def family(self):
-        processes = psutil.process_iter(["environ"])
+        processes = psutil.process_iter(["environ", "cmdline"], ad_value=())
         return [process for process in processes if (process.info["environ"] or {}).get(MARK) == self._mark]
 
 

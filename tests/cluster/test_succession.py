@@ -34,6 +34,15 @@ class Cluster(ExitStack):
         client.submit(lambda arrays: {"total": arrays["phi"].sum(axis=(1, 2))}, name="recipe")
         return scheduler, client
 
+    def stand_ins(self):
+        """Their process ids, once both are there."""
+        pids = [
+            process.pid
+            for process in self.workers.family()
+            if "tailrace.scheduler" in process.info["cmdline"]
+        ]
+        return len(pids) == 2 and pids
+
 
 @pytest.fixture
 def cluster(tmp_path):
@@ -131,7 +140,7 @@ def test_an_old_copy_of_a_contact_file_ends_nothing_and_is_replaced(cluster):
     os.remove(cluster.path)
     scheduler, client = cluster.start_with_a_recipe()
     own = contact.read(cluster.path)
-    with paused([scheduler.process.pid]):
+    with paused([scheduler.process.pid, *eventually(cluster.stand_ins)]):  # A stand-in would mend the file.
         contact.write(cluster.path, stale)
         cluster.workers.line("left over from a scheduler that has ended")
     eventually(lambda: contact.read(cluster.path) == own)

@@ -388,7 +388,8 @@ def test_metrics_need_the_token_match_the_status_and_spare_the_scheduler(live):
         eventually(lambda: "Image" in get(f"{live.url}sheet?panel={key}", live.cluster.token))
         status, samples = live.client.status(), scrape(live)
         assert samples["tailrace_run_accepted_total", status.run.id] == status.run.accepted == 1
-        assert samples["tailrace_job_contract_ratio", MARKUP] == status.jobs[0].contract_share == 0.5
+        share = (512 + 2 * 40) / 1024  # Half of the elements, and two summaries.
+        assert samples["tailrace_job_contract_ratio", MARKUP] == status.jobs[0].contract_share == share
         assert samples["tailrace_cluster_state", "healthy"] == samples["tailrace_up",] == 1
 
         port = live.url.rstrip("/").rpartition(":")[2]

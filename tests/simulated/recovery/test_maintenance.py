@@ -84,6 +84,7 @@ PLANTED = {
 
 
 @pytest.mark.parametrize("bug", PLANTED)
+@pytest.mark.slow
 def test_a_planted_bug_is_caught(bug):
     with PLANTED[bug]:
         assert any(maintenance.run(seed) for seed in maintenance.SEEDS[:400])

@@ -97,6 +97,7 @@ def test_a_planted_bug_is_caught(bug):
         assert any(scenario.run(seed) for seed in range(400))
 
 
+@pytest.mark.slow
 def test_the_seeds_catch_a_scheduler_that_does_not_wait_for_silent_workers():
     """Few seeds draw the fault that shows it, so the search begins at one that does."""
     with mock.patch.object(AbsentWorkers, "miss", lambda *_: None):
