@@ -148,3 +148,41 @@ The model that wrote the first two rows made those changes, so nobody else has c
 | The planted memory bug in `test_maintenance.py` | It searches only the seeds with the smallest stores, of which 9 in 92 show the bug. A search of all kinds of seed timed out on a busy machine. The bug and the assertion are the same. |
 | The replacement in `test_recorders.py` | The other analysis must come within two steps during half a second, not at one instant. Its lag varies with the phase of a step. One that is held up still fails. |
 | The pieces before their verdict in `test_memory.py` | The rank pauses at a chosen step, which sets up the same case. The assertions are the same. |
+
+## Since 0.6.0: offers and leadership
+
+A model that wrote none of these changes read them. It ran the old forms of five stories on the new code, and judged the rest by reading.
+
+### Looser
+
+| Change | Verdict |
+|---|---|
+| `test_static_arrays.py` gave a new job 11.5 s for its first result, not 5 s. | The two cases of summaries pass in 5 s, and have that again. The two of elements do not. They follow from final offers, and the manual gives the delay. What the story demands for the alert is unchanged. |
+| `test_summaries.py` lost the story that a job starts as soon beside summaries as beside elements. | The old form fails: 11 steps against 0. No promise covers a job that has yet to start, and `test_offers.py` bounds the delay by 6.5 s. It is a real price of final offers. |
+| In `test_takeover.py`, two stories in which all workers lose power now need a `give-up`. | Version 0.6.0 began an empty cluster by itself, which could lose jobs ([1728](bugs/1728-another-job-ends-the-recorders-wait.md)). Now new workers serve no run until a person acts, or `--lost-timeout` passes. That is beyond a single fault, but short of the aim that only the analyses whose data is missing wait. |
+| `neighbours.py` gives the workers 3 GB, not 2 GB. | One case needs that for its reservation. The others got it too, and were not run at 2 GB. |
+| `invariants.py` also counts an analysis as awake for the steps that the ranks pass, which can excuse more skips. | A lower job's verdict now stays open until then, so that is when its step is decided. |
+
+### Following from a changed promise or a deleted mechanism
+
+| Change | Verdict |
+|---|---|
+| `test_cancelling.py` lost the stories of recalls. A test in `test_waiting_and_backlogs.py` first puts the promised steps. | Promise 3 now says that a cancel takes no offer back. The new story demands the same as the old from the step that `cancel` returns, bounds that step, and adds a rank that is cut off. |
+| Three stories in `test_takeover.py` and `test_stories.py` wait longer for an offered step. `test_sharing.py` and `test_bounded.py` put more steps. | Those waits only set the scene. The faults and assertions are unchanged. |
+| `invariants.py` demands two copies for the pipelines that were leased a step, in place of those from which it was not withheld. | The same set under the new design. The rules for offers that it now checks are stricter, and each has a planted bug. |
+| `test_lost_workers.py`, `test_evidence.py` and one story in `test_takeover.py` no longer wait for a machine that is cut off to begin an epoch. | It cannot reach the log. They demand the same results, and `test_stand_ins.py` has cuts that leave the log in reach. |
+| Two stories in `test_takeover.py` also erase the log. | Harder. Only so does the empty cluster form that they are about. |
+| The tests of terms, the history file, the predecessor and the doubt are gone, and so is the planted bug of a clock that gives epochs. | Their mechanisms are gone. The stories of a skewed clock and of a replaced side remain, and the model has planted errors of its own. |
+| `test_slurm.py` expects a takeover in place of a restart. | It follows the new promise that the cluster goes on by itself. |
+
+### As strict, or stricter
+
+| Change | Verdict |
+|---|---|
+| The expected failures of 112, 503, 1088, 1682, 1728, 2042, 2121 and 2122 must now pass. That of 1662 became a case of `test_late_recipes.py`, which demands more. | Stricter. |
+| Six tests of an absent scheduler pause the stand-ins. | As strict. Otherwise the scheduler would not be absent. |
+| `test_succession.py` races three real schedulers, and a replaced one must exit at once. | Stricter. |
+| `test_clean_ends.py` always drops what a dead rank sent into a cut. `test_jobs.py` waits for the first skip. | As strict. Both old forms still pass. |
+| `test_recorders.py` waits for an analysis to catch up, and gives another 0.5 s to be within two steps. One story in `test_memory.py` chooses the step at which its rank halts. | The old form sampled a lag that varies, and saw three steps. The exact sum is still demanded. |
+
+The older stories and seeds run without stand-ins, although real clusters now have them. Only the newer stories, the seeds from 1,950,000 and the checks on real processes cover that.
