@@ -140,7 +140,7 @@ Another model that wrote none of these changes read them, and changed none.
 
 ## Since 0.6.0: tests that the redesigns left failing
 
-The model that wrote the first two rows made those changes, so nobody else has checked them. It only read the last two.
+The model that wrote the first two rows made those changes, and [another checked them](#since-060-a-second-reading-of-the-last-changes). It only read the last two.
 
 | Test | Change, and why |
 |---|---|
@@ -186,3 +186,16 @@ A model that wrote none of these changes read them. It ran the old forms of five
 | `test_recorders.py` waits for an analysis to catch up, and gives another 0.5 s to be within two steps. One story in `test_memory.py` chooses the step at which its rank halts. | The old form sampled a lag that varies, and saw three steps. The exact sum is still demanded. |
 
 The older stories and seeds run without stand-ins, although real clusters now have them. Only the newer stories, the seeds from 1,950,000 and the checks on real processes cover that.
+
+## Since 0.6.0: a second reading of the last changes
+
+A model that wrote none of these changes read them, and changed no test.
+
+| Change | Verdict |
+|---|---|
+| The unsaved capture in `test_absent_recorder.py` (1903760d) | As strict. The assertions are the same, and waiting for the first job's end leaves the capture as the only cause of the refusal. It passes. The figures of 435 and 595 MB were not measured again. A run that opens while that job still drains is no longer covered here. |
+| The planted memory bug in `test_maintenance.py` (1903760d) | Sound, and it passes. The bug and the assertion are the same. It searches about 90 chosen seeds in place of 40 consecutive ones, so it shows that the check can catch the bug, and not that a short range of seeds will. |
+| The new test of [2591](bugs/2591-refused-beside-its-own-last-run.md) in `test_late_recipes.py` (971d876a) | It only adds a case. It passes, and fails with the fix switched off. It frees the room by cancelling another job, so the bug's own story, in which the recipe's last job finishes, has no test. |
+| `test_close_leaves_a_suspended_analysis_no_pending_step_without_a_scheduler` | Stricter in what it demands, but at a chosen moment. Of ten moments for the crash, from 0 to 3 s after the suspension, it fails at 0, 0.1 and 1 s: `close` takes over 12 s, and one or two of the steps 24 to 26 stay pending. The suspended analysis' own steps, 3 to 5, were pending at none of the ten, so what the test is about holds. Asserting only that, at all moments, would not depend on the phase. |
+| `test_a_rank_that_is_cut_off_during_the_cancel_accepts_only_the_steps_offered_before`, in place of the expected failure of 116 | Not vacuous, and weaker only as promise 3 is. The cancel comes at step 70, and the offers end at 101. Steps 70 to 101 are accepted and unused, 102 to 107 are skipped, and 108 to 111 are accepted and used. So the bound is exact, and the assertion covers four steps. Nothing demands that it cover any, and the cut heals at step 72, long before the bound. It also held with cuts of 4 and 10 s, which pass the bound. |
+| `test_busy_core.py` is deleted. | No protection is lost. It was an expected failure that was not strict, so it could never fail, and the manual of 0.6.0 already stated the limit. `put` still overruns on such a core. |

@@ -41,3 +41,16 @@ With both, 20 ms for each rank, 14 busy processes and a load of 85, the crowded 
 
 Means over 12 steps follow a change slowly if steps are long. A link counts as busy only with pieces, so one that is filled by states or intermediate values gives a backlog without a named worker.
 Only one analysis is explained at a time.
+
+## A newcomer's trial
+
+A model that had read only the manual ran three jobs on three workers and six ranks, with a step every 0.5 s. One job, drawn at random, had an `apply` of 1 s.
+One `tailrace status`, 19 steps into the run, named that job and the one busy worker. A screenshot at step 20 of a second run named the job but no worker, and said that the trouble might be over.
+
+A third run compared the page with the process that really ran the function, 20 times in 51 s. The job was right every time, from 5 s on.
+The worker was right 14 times, first at 7 s. It was missing 4 times, and twice it was the former one.
+The scheduler had moved all ranks off the busy worker after about 11 s, and back after 33 s. The `apply` went with them, so the moves gained nothing, and the means took about 5 s to follow each.
+
+The same model sized 16,384 ranks of 48 MB a second, with ten recipes on a tenth of the field, for 256 workers on 32 machines in 8 racks.
+Its first `tailrace plan` gave 25.3 GB and 309 MB/s for each worker, or 358 MB/s without a rack. That took 68 s on a shared core, with 35 s of CPU.
+The command has no option for priorities or uneven ranks, and says nothing of cores.
