@@ -5,6 +5,7 @@ are those that a decision rested on, often from a busy machine. Today's are in [
 
 | Entry | Question |
 |---|---|
+| [unattended-checks.md](unattended-checks.md) | Do the promises hold with nobody there? |
 | [cost-of-redesigns.md](cost-of-redesigns.md) | What did checksums, reservations, final offers and stand-ins cost? |
 | [damage.md](damage.md) | Damaged bytes |
 | [earlier-releases.md](earlier-releases.md) | What the releases up to 0.6.0 added and fixed |
