@@ -173,13 +173,14 @@ stop_steps() {
     : >"$stopping" || true
     kill "${node_watcher:-}" 2>/dev/null || true
     node_watcher=
-    [[ ! -s $contact ]] || tailrace stop "$contact" --timeout 5 || true
+    # After Slurm's own SIGTERM the ranks may still put a last step, so the workers keep their few seconds.
+    [[ ${is_terminated:-} || ! -s $contact ]] || tailrace stop "$contact" --timeout 5 || true
     until scancel --signal=TERM "$SLURM_JOB_ID" 2>/dev/null || [[ $(about_job %T) != RUNNING ]]; do sleep 2; done
     until wait; do :; done
     rm -rf "$contact" "$PWD/.${contact##*/}".* "$warned" "$recorded" "$stopping"
 }
 trap 'trap "" TERM; settle_next_link; stop_steps' EXIT
-trap 'trap "" TERM; if [[ -z $has_finished && $(about_job %r) == TimeLimit ]]; then goes_on=1; fi; exit 143' TERM
+trap 'trap "" TERM; is_terminated=1; if [[ -z $has_finished && $(about_job %r) == TimeLimit ]]; then goes_on=1; fi; exit 143' TERM
 trap 'scancel --signal=USR1 "$SLURM_JOB_ID"' USR1 # A warning that came to this script alone is passed on.
 if ((LINKS > 1)); then queue_next_link || true; fi
 
