@@ -27,4 +27,4 @@ With the same replacement, on steps of 5 s, no step is now skipped or lost. That
 - When Slurm ends a job it signals the scheduler too, so `tailrace stop` may find nobody. In the test of a requeue the workers then stayed until Slurm killed their parent, and the job was not back in the queue after 60 s.
   The batch script now repeats the signal, and so does a worker whose parent command is gone.
 - Once stand-ins answered, the script's `tailrace stop` at the time limit could end the cluster before the ranks' last put. They then waited in `close` until Slurm killed them, and the chain stood still for over a minute.
-  The script now leaves the workers their 3 s whenever Slurm itself has sent the signal.
+  The script now leaves the workers 8 s whenever Slurm itself has sent the signal.

@@ -254,11 +254,12 @@ until [[ -s $contact ]]; do
     sleep 0.2
 done
 
-# SIGTERM only retires a worker. When Slurm ends the job no other will come, so the signal is repeated.
+# SIGTERM only retires a worker. When Slurm ends the job no other will come, so the signal is repeated,
+# once the ranks have had 8 s for their last step.
 run_workers() {
     trap '' USR1 USR2
     "$@" --machine "$SLURMD_NODENAME" --rack "${rack_of[$SLURMD_NODENAME]:-}" &
-    trap 'while kill $! 2>/dev/null; do sleep 0.5; done' TERM
+    trap 'kill $!; timeout 8 tail --pid=$! -f /dev/null; while kill $! 2>/dev/null; do sleep 0.5; done' TERM
     wait $!
 }
 step --mpi=none --job-name=workers --kill-on-bad-exit=0 --no-kill --nodelist="$(commas "${analysis_nodes[@]}")" \
