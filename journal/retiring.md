@@ -26,5 +26,6 @@ With the same replacement, on steps of 5 s, no step is now skipped or lost. That
 - On `tailrace stop` the scheduler goes last, so that no worker takes its end for a fault.
 - When Slurm ends a job it signals the scheduler too, so `tailrace stop` may find nobody. In the test of a requeue the workers then stayed until Slurm killed their parent, and the job was not back in the queue after 60 s.
   The batch script now repeats the signal, and so does a worker whose parent command is gone.
-- Once stand-ins answered, the script's `tailrace stop` at the time limit could end the cluster before the ranks' last put. They then waited in `close` until Slurm killed them, and the chain stood still for over a minute.
-  The script now leaves the workers 8 s whenever Slurm itself has sent the signal.
+- Now and then a batch job took over a minute to end. We first blamed the recorder's lock, and then ranks that waited in `close`, and the hang outlived a fix of the second.
+  The likely cause is the step that listens for warnings. Its new trap for SIGCONT began another `sleep 60` as Slurm sent SIGTERM, and that orphan held the step's output open. It now sleeps for a second.
+- The fix that missed has stayed: after Slurm's own signal the workers keep 8 s, and the script does not stop the cluster under the ranks' last put.

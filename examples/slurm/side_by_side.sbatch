@@ -225,7 +225,8 @@ listen_for_warning() {
     trap ': >"$warned"; exit 0' TERM
     trap ': >"$interrupted"' TSTP # Slurm sends this before it suspends the job.
     trap 'rm -f "$interrupted"' CONT
-    until [[ -e $warned ]]; do sleep 60 & wait $!; done
+    # Slurm's SIGCONT starts a new sleep just before its SIGTERM. One that escapes that keeps the step open.
+    until [[ -e $warned ]]; do sleep 1 & wait $!; done
     while [[ $SECONDS -lt ${stop_at:=$((SECONDS + $1))} ]]; do sleep 1 & wait $!; done
     squeue --noheader --steps --jobs="$SLURM_JOB_ID" --format='%i %j' | awk '$2 == "simulation" { print $1 }' |
         xargs -r scancel --signal=TERM
