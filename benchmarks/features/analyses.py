@@ -33,6 +33,7 @@ from examples.analyses.spectrum import toroidal_spectrum
 from tailrace.graph import compile_job, source
 from tailrace.protocol.arrays.boxes import dense
 from tailrace.protocol.arrays.declaration import Layout
+from tailrace.protocol.arrays.decomposition import Decomposition
 from tailrace.protocol.arrays.labels import Labels
 
 SHAPES = {"tiny": (20, 24, 18), "small": (130, 170, 90), "large": (280, 360, 200)}
@@ -217,10 +218,22 @@ def compile_seconds(feature, piece=(28, 28, 28)):
     shape, places = [side * ranks for side, ranks in zip(piece, RANKS, strict=True)], np.ndindex(RANKS)
     boxes = {rank: dense(np.multiply(place, piece).tolist(), piece) for rank, place in enumerate(places)}
     labels = Labels(DIMS, {dim: tuple(grid(n).tolist()) for dim, n in zip(DIMS, shape, strict=True)})
-    arrays = [source("run", Layout(name, tuple(shape), "float32", boxes, labels=labels)) for name in "xy"]
+    arrays = [
+        source("run", Layout(name, tuple(shape), "float32", Decomposition.of(boxes.items()), labels=labels))
+        for name in "xy"
+    ]
     if feature.needs_r:
         arrays.append(
-            source("run", Layout("r", (shape[0],), "float64", {0: dense([0], shape[:1])}, static=True))
+            source(
+                "run",
+                Layout(
+                    "r",
+                    (shape[0],),
+                    "float64",
+                    Decomposition.of({0: dense([0], shape[:1])}.items()),
+                    static=True,
+                ),
+            )
         )
     began = time.perf_counter()
     compile_job("job", {"it": feature.analysis(*arrays)}, deadline_s=1)

@@ -25,6 +25,7 @@ from tailrace.graph.api import reactions
 from tailrace.graph.compile.borrowing import borrow
 from tailrace.protocol.arrays.boxes import dense
 from tailrace.protocol.arrays.declaration import Layout
+from tailrace.protocol.arrays.decomposition import Decomposition
 
 PIECE = (28, 28, 28)
 STEPS = 12
@@ -146,7 +147,9 @@ def halt(cluster, period_s=5.0, blows_up_at=3):
 def match():
     shape, places = [side * ranks for side, ranks in zip(PIECE, RANKS, strict=True)], np.ndindex(RANKS)
     boxes = {rank: dense(np.multiply(place, PIECE).tolist(), PIECE) for rank, place in enumerate(places)}
-    mean = tailrace.time_average(source("run", Layout("x", tuple(shape), "float32", boxes)))
+    mean = tailrace.time_average(
+        source("run", Layout("x", tuple(shape), "float32", Decomposition.of(boxes.items())))
+    )
     (lender,) = compile_job("", {"it": mean.max(axis=SPACE)}, None).analyses
     job, compile_s = timed(lambda: compile_job("", {"it": reactions.one_look(mean)}, None))
     found, match_s = timed(lambda: borrow(job.analyses[0], 1, lender))

@@ -13,7 +13,7 @@ from msgspec.structs import replace
 import tailrace
 from tailrace.bridge.state_machine import Rank
 from tailrace.graph import compile_job, source
-from tailrace.protocol.arrays import declaration
+from tailrace.protocol.arrays.assembly import assemble
 from tailrace.protocol.state_machine import SCHEDULER, Machine
 from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire import documents, fragments
@@ -92,7 +92,7 @@ def _accumulate(state, x):
 
 @cache
 def job_spec(size, names):
-    layouts = declaration.assemble(declarations(size, "even" in names))
+    layouts = assemble(declarations(size, "even" in names))
     x, mesh = source("", layouts["x"]), source("", layouts["mesh"])
     analyses = {
         "total": tailrace.scan(_accumulate, np.int64(0), x.sum(axis=1)),

@@ -20,6 +20,7 @@ from tailrace.executor.runner import Runner
 from tailrace.graph import compile_job, source
 from tailrace.protocol.arrays import boxes, index_lists
 from tailrace.protocol.arrays.declaration import Layout
+from tailrace.protocol.arrays.decomposition import Decomposition
 from tailrace.protocol.control.jobs import AnalysisSpec, Part, Timestamp
 from tailrace.protocol.wire import pushdown, tasks
 
@@ -69,8 +70,10 @@ class Simulation:
             split = splits[name] if isinstance(splits, dict) else splits
             blocks = split if isinstance(split, dict) else grid(shape, split)
             period = (every or {}).get(name, 1)
-            self.layouts[name] = Layout(name, shape, values.dtype.name, blocks, period, name in static)
-        self.ranks = 1 + max(rank for layout in self.layouts.values() for rank in layout.blocks)
+            self.layouts[name] = Layout(
+                name, shape, values.dtype.name, Decomposition.of(blocks.items()), period, name in static
+            )
+        self.ranks = 1 + max(rank for layout in self.layouts.values() for rank, _ in layout.rank_boxes())
         self.length = min(len(values) for name, values in arrays.items() if name not in static)
 
     def __getitem__(self, name):

@@ -5,7 +5,8 @@ from itertools import count
 
 from msgspec.structs import replace
 
-from tailrace.protocol.arrays.declaration import Block, assemble
+from tailrace.protocol.arrays.assembly import assemble
+from tailrace.protocol.arrays.declaration import Block
 from tailrace.protocol.control.jobs import COORDINATOR, AnalysisSpec, JobSpec, Program, Read, Steps
 from tailrace.protocol.control.placement import JobEntry, Member, Pipeline, Placement, Watermark
 from tailrace.protocol.control.progress_report import ProgressReport, RankSummary

@@ -6,6 +6,7 @@ import msgspec
 
 from tailrace import storage
 from tailrace.protocol.arrays.declaration import Layout
+from tailrace.protocol.arrays.decomposition import SharedTables
 from tailrace.protocol.state import formats
 from tailrace.protocol.wire.documents import PUT_TIMEOUT_S, Run
 
@@ -30,5 +31,8 @@ def read(directory: Path) -> Declared:
 
 def write(lock: storage.WriterLock, run: Run) -> None:
     declared = Declared(FORMAT, run.layouts, run.buffer_bytes, run.put_timeout_s)
-    lock.replace_file(lock.directory / FILE_NAME, formats.with_checksum(msgspec.json.encode(declared)))
+    lock.replace_file(
+        lock.directory / FILE_NAME,
+        formats.with_checksum(msgspec.json.encode(declared, enc_hook=SharedTables().encode)),
+    )
     lock.sync()

@@ -11,7 +11,7 @@ import pytest
 import tailrace
 from tailrace.campaign.recipes import ALL_VERSIONS, COPIES
 from tailrace.cli.plan import imagined_run
-from tailrace.protocol.arrays.declaration import assemble
+from tailrace.protocol.arrays.assembly import assemble
 from tailrace.protocol.control import memory
 from tailrace.protocol.state import formats
 from tests.cluster import batch_jobs, commands, playing
@@ -164,8 +164,8 @@ def test_a_wrong_description_is_named(arrays, ranks, cause):
 
 
 def test_the_arrays_of_format_4_are_read(tmp_path):
-    stored = b"""{"format":4,"arrays":{"u":{"name":"u","shape":[2],"dtype":"float64","blocks":{"0":[[0,1,1]]},
-    "every":3,"static":false,"more_blocks":{"0":[[[1,2,1]]]},
+    stored = b"""{"format":4,"arrays":{"u":{"name":"u","shape":[2],"dtype":"float64","every":3,
+    "static":false,"blocks":[1,"AAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAQAAAAAAAAABAAAAAAAAAAIAAAAAAAAA"],
     "labels":{"dims":["r"],"coords":{"r":[0.1,1.0]},"units":"V","coord_units":{}}}},
     "buffer_bytes":[4096],"put_timeout_s":0.5}"""
     (tmp_path / "arrays.json").write_bytes(formats.with_checksum(stored))

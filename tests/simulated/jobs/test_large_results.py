@@ -4,6 +4,7 @@ import dask
 import numpy as np
 import pytest
 
+from tailrace.protocol.arrays.assembly import assemble
 from tailrace.protocol.control import memory
 from tailrace.scheduler.placement.demand import RESERVED_STEPS
 from tailrace.worker.results import store
@@ -29,7 +30,7 @@ def story(monkeypatch, request):
 
 def submit_pictures(story, steps, priority=0):
     """Each result is as large as this many steps."""
-    x = users.source("", users.declaration.assemble(users.declarations(SIZE))["x"])
+    x = users.source("", assemble(users.declarations(SIZE))["x"])
     picture = x[:, :1].map(dask.delayed(lambda x: np.full(steps * STEP_BYTES // 8, x[0])))
     spec = users.compile_job("", {"picture": picture}, None)
     story.world.start("pictures", users.Submitter(story.world, PICTURES, spec, priority))

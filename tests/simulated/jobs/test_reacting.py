@@ -11,7 +11,7 @@ import tailrace
 from tailrace.client.captures.handle import place
 from tailrace.graph import compile_job, source
 from tailrace.graph.compile.borrowing import borrow
-from tailrace.protocol.arrays import declaration
+from tailrace.protocol.arrays.assembly import assemble
 from tailrace.protocol.control import memory, steering
 from tailrace.protocol.control.placement import PEEK_PRIORITY
 from tailrace.protocol.state_machine import SCHEDULER, TICK_S
@@ -24,7 +24,7 @@ from tests.simulated.world import World
 
 SIZE = 5
 JOB = 100
-X = source("", declaration.assemble(users.declarations(SIZE))["x"])
+X = source("", assemble(users.declarations(SIZE))["x"])
 
 
 class Asker(Submitter):

@@ -5,7 +5,7 @@ from unittest import mock
 import pytest
 
 from tailrace.graph import compile_job, source
-from tailrace.protocol.arrays import declaration
+from tailrace.protocol.arrays.assembly import assemble
 from tailrace.protocol.control import memory
 from tests.simulated import users
 from tests.simulated.jobs.test_jobs import used
@@ -20,7 +20,7 @@ def little_memory_and_more_analyses():
     usual = users.job_spec
 
     def job_spec(size, names):
-        x = source("", declaration.assemble(users.declarations(size))["x"])
+        x = source("", assemble(users.declarations(size))["x"])
         more = {"sliver": x[:, 1:2].sum(axis=1), "long lag": (x * x.lag(9)).sum(axis=1)}
         return compile_job("", {names[0]: more[names[0]]}, None) if names[0] in more else usual(size, names)
 

@@ -2,6 +2,7 @@
 
 import pytest
 
+from tailrace.protocol.arrays.assembly import assemble
 from tailrace.scheduler.flow.rate import AHEAD_S
 from tailrace.scheduler.jobs import registry
 from tests.simulated import users
@@ -25,7 +26,7 @@ def story(monkeypatch, room_steps):
 
 
 def submit_with_mesh(story, needs, priority):
-    layouts = users.declaration.assemble(users.declarations(SIZE))
+    layouts = assemble(users.declarations(SIZE))
     x, mesh = (users.source("", layouts[name]) for name in ("x", "mesh"))
     value = x.max(axis=1) if needs == "summaries" else x[:, 0]
     spec = users.compile_job("", {"peak": value + 0 * mesh.sum()}, None)

@@ -10,7 +10,7 @@ import pytest
 import tailrace
 from tailrace.executor import packing
 from tailrace.graph import compile_job, source
-from tailrace.protocol.arrays import declaration
+from tailrace.protocol.arrays.assembly import assemble
 from tailrace.protocol.wire.blobs import Blob
 from tailrace.worker.state_machine import Store
 from tests.simulated import scenario, users
@@ -55,7 +55,7 @@ def _nothing(step):
 @cache
 def _job_spec(size, names):
     """Every analysis is the running sum."""
-    x = source("", declaration.assemble(users.declarations(size))["x"])
+    x = source("", assemble(users.declarations(size))["x"])
     return compile_job("", {name: tailrace.scan(_accumulate, _nothing, x) for name in names}, None)
 
 

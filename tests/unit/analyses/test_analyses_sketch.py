@@ -11,6 +11,7 @@ from tailrace import derivative, incremental_pca
 from tailrace.analyses.pca import api, folding
 from tailrace.graph import compile_job, source
 from tailrace.protocol.arrays.declaration import Layout
+from tailrace.protocol.arrays.decomposition import Decomposition
 from tailrace.protocol.arrays.labels import Labels
 from tailrace.simd import _native
 from tests.unit.analyses.test_analyses_pca import as_rows, field, weighted_batch
@@ -271,7 +272,7 @@ def test_a_part_of_the_components_keeps_its_coordinates(method, shape):
 
 
 def unread(shape, splits):
-    return source("run", Layout("phi", shape, "float32", grid(shape, splits)))
+    return source("run", Layout("phi", shape, "float32", Decomposition.of(grid(shape, splits).items())))
 
 
 def state_bytes(analyses):

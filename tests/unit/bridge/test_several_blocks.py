@@ -11,7 +11,8 @@ from tailrace.bridge.arrays.blocks import all_blocks
 from tailrace.bridge.arrays.cutting import Cut
 from tailrace.executor.pieces import BoxReader, PartIndex
 from tailrace.protocol.arrays import boxes
-from tailrace.protocol.arrays.declaration import Block, assemble
+from tailrace.protocol.arrays.assembly import assemble
+from tailrace.protocol.arrays.declaration import Block
 from tailrace.protocol.control.jobs import Read
 from tailrace.protocol.wire.documents import bytes_by_rank
 from tailrace.protocol.wire.tiles import Tile

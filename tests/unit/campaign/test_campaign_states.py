@@ -16,7 +16,7 @@ from tailrace.campaign import files, recipes, retention
 from tailrace.campaign.helper_tasks import HelperTask
 from tailrace.campaign.rechunk import Rechunk
 from tailrace.executor import packing
-from tailrace.protocol.arrays.declaration import assemble
+from tailrace.protocol.arrays.assembly import assemble
 from tailrace.protocol.state import snapshots
 from tailrace.protocol.state.snapshots import History, Segment, Snapshot
 from tailrace.protocol.wire import campaign_messages, documents

@@ -11,7 +11,7 @@ from tailrace import Block, storage
 from tailrace.campaign import files, recipes
 from tailrace.campaign.helper_tasks import HelperTask
 from tailrace.cli import submit
-from tailrace.protocol.arrays.declaration import assemble
+from tailrace.protocol.arrays.assembly import assemble
 from tailrace.protocol.state import snapshots
 from tailrace.protocol.wire import campaign_messages, documents
 from tailrace.recording.captures import CaptureSaver

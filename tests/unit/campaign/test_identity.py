@@ -18,7 +18,7 @@ import tailrace
 from tailrace.campaign import earlier_lags, recipes
 from tailrace.campaign.identity import digests, packages, sources
 from tailrace.executor.copies import ownership
-from tailrace.protocol.arrays.declaration import assemble
+from tailrace.protocol.arrays.assembly import assemble
 from tailrace.protocol.control.jobs import NO_ROLE
 from tailrace.protocol.restarts import reads
 from tailrace.protocol.state.snapshots import History, Segment, Snapshot

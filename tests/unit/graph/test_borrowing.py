@@ -8,7 +8,7 @@ from tailrace import incremental_pca as pca
 from tailrace import time_average as average
 from tailrace.graph import compile_job, source
 from tailrace.graph.compile.borrowing import borrow
-from tailrace.protocol.arrays.declaration import assemble
+from tailrace.protocol.arrays.assembly import assemble
 
 LAYOUT = assemble([{"phi": tailrace.Block((60, 40), (20 * n, 0), (20, 40), "f4")} for n in range(3)])["phi"]
 WEIGHTS = np.linspace(1, 2, 40)

@@ -12,6 +12,7 @@ from tailrace.executor import program
 from tailrace.graph import Contract, compile_job, source
 from tailrace.graph.ir import fields
 from tailrace.protocol.arrays.declaration import Layout
+from tailrace.protocol.arrays.decomposition import Decomposition
 from tests.unit.harness import Simulation, grid
 
 DATA = np.random.default_rng(0).normal(size=(3, 12, 10)).astype("float32")
@@ -235,7 +236,9 @@ def test_the_ranks_along_a_transform_share_its_work(monkeypatch):
 
 
 def test_an_all_to_all_is_spread_over_the_ranks():
-    x = source("run", Layout("x", (4096, 4096), "float32", grid((4096, 4096), (32,))))
+    x = source(
+        "run", Layout("x", (4096, 4096), "float32", Decomposition.of(grid((4096, 4096), (32,)).items()))
+    )
     (spec,) = compile_job(
         "job", {"a": x.map(lambda a: a.rechunk((-1, 128), threshold=1024).max())}, 1.0
     ).analyses
@@ -243,7 +246,9 @@ def test_an_all_to_all_is_spread_over_the_ranks():
 
 
 def test_only_values_that_wait_for_other_partitions_count_as_scratch():
-    x = source("run", Layout("x", (4096, 4096), "float32", grid((4096, 4096), (4, 4))))
+    x = source(
+        "run", Layout("x", (4096, 4096), "float32", Decomposition.of(grid((4096, 4096), (4, 4)).items()))
+    )
     analyses = {
         "local": x.map(lambda a: (a * a + a * 2).max() + a.var()),
         "waits": x.map(lambda a: (a * a - a.mean()).max()),
@@ -254,7 +259,7 @@ def test_only_values_that_wait_for_other_partitions_count_as_scratch():
 
 
 NUMBERS = (n for n in range(3))
-HUGE = Layout("huge", (8192, 8192), "float32", {0: ((0, 8192, 1),) * 2})
+HUGE = Layout("huge", (8192, 8192), "float32", Decomposition.of({0: ((0, 8192, 1),) * 2}.items()))
 REFUSALS = [
     (lambda x: x.max(), r"time axis.*axis=\(1, 2\).*scan"),
     (lambda x: np.mean(x, axis=0), "mean would run over the time axis"),

@@ -11,7 +11,7 @@ from tailrace.graph import Contract, compile_job, source
 from tailrace.graph.functions import lists
 from tailrace.net.frames import MAX_MESSAGE_BYTES
 from tailrace.protocol.arrays import index_lists
-from tailrace.protocol.arrays.declaration import assemble
+from tailrace.protocol.arrays.assembly import assemble
 from tailrace.protocol.control.placement import Placement
 from tailrace.protocol.wire import documents
 from tailrace.protocol.wire.messages import Submit

@@ -7,7 +7,7 @@ import xarray as xr
 
 import tailrace
 from tailrace import Block
-from tailrace.protocol.arrays.declaration import assemble
+from tailrace.protocol.arrays.assembly import assemble
 from tailrace.protocol.arrays.labels import Labels
 from tests.unit.harness import Simulation, grid
 
@@ -114,7 +114,7 @@ def test_copies_of_a_scalar_or_a_coordinate_are_left_to_the_lowest_rank():
         }
 
     layouts = assemble([declaration(rank) for rank in range(4)])
-    assert {name: list(layout.blocks) for name, layout in layouts.items()} == {
+    assert {name: layout.blocks.ranks.tolist() for name, layout in layouts.items()} == {
         "dt": [0],
         "r": [0],
         "mesh": [0, 2],

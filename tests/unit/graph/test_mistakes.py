@@ -9,7 +9,8 @@ import xarray as xr
 from scipy.interpolate import CubicSpline
 
 from tailrace import alert, derivative, scan
-from tailrace.protocol.arrays.declaration import Block, assemble
+from tailrace.protocol.arrays.assembly import assemble
+from tailrace.protocol.arrays.declaration import Block
 from tailrace.protocol.arrays.labels import Labels
 from tests.unit.harness import Simulation
 

@@ -1,15 +1,18 @@
 """Ranks' declarations against masks."""
 
+import re
 import tracemalloc
-from unittest.mock import patch
+import zlib
 
 import numpy as np
 import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from tailrace.protocol.arrays import boxes, declaration
-from tailrace.protocol.arrays.declaration import Block, assemble, check_name, tiling
+from tailrace.protocol.arrays import boxes
+from tailrace.protocol.arrays.assembly import assemble
+from tailrace.protocol.arrays.declaration import Block, check_name, tiling
+from tailrace.protocol.wire import documents
 from tests.unit.harness import tilings
 
 SHAPE = (7, 6, 3)
@@ -25,35 +28,49 @@ def declare(blocks):
 @given(tilings(SHAPE))
 def test_each_cell_of_the_grid_lies_in_its_owners_block(blocks):
     layout = assemble(declare(blocks))["phi"]
-    assert layout.blocks == blocks
-    edges, owner = tiling("phi", SHAPE, list(blocks.items()))
+    assert dict(layout.rank_boxes()) == blocks
+    edges, owner = tiling(layout)
     for position, rank in np.ndenumerate(owner):
         cell = tuple((axis[n], axis[n + 1], 1) for axis, n in zip(edges, position, strict=True))
         assert boxes.intersect(cell, blocks[rank]) == cell
 
 
-@pytest.mark.parametrize("quick_cells", [1, declaration.QUICK_CELLS], ids=["without a grid", "on a grid"])
 @given(tilings(SHAPE), tilings(SHAPE), st.data())
-def test_blocks_are_accepted_exactly_when_they_cover_each_element_once(quick_cells, blocks, others, data):
-    with patch.object(declaration, "QUICK_CELLS", quick_cells):
-        check_against_a_mask(blocks, others, data)
-
-
-def check_against_a_mask(blocks, others, data):
+def test_blocks_are_accepted_exactly_when_they_cover_each_element_once(blocks, others, data):
     blocks[data.draw(st.integers(0, len(blocks)))] = data.draw(st.sampled_from(list(others.values())))
     counts = np.zeros(SHAPE, int)
     for box in blocks.values():
         counts[tuple(slice(*span) for span in box)] += 1
     if (counts == 1).all():
-        assert assemble(declare(blocks))["phi"].blocks == blocks
+        assert dict(assemble(declare(blocks))["phi"].rank_boxes()) == blocks
     else:
-        with pytest.raises(ValueError, match=r"ranks \d+, \d+ overlap" if counts.max() > 1 else "gap.*rank"):
+        with pytest.raises(ValueError, match=r"ranks \d+, \d+ overlap|gap.*rank") as raised:
             assemble(declare(blocks))
+        numbers = list(map(int, re.findall(r"\d+", str(raised.value))))
+        if "overlap" in str(raised.value):
+            assert boxes.intersect(blocks[numbers[0]], blocks[numbers[1]])
+        else:
+            assert counts[tuple(numbers[:3])] == 0
+            assert counts.sum() < counts.size
+
+
+def test_arrays_with_the_same_blocks_share_one_table_on_every_process():
+    def declared(rank):
+        cells = {f"u{n}": Block((4000,), (4 * rank,), (4,), "f4", static=n == 0) for n in range(50)}
+        return cells | {"faces": Block((4001,), (4 * rank,), (4 + (rank == 999),), "f4")}
+
+    run = documents.Run("run", assemble(list(map(declared, range(1000)))), [], [], 0.2)
+    received = documents.unpack(packed := documents.pack(run), documents.Run)
+    assert received == run
+    assert len(zlib.decompress(packed)) < 60_000
+    for layouts in (run.layouts, received.layouts):
+        assert len({id(layout.blocks) for layout in layouts.values()}) == 2
+        assert layouts["faces"].boxes_of(999) == [((3996, 4001, 1),)]
 
 
 def test_a_rank_may_hold_nothing_of_an_array():
     declared = [{}, {"wall": Block((4,), (0,), (4,), "int8")}, {"wall": Block((4,), (4,), (0,), "int8")}]
-    assert assemble(declared)["wall"].blocks == {1: ((0, 4, 1),)}
+    assert assemble(declared)["wall"].rank_boxes() == [(1, ((0, 4, 1),))]
 
 
 def test_a_disagreement_names_both_sides():
@@ -118,13 +135,12 @@ def any_blocks(draw):
     return declared
 
 
-@given(any_blocks(), st.sampled_from([1, declaration.QUICK_CELLS]))
-def test_any_declaration_is_joined_or_refused_by_name(declared, quick_cells):
+@given(any_blocks())
+def test_any_declaration_is_joined_or_refused_by_name(declared):
     try:
-        with patch.object(declaration, "QUICK_CELLS", quick_cells):
-            layouts = assemble(declared)
+        layouts = assemble(declared)
     except ValueError as error:
         assert "'a'" in str(error) or "'b'" in str(error)
     else:
         for layout in layouts.values():
-            assert sum(np.prod(boxes.shape(box)) for box in layout.blocks.values()) == np.prod(layout.shape)
+            assert sum(np.prod(boxes.shape(box)) for _, box in layout.rank_boxes()) == np.prod(layout.shape)

@@ -18,7 +18,8 @@ from tailrace.executor.kernels.summaries import summarise
 from tailrace.graph import Contract, compile_job, source
 from tailrace.graph.compile.contract import readings
 from tailrace.graph.compile.traffic import Traffic, readers_of
-from tailrace.protocol.arrays import boxes, declaration
+from tailrace.protocol.arrays import boxes
+from tailrace.protocol.arrays.assembly import assemble
 from tailrace.protocol.arrays.summaries import LEVELS, SUMMARISED, SUMMARY, SummarySpec
 from tailrace.protocol.control.jobs import Timestamp
 from tailrace.protocol.wire import documents, pushdown, tasks
@@ -73,7 +74,7 @@ class Ranks:
             start = (rows[row], columns[column], 0)
             shape = (rows[row + 1] - rows[row], columns[column + 1] - columns[column], SHAPE[2])
             self.declared[number % 3]["x"].append(tailrace.Block(SHAPE, start, shape, dtype))
-        self.layouts = declaration.assemble(self.declared)
+        self.layouts = assemble(self.declared)
         self.x = source("", self.layouts["x"])
 
     def cut(self, specs, rank, lent=frozenset(), priorities=None):

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from tailrace.client.status.survey import degradation_of
 from tailrace.protocol.arrays.declaration import Layout
+from tailrace.protocol.arrays.decomposition import Decomposition
 from tailrace.protocol.control import memory
 from tailrace.protocol.control.jobs import COORDINATOR, AnalysisSpec, Program, Read, Steps
 from tailrace.protocol.control.placement import Member, Placement
@@ -36,7 +37,7 @@ def backlog_bytes(limit):
 
 def rows(ranks, length):
     blocks = {rank: ((rank, rank + 1, 1), (0, length, 1)) for rank in range(ranks)}
-    return {"x": Layout("x", (ranks, length), "uint8", blocks)}
+    return {"x": Layout("x", (ranks, length), "uint8", Decomposition.of(blocks.items()))}
 
 
 def placed(analyses=None, limits=(1000 * MB,) * 4, buffer_bytes=None, machines=None):

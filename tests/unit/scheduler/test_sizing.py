@@ -6,6 +6,7 @@ import pytest
 import tailrace
 from tailrace.graph import compile_job, source
 from tailrace.protocol.arrays.declaration import Layout
+from tailrace.protocol.arrays.decomposition import Decomposition
 from tailrace.protocol.control.jobs import Read
 from tailrace.protocol.control.placement import JobEntry, Member, Pipeline, Placement, Watermark
 from tailrace.protocol.control.run_state import Cursor, RunState
@@ -55,7 +56,7 @@ def halden():
     blocks = {
         64 * i + j: (x, y, (0, 1024, 1)) for i, x in enumerate(spans[0]) for j, y in enumerate(spans[1])
     }
-    phi = source("", layout := Layout("phi", (8000, 6016, 1024), "float32", blocks))
+    phi = source("", layout := Layout("phi", (8000, 6016, 1024), "float32", Decomposition.of(blocks.items())))
     analyses = {
         "growth": abs(tailrace.derivative(phi)).max(axis=(1, 2, 3)),
         "modes": tailrace.incremental_pca(phi, 8, feature_axes=(3,)),

@@ -11,7 +11,9 @@ from click import BadParameter, UsageError
 from msgspec.structs import replace
 
 from tailrace.campaign import files
-from tailrace.protocol.arrays.declaration import Block, Layout, assemble
+from tailrace.protocol.arrays.assembly import assemble
+from tailrace.protocol.arrays.declaration import Block, Layout
+from tailrace.protocol.arrays.decomposition import Decomposition
 from tailrace.protocol.state import lineage
 from tailrace.protocol.wire.documents import Run
 from tailrace.protocol.wire.messages.bounds import MAX_RANKS, SIMULATION_VARIABLE
@@ -100,7 +102,7 @@ def _on_grid(layout: Layout, grid: tuple[int, ...]) -> Layout:
         for rank, box in enumerate(product(*spans))
         if all(start < stop for start, stop, _ in box)
     }
-    return replace(layout, blocks=blocks, more_blocks={})
+    return replace(layout, blocks=Decomposition.of(blocks.items()))
 
 
 def _restart_step(kept: Path) -> int:

@@ -1,7 +1,6 @@
-"""What ranks declare, and how their blocks add up to the simulation's arrays."""
+"""What ranks declare, and the whole arrays that their blocks add up to."""
 
-from collections import defaultdict
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Iterable, Mapping
 from math import prod
 from operator import index
 from typing import Any, TypeAlias
@@ -12,14 +11,13 @@ from numpy.typing import NDArray
 
 from tailrace.protocol.arrays import boxes, coordinates
 from tailrace.protocol.arrays.boxes import Box
-from tailrace.protocol.arrays.labels import Coordinates, Labels
+from tailrace.protocol.arrays.decomposition import Decomposition
+from tailrace.protocol.arrays.labels import Labels
 
 MOST_AXES = 32
 MOST_BYTES = 2**63 - 1
 """The largest size of an array at one step. NumPy and the wire format both count in 64 bits."""
 MOST_NAME_BYTES = 1024
-QUICK_CELLS = 1 << 20
-"""A grid up to this size is the quickest way to check that blocks fit together."""
 MOST_CELLS = 1 << 26
 
 
@@ -112,9 +110,6 @@ class Block(Struct):
 
 Declaration: TypeAlias = Mapping[str, Block | list[Block]]
 """What one rank holds: a block of each array, or a list of blocks."""
-RankBlocks: TypeAlias = Sequence[tuple[int, Block]]
-RankBoxes: TypeAlias = Sequence[tuple[int, Box]]
-"""These two pair each block with its rank, so a rank may occur several times."""
 
 
 class Layout(Struct, frozen=True):
@@ -123,12 +118,10 @@ class Layout(Struct, frozen=True):
     name: str
     shape: tuple[int, ...]
     dtype: str
-    blocks: dict[int, Box]
+    blocks: Decomposition
     every: int = 1
     static: bool = False
     labels: Labels | None = None
-    more_blocks: dict[int, list[Box]] = {}
-    """For each rank that holds several boxes: all but its first, which is in `blocks`."""
 
     @property
     def nbytes(self) -> int:
@@ -136,10 +129,10 @@ class Layout(Struct, frozen=True):
         return prod(self.shape) * np.dtype(self.dtype).itemsize
 
     def boxes_of(self, rank: int) -> list[Box]:
-        return [self.blocks[rank], *self.more_blocks.get(rank, ())] if rank in self.blocks else []
+        return self.blocks.boxes_of(rank)
 
-    def rank_boxes(self) -> RankBoxes:
-        return [(rank, box) for rank in self.blocks for box in self.boxes_of(rank)]
+    def rank_boxes(self) -> list[tuple[int, Box]]:
+        return self.blocks.rank_boxes()
 
 
 def as_list(held: Block | list[Block]) -> list[Block]:
@@ -160,202 +153,30 @@ def check_name(name: str, what: str = "an array's name") -> None:
         )
 
 
-def assemble(declared: Sequence[Declaration]) -> dict[str, Layout]:
-    """Joins each rank's declaration. Raises ValueError, naming the ranks, if they do not fit."""
-    holders: dict[str, list[tuple[int, Block]]] = defaultdict(list)
-    for rank, blocks in enumerate(declared):
-        for name, held in blocks.items():
-            for block in as_list(held):
-                holders[name].append((rank, block))
-    return {name: _layout(name, blocks) for name, blocks in holders.items()}
-
-
 def name_ranks(ranks: Iterable[int], most: int = 8) -> str:
     listed = sorted(set(ranks))
     more = f" and {len(listed) - most} more" if len(listed) > most else ""
     return f"rank{'s' * (len(listed) != 1)} {', '.join(map(str, listed[:most]))}{more}"
 
 
-def _layout(name: str, blocks: RankBlocks) -> Layout:
-    for field in ("global_shape", "dtype", "every", "static"):
-        _require_agreement(name, field, [(rank, getattr(block, field)) for rank, block in blocks])
-    first = blocks[0][1]
-    held = [(rank, block) for rank, block in blocks if all(block.shape)]
-    filled = _senders(held)
-    edges = _edges(first.global_shape, filled)
-    if _count_cells(edges) <= QUICK_CELLS:
-        tiling(name, first.global_shape, filled)
-    else:
-        _check_overlaps(name, edges, filled)
-        _check_gaps(name, edges, filled)
-    firsts: dict[int, Box] = {}
-    more: dict[int, list[Box]] = {}
-    for rank, box in filled:
-        if rank in firsts:
-            more.setdefault(rank, []).append(box)
-        else:
-            firsts[rank] = box
-    labels = _labels(name, held)
-    return Layout(name, first.global_shape, first.dtype, firsts, first.every, first.static, labels, more)
-
-
-def _require_agreement(name: str, what: str, by_rank: Iterable[tuple[int, Any]]) -> None:
-    opinions: dict[object, list[int]] = defaultdict(list)
-    for rank, value in by_rank:
-        opinions[value].append(rank)
-    if len(opinions) > 1:
-        sides = "; ".join(f"{value} on {name_ranks(ranks)}" for value, ranks in opinions.items())
-        raise ValueError(f"the ranks disagree on the {what} of {name!r}: {sides}")
-
-
-def _senders(blocks: RankBlocks) -> RankBoxes:
-    """Each rank's box, less the copies of a scalar or a coordinate, which the lowest rank alone sends.
-
-    Equal blocks of any other array are far more likely a mistake in `start` or `global_shape`.
-    """
-    senders: list[tuple[int, Box]] = []
-    lowest: dict[Box, int] = {}
-    for rank, block in blocks:
-        may_be_copy = block.static or (len(block.shape) <= 1 and block.shape == block.global_shape)
-        if not may_be_copy or lowest.setdefault(block.box, rank) == rank:
-            senders.append((rank, block.box))
-    return senders
-
-
-def _labels(name: str, blocks: RankBlocks) -> Labels | None:
-    """Joins the labels of blocks that tile the array. Raises ValueError if the ranks disagree."""
-    _require_agreement(name, "dims", [(rank, block.dims) for rank, block in blocks])
-    _require_agreement(name, "units", [(rank, _units(name, block)) for rank, block in blocks])
-    _require_agreement(name, "axes with coords", [(rank, tuple(b.digests or ())) for rank, b in blocks])
-    first = blocks[0][1]
-    if first.dims is None and not first.units:
-        return None
-    dims, units = first.dims or (None,) * len(first.shape), dict(_units(name, first))
-    own_unit = units.pop("", units.get(name))
-    if strange := sorted(units.keys() - set(dims)):
-        raise ValueError(
-            f"the units of {name!r} name {strange}, which is neither it nor among its dims {dims}"
-        )
-    coords = {dim: _coordinates(name, dims.index(dim), blocks) for dim in first.digests or ()}
-    return Labels(dims, coords, own_unit, units)
-
-
-def _units(name: str, block: Block) -> tuple[tuple[str, str], ...]:
-    """Returns the block's units as sorted pairs.
-
-    The values' unit is under "", unless the array is named after one of its axes.
-    """
-    own = name if name not in (block.dims or ()) else ""
-    return tuple(sorted(("" if key == own else key, unit) for key, unit in (block.units or {}).items()))
-
-
-def _coordinates(name: str, axis: int, blocks: RankBlocks) -> Coordinates:
-    dim = blocks[0][1].dims[axis]
-    givers = {b.start[axis]: (rank, b) for rank, b in reversed(blocks) if dim in b.coords}
-    whole = tuple(each for start in sorted(givers) for each in givers[start][1].coords[dim])
-    if len({isinstance(each, str) for each in whole}) > 1:
-        raise ValueError(
-            f"the coordinates of {dim!r} in {name!r} are text on some ranks, and numbers on others"
-        )
-    slack, expected = coordinates.slack(whole), {}
-    for rank, block in blocks:
-        start, stop, _ = span = block.box[axis]
-        if span not in expected:
-            expected[span] = coordinates.digest(whole[start:stop])
-        pairs = zip((block.digests or {})[dim], expected[span], strict=True)
-        if any(abs(own - wanted) > slack for own, wanted in pairs):
-            others = [
-                giver
-                for first, (giver, given) in givers.items()
-                if first < stop and given.box[axis][1] > start
-            ]
-            raise ValueError(
-                f"the coordinates of {dim!r} in {name!r} differ between rank {rank} and "
-                f"{name_ranks(others)}, at indices {start} to {stop - 1}: "
-                "give each rank the whole axis, or its own share of it"
-            )
-    return whole
-
-
-def tiling(name: str, shape: tuple[int, ...], blocks: RankBoxes) -> tuple[list[list[int]], NDArray[np.int32]]:
+def tiling(layout: Layout) -> tuple[tuple[tuple[int, ...], ...], NDArray[np.int32]]:
     """The coarsest grid that has all the blocks' edges, and the rank that holds each of its cells."""
-    edges = _edges(shape, blocks)
-    if (count := _count_cells(edges)) > MOST_CELLS:
+    blocks = layout.blocks
+    if blocks.cells > MOST_CELLS:
         raise ValueError(
-            f"the blocks of {name!r} are so staggered that their edges cut it into {count:,} chunks, and "
-            f"{MOST_CELLS:,} is the most: line the blocks up, or declare the array with one flat axis"
+            f"the blocks of {layout.name!r} are so staggered that their edges cut it into {blocks.cells:,} "
+            f"chunks, and {MOST_CELLS:,} is the most: line the blocks up, or declare the array with one "
+            "flat axis"
         )
-    cell_at = [{edge: cell for cell, edge in enumerate(axis)} for axis in edges]
-    owner = np.full([len(axis) - 1 for axis in edges], -1, np.int32)
-    for rank, box in blocks:
-        region: Any = (*(slice(at[a], at[b]) for at, (a, b, _) in zip(cell_at, box, strict=True)), ...)
-        cells = owner[region]
-        if (other := int(cells.max())) >= 0:
-            raise _overlap(name, other, rank)
-        cells[...] = rank
-    if owner.min() < 0:
-        gap = np.unravel_index(owner.argmin(), owner.shape)
-        around = np.ravel(owner[tuple(slice(max(0, cell - 1), cell + 2) for cell in gap)])
-        corner = tuple(axis[cell] for axis, cell in zip(edges, gap, strict=True))
-        raise _gap(name, corner, around[around >= 0].tolist())
-    return edges, owner
-
-
-def _edges(shape: tuple[int, ...], blocks: RankBoxes) -> list[list[int]]:
-    return [
-        sorted({0, length, *(edge for _, box in blocks for edge in box[axis][:2])})
-        for axis, length in enumerate(shape)
-    ]
-
-
-def _count_cells(edges: list[list[int]]) -> int:
-    return prod(len(axis) - 1 for axis in edges)
-
-
-def _corners(blocks: RankBoxes) -> tuple[NDArray[np.int64], NDArray[np.int64], NDArray[np.int64]]:
-    """The ranks, and a row of starts and a row of stops for each."""
-    spans = np.array([box for _, box in blocks], np.int64)
-    return np.array([rank for rank, _ in blocks]), spans[..., 0], spans[..., 1]
-
-
-def _check_overlaps(name: str, edges: list[list[int]], blocks: RankBoxes) -> None:
-    """Sweeps along the axis with the most edges, and compares each block with those that start within it."""
-    ranks, starts, stops = _corners(blocks)
-    axis = max(range(len(edges)), key=lambda each: len(edges[each]))
-    order = np.argsort(starts[:, axis], kind="stable")
-    ranks, starts, stops = ranks[order], starts[order], stops[order]
-    for place, end in enumerate(np.searchsorted(starts[:, axis], stops[:, axis])):
-        later = slice(place + 1, end)
-        meets = ((starts[later] < stops[place]) & (stops[later] > starts[place])).all(axis=1)
-        if meets.any():
-            raise _overlap(name, int(ranks[place]), int(ranks[later][meets.argmax()]))
-
-
-def _check_gaps(name: str, edges: list[list[int]], blocks: RankBoxes) -> None:
-    """Blocks that do not overlap fill a region if their volumes add up. Halving it then finds a gap."""
-    ranks, starts, stops = _corners(blocks)
-    low, high = np.array([axis[0] for axis in edges]), np.array([axis[-1] for axis in edges])
-
-    def is_filled() -> bool:
-        lengths = (np.minimum(stops, high) - np.maximum(starts, low)).clip(0)
-        return bool(lengths.prod(axis=1).sum() == (high - low).prod())
-
-    if is_filled():
-        return
-    for axis, cuts in enumerate(edges):
-        while len(cuts) > 2:
-            middle = len(cuts) // 2
-            high[axis] = cuts[middle]
-            cuts = cuts[middle:] if is_filled() else cuts[: middle + 1]
-            low[axis], high[axis] = cuts[0], cuts[-1]
-    distances = np.maximum(starts - high, low - stops).clip(0).max(axis=1)
-    raise _gap(name, tuple(low.tolist()), ranks[distances == distances.min()].tolist())
-
-
-def _overlap(name: str, one: int, other: int) -> ValueError:
-    return ValueError(f"the blocks of {name!r} on {name_ranks([one, other])} overlap")
-
-
-def _gap(name: str, corner: tuple[int, ...], neighbours: list[int]) -> ValueError:
-    beside = f", beside {name_ranks(neighbours)}" if neighbours else ""
-    return ValueError(f"the blocks of {name!r} leave a gap at index {corner}{beside}")
+    owner = np.empty([len(axis) - 1 for axis in blocks.edges], np.int32)
+    first, last = np.empty_like(blocks.starts), np.empty_like(blocks.stops)
+    for axis, edges in enumerate(blocks.edges):
+        first[:, axis], last[:, axis] = np.searchsorted(
+            edges, [blocks.starts[:, axis], blocks.stops[:, axis]]
+        )
+    if blocks.is_grid:
+        owner.flat[first @ np.array(owner.strides, int) // owner.itemsize] = blocks.ranks
+    else:
+        for rank, low, high in zip(blocks.ranks.tolist(), first.tolist(), last.tolist(), strict=True):
+            owner[tuple(map(slice, low, high))] = rank
+    return blocks.edges, owner

@@ -6,6 +6,8 @@ import msgspec
 from msgspec import Struct
 from xxhash import xxh3_64_hexdigest
 
+from tailrace.protocol.arrays.decomposition import SharedTables
+
 FIRST_CHECKED_FORMAT = 4
 _CHECKSUM_KEY = b',\n  "checksum": "'
 
@@ -29,7 +31,7 @@ def decode(text: bytes, kind: type[Described], known_format: int, path: object) 
     """Raises ValueError, which names the `path`, for a file that is damaged or has a later format."""
     try:
         if 1 <= (found := msgspec.json.decode(text, type=Versioned).format) <= known_format:
-            return msgspec.json.decode(text, type=kind)
+            return msgspec.json.decode(text, type=kind, dec_hook=SharedTables().decode)
     except msgspec.DecodeError as error:
         raise damaged(path, error) from None
     raise ValueError(

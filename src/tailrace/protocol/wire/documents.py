@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from tailrace.protocol.arrays import boxes, index_lists
 from tailrace.protocol.arrays.declaration import Layout
+from tailrace.protocol.arrays.decomposition import Decomposition, SharedTables
 from tailrace.protocol.arrays.index_lists import Digests
 from tailrace.protocol.arrays.summaries import SUMMARY, SummarySpec
 from tailrace.protocol.control.jobs import AnalysisSpec, JobSpec, Program, Read
@@ -83,11 +84,16 @@ def plain_text(text: object) -> str:
 
 
 def pack(document: Run | JobSpec) -> bytes:
-    return zlib.compress(msgpack.encode(document, enc_hook=plain_text), 1)
+    tables = SharedTables()
+
+    def encode(value: object) -> object:
+        return tables.encode(value) if isinstance(value, Decomposition) else plain_text(value)
+
+    return zlib.compress(msgpack.encode(document, enc_hook=encode), 1)
 
 
 def unpack(packed: Payload, kind: type[Document]) -> Document:
-    return msgpack.decode(zlib.decompress(packed), type=kind)
+    return msgpack.decode(zlib.decompress(packed), type=kind, dec_hook=SharedTables().decode)
 
 
 def outline(job: JobSpec) -> JobSpec:

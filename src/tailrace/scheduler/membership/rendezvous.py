@@ -7,7 +7,7 @@ from collections import defaultdict
 from collections.abc import Iterable
 from itertools import chain, islice
 
-from tailrace.protocol.arrays import declaration
+from tailrace.protocol.arrays.assembly import assemble
 from tailrace.protocol.arrays.declaration import name_ranks
 from tailrace.protocol.state_machine import Link, Machine
 from tailrace.protocol.timeouts import TIMEOUTS
@@ -128,7 +128,7 @@ def _judge(run_id: str, joins: list[Join]) -> Run | Wait:
         return Wait(f"{name_ranks(rank for rank in range(joins[0].size) if rank not in by_rank)} to join")
     ordered = [join for _, join in sorted(by_rank.items())]
     try:
-        layouts = declaration.assemble([join.blocks for join in ordered])
+        layouts = assemble([join.blocks for join in ordered])
     except ValueError as error:
         return Wait(str(error), fatal=True)
     budgets, timeout_s = [join.buffer_bytes for join in ordered], min(join.put_timeout_s for join in ordered)

@@ -1,0 +1,66 @@
+"""Checks that blocks cover each element of their array exactly once, without looking at elements or cells.
+
+Every index along every axis gets a random number. A box's fingerprint is the product, over its axes, of the
+number at its stop less the number at its start. Like volumes, the fingerprints of a box's parts add up to its
+own. Unlike volumes, those of blocks with a gap or an overlap do so only by a chance of under 2**-75. The same
+test on halves of the array then leads to a faulty element.
+"""
+
+import numpy as np
+
+from tailrace.protocol.arrays import boxes
+from tailrace.protocol.arrays.declaration import name_ranks
+from tailrace.protocol.arrays.decomposition import Decomposition, Integers
+
+PRIME = 2**31 - 1
+"""Fingerprints are taken modulo this, so that the product of two numbers fits in 64 bits."""
+FINGERPRINTS = 3
+
+
+def check(name: str, shape: tuple[int, ...], blocks: Decomposition) -> None:
+    """Raises ValueError, naming the ranks, for a gap or an overlap."""
+    edges = [np.unique([0, length, *axis]) for length, axis in zip(shape, blocks.edges, strict=True)]
+    if _is_tiled(edges, blocks):
+        return
+    for axis in range(len(shape)):
+        while len(cuts := edges[axis]) > 2:
+            middle = len(cuts) // 2
+            halves = [
+                [*edges[:axis], half, *edges[axis + 1 :]] for half in (cuts[: middle + 1], cuts[middle:])
+            ]
+            faulty = [half for half in halves if not _is_tiled(half, blocks)]
+            # A misplaced block makes both faults, and only the overlap names its rank.
+            edges = min(faulty, key=lambda half: _lacks_volume(half, blocks))
+    corner = tuple(int(cuts[0]) for cuts in edges)
+    if len(holders := blocks.ranks[blocks.meeting(boxes.dense(corner, [1] * len(shape)))]):
+        raise ValueError(f"the blocks of {name!r} on {name_ranks(holders[:2].tolist())} overlap")
+    low, high = _corners(edges)
+    distances = np.maximum(blocks.starts - high, low - blocks.stops).max(axis=1, initial=0)
+    neighbours = blocks.ranks[distances == distances.min()].tolist() if len(blocks) else []
+    beside = f", beside {name_ranks(neighbours)}" if neighbours else ""
+    raise ValueError(f"the blocks of {name!r} leave a gap at index {corner}{beside}")
+
+
+def _is_tiled(edges: list[Integers], blocks: Decomposition) -> bool:
+    """Whether the blocks tile the region from the first to the last edge of each axis."""
+    random = np.random.default_rng(0)
+    of_region, of_blocks = np.ones(FINGERPRINTS, np.int64), np.ones((len(blocks), FINGERPRINTS), np.int64)
+    for cuts, starts, stops in zip(edges, blocks.starts.T, blocks.stops.T, strict=True):
+        numbers = random.integers(PRIME, size=(len(cuts), FINGERPRINTS))
+        # A corner outside the region gets the number of the nearest edge, which clips its block.
+        at_starts, at_stops = (
+            numbers.take(cuts.searchsorted(ends), 0, mode="clip") for ends in (starts, stops)
+        )
+        of_blocks = of_blocks * (at_stops - at_starts) % PRIME
+        of_region = of_region * (numbers[-1] - numbers[0]) % PRIME
+    return bool((of_blocks.sum(axis=0) % PRIME == of_region).all())
+
+
+def _lacks_volume(edges: list[Integers], blocks: Decomposition) -> bool:
+    low, high = _corners(edges)
+    lengths = (np.minimum(blocks.stops, high) - np.maximum(blocks.starts, low)).clip(0)
+    return bool(lengths.prod(axis=1, dtype=float).sum() < (high - low).prod(dtype=float))
+
+
+def _corners(edges: list[Integers]) -> tuple[Integers, Integers]:
+    return np.array([cuts[0] for cuts in edges]), np.array([cuts[-1] for cuts in edges])
