@@ -14,6 +14,7 @@ if TYPE_CHECKING:
     from tailrace.analyses.derivatives import derivative as derivative
     from tailrace.analyses.pca.api import incremental_pca as incremental_pca
     from tailrace.bridge import Bridge as Bridge
+    from tailrace.bridge.particles.declaration import Particles as Particles
     from tailrace.client import Capture as Capture
     from tailrace.client import Client as Client
     from tailrace.client import Job as Job
@@ -67,6 +68,7 @@ _MODULES = {
     "evaluate": "offline",
     "LocalCluster": "local",
     "Block": "protocol.arrays.declaration",
+    "Particles": "bridge.particles.declaration",
     "open_capture": "client.captures.files",
     "open_results": "recording",
 }

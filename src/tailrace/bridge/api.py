@@ -4,8 +4,9 @@ import os
 import secrets
 import socket
 import threading
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
+from functools import partial
 from math import isfinite, prod
 from operator import index
 from time import perf_counter
@@ -18,6 +19,8 @@ from tailrace.bridge import exits
 from tailrace.bridge.arrays.arguments import PutArguments
 from tailrace.bridge.arrays.blocks import all_blocks, blocks_of, checked_declaration
 from tailrace.bridge.launch import is_named, place_in_launch, simulation_name
+from tailrace.bridge.particles.declaration import Particles
+from tailrace.bridge.particles.limits import PutLimits
 from tailrace.bridge.receipt import Receipt, limit_s
 from tailrace.bridge.shell import MIN_QUIET_S, RankShell
 from tailrace.bridge.state_machine import Rank
@@ -76,7 +79,7 @@ class Bridge:
         self,
         address: contact.Address,
         *,
-        arrays: Mapping[str, Block | Sequence[Block]],
+        arrays: Mapping[str, Block | Sequence[Block] | Particles],
         rank: int | None = None,
         size: int | None = None,
         comm: Communicator | None = None,
@@ -98,7 +101,7 @@ class Bridge:
             raise ValueError(f"buffer_bytes must be a number of bytes, not {buffer_bytes}")
         if not (isfinite(put_timeout) and put_timeout > 0):
             raise ValueError(f"put_timeout must be a positive number of seconds, not {put_timeout}")
-        blocks = checked_declaration(arrays)
+        blocks = checked_declaration(arrays, index(rank), index(size))
         self.rank, self.size, self.put_timeout = index(rank), index(size), float(put_timeout)
         statics = [block for block in all_blocks(blocks).values() if block.static]
         static_bytes = sum(prod(b.shape) * np.dtype(b.dtype).itemsize for b in statics)
@@ -176,6 +179,8 @@ class Bridge:
         # the solver computes the block anew for each step. See journal/headline-figures.md and summaries.md.
         self._check_process()
         held = self._arguments.require(name)
+        if isinstance(held, Block) and held.columns:
+            raise ValueError(f"{name!r} are particles, which have no size to lend: put your own columns")
         if order not in ("C", "F"):
             raise ValueError(f"order must be 'C' or 'F', not {order!r}")
         with self._lock:
@@ -185,7 +190,7 @@ class Bridge:
 
     def put(
         self,
-        arrays: Mapping[str, ArrayLike],
+        arrays: Mapping[str, ArrayLike | Mapping[str, ArrayLike]],
         time: float | None = None,
         # True gains `accepted` before `put` returns, if there is time. It is off in a large run, where the
         # median stall rose from 3.7 ms to 103, and the traffic doubled. Turn it on if the simulation must
@@ -221,7 +226,12 @@ class Bridge:
                 if reservation:
                     cut = reservation.cut
                     orders = cut.fill(checked, reservation.piece, True)
-                    if cut.size_bytes:
+                    if cut.particles:
+                        await_room = partial(self._await_room, receipt.step, began)
+                        reservation.copy_particles(
+                            checked, PutLimits(machine.join, machine.outbox, await_room)
+                        )
+                    if cut.size_bytes or cut.particles:
                         shell.postponed.append(
                             (receipt.step, timestamp, reservation, orders, lent, began, perf_counter())
                         )
@@ -272,13 +282,13 @@ class Bridge:
         self._check_process()
         outbox = self._machine.outbox
         with self._lock:
-            pool = self._machine.session.buffers.pool if self._machine.session else None
+            session = self._machine.session
             return Statistics(
                 accepted=outbox.totals["accepted"],
                 skipped=outbox.totals["skipped"],
                 pending=len(outbox.undelivered()),
                 sent_bytes=outbox.sent_bytes,
-                buffer_bytes=pool.current_bytes if pool else 0,
+                buffer_bytes=session.buffers.current_bytes if session else 0,
                 worst_stall_s=self._worst_stall_s,
                 waiting_for=self._shell.waiting_for,
             )
@@ -339,6 +349,11 @@ class Bridge:
         feasible = machine.connected and now + machine.intake_s < deadline
         is_likely = predictor.is_prompt or (starved and predictor.is_worth_trying(receipt.step))
         return deadline if feasible and is_likely else None
+
+    def _await_room(self, step: int, began: float, has_room: Callable[[], bool], copy_s: float) -> None:
+        """Has the workers take the earlier steps over, and waits for that while the copy has time."""
+        self._shell.hurry(step - 1)
+        self._shell.wait(has_room, max(0.0, began + WAIT_SHARE * self.put_timeout - copy_s - perf_counter()))
 
     def _catch_up_s(self, began: float) -> float:
         """Returns how long `put` may wait for the background thread to catch up.

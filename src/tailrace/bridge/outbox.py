@@ -7,15 +7,19 @@ leaves and the commit is late.
 
 A step with nothing to send has an empty copy, so that the same rule holds for it. That copy is the workers'
 evidence that the step was admitted and put, should the rank die. It is sent only to be replicated.
+
+A tile with more particles than its offer grants is only announced. The primary asks for it once it has room.
 """
 
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, field
 
+from msgspec.structs import replace
+
 from tailrace.bridge.receipt import PutStatus, Receipt
 from tailrace.protocol.control.run_state import Schedule
 from tailrace.protocol.state_machine import Message, Payload
-from tailrace.protocol.wire.messages import Copy, Key, Kind, Lack, Replicate
+from tailrace.protocol.wire.messages import Copy, Have, Key, Kind, Lack, Replicate, TileCopy
 
 HANDOVER_BYTES = 32 << 20
 """A rank that leaves hands over no further step while this much is on its way."""
@@ -30,6 +34,8 @@ class OutboxEntry:
     """The copies that two workers are not yet known to hold. None while `put` is still copying."""
     takes_slot: bool = False
     """Whether it has elements, and so one of the rank's large buffers."""
+    buffer_bytes: int = 0
+    """The size of those elements, and of its particles."""
     kinds: frozenset[Kind] = frozenset()
     """The kinds of the copies that it was filled with."""
     unconfirmed: set[Key] = field(default_factory=set)
@@ -87,6 +93,9 @@ class Outbox:
 
     def in_slots(self) -> list[int]:
         return [step for step, entry in self.entries.items() if entry.takes_slot and entry.copies != {}]
+
+    def held_bytes(self) -> int:
+        return sum([entry.buffer_bytes for entry in self.entries.values() if entry.copies != {}])
 
     def pending(self) -> list[int]:
         return [step for step, entry in self.entries.items() if entry.is_pending]
@@ -168,6 +177,29 @@ class Outbox:
             else:
                 self._ship(Lack([key]), b"")
 
+    def withdraw(self, key: Key, reason: str) -> None:
+        """Gives up the particles of a tile that its primary has no room for, and sends the reason instead."""
+        if (
+            (entry := self._holding(key))
+            and entry.copies
+            and isinstance(tile := entry.copies[key][0], TileCopy)
+        ):
+            entry.buffer_bytes -= tile.particle_bytes
+            parts = [replace(part, offset=0, rows=0, failure=reason) for part in tile.parts]
+            entry.copies[key] = replace(tile, parts=parts), b""
+            self.supply([key])
+
+    def have(self, keys: list[Key]) -> Have:
+        """The message that offers these copies."""
+        excess = self._excess(keys)
+        return Have([key for key in keys if key not in excess], excess=list(excess.items()))
+
+    def _excess(self, keys: list[Key]) -> dict[Key, int]:
+        copies = [(self.entries[key.step].copies or {})[key][0] for key in keys if key.has_particles]
+        return {
+            copy.key: size for copy in copies if isinstance(copy, TileCopy) and (size := copy.excess_bytes)
+        }
+
     def offer_again(self) -> list[Key]:
         """Returns the keys of the copies that were sent, so that the primary can ask for those that it lacks.
 
@@ -239,7 +271,12 @@ class Outbox:
     def _send(self, entry: OutboxEntry, but_for: frozenset[int] = frozenset()) -> None:
         if keys := [key for key in entry.unsent if not _is_only_for(key, but_for)]:
             entry.sent, entry.unsent = True, [key for key in entry.unsent if _is_only_for(key, but_for)]
-            self.supply(keys)
+            have = self.have(keys)
+            if (
+                have.excess
+            ):  # This goes first, so that the answer comes while the other tiles are on their way.
+                self._ship(Have([], excess=have.excess), b"")
+            self.supply(have.keys)
 
     def _holding(self, key: Key) -> OutboxEntry | None:
         entry = self.entries.get(key.step)

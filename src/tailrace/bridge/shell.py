@@ -230,7 +230,7 @@ class RankShell(Shell[Rank]):
     ) -> None:
         """Cuts the lent arrays too, gives the piece to the outbox, and sets the pause before it leaves."""
         cut, piece = reservation.cut, reservation.piece
-        tiles = cut.tiles(orders | cut.fill(lent, piece, False), piece, step, self.machine.join.rank)
+        tiles = reservation.tiles(orders | cut.fill(lent, piece, False), step, self.machine.join.rank)
         with self._lock:
             self.machine.finish(step, time, tiles)
         (last_step, last_began), self._last_put = self._last_put, (step, began)

@@ -322,6 +322,8 @@ class Rank(Machine):
                     self._note_intake(message.intake_s)
             case m.Want() if link == links.bulk:
                 self.outbox.supply(message.keys)
+            case m.NoRoom() if link == links.bulk:
+                self.outbox.withdraw(message.key, message.reason)
             case m.Replicated() if links.is_primary(link):
                 self.outbox.replicated(message.keys)
             case m.Route(epoch, None, replaced) if epoch >= links.epoch:

@@ -3,6 +3,7 @@
 A rank may leave a reduction to the worker, so whatever a task asks for can be made from the plain elements.
 """
 
+from contextlib import suppress
 from functools import cached_property
 from typing import Any, NamedTuple
 
@@ -13,6 +14,7 @@ from tailrace.executor.kernels.summaries import summarise
 from tailrace.protocol.arrays import boxes
 from tailrace.protocol.arrays.boxes import Box
 from tailrace.protocol.arrays.index_lists import Digests
+from tailrace.protocol.arrays.particles import ColumnRead, Filter, passing
 from tailrace.protocol.arrays.summaries import BoxSummary, SummarySpec
 from tailrace.protocol.control.jobs import Part
 from tailrace.protocol.state_machine import Payload
@@ -132,10 +134,63 @@ class SummaryReader:
         return self.view(parts, payloads) or summarise(self._elements.read(parts, payloads), self._spec)
 
 
+class TooManyParticles(Exception):
+    """A rank could not deliver a step's particles. The message names the rank and the limit."""
+
+
+class ColumnReader:
+    """Reads one column of a rank's particles, step after step."""
+
+    def __init__(self, array: str, column: ColumnRead) -> None:
+        self._array, self._column = array, column
+
+    def view(self, parts: PartIndex, payloads: list[Payload]) -> NDArray[Any] | None:
+        """The values, if the rank has sent just those. Only `read` may raise, which fails the one step."""
+        with suppress(TooManyParticles, LookupError):
+            return self._sent(self._column.name, self._column.where, parts, payloads)
+        return None
+
+    def read(self, parts: PartIndex, payloads: list[Payload]) -> NDArray[Any]:
+        name, where = self._column.name, self._column.where
+        try:
+            return self._sent(name, where, parts, payloads)
+        except LookupError:
+            if not where:
+                raise
+        mask = passing(where, lambda compared: self._sent(compared, (), parts, payloads))
+        values = (
+            self._sent(name, (), parts, payloads)[mask] if name else np.empty(np.count_nonzero(mask), "V0")
+        )
+        values.flags.writeable = False
+        return values
+
+    def _sent(self, name: str, where: Filter, parts: PartIndex, payloads: list[Payload]) -> NDArray[Any]:
+        for held, payload in zip(parts.tiles, payloads, strict=True):
+            for part in held:
+                if (
+                    part.column
+                    and (part.column.name, part.column.where) == (name, where)
+                    and part.array == self._array
+                ):
+                    if part.failure:
+                        raise TooManyParticles(part.failure)
+                    values = memoryview(payload).toreadonly()
+                    return np.ndarray(part.rows, part.column.dtype, values, part.offset)
+        raise LookupError(f"the piece lacks the column {name!r} of {self._array!r}")
+
+
 def reader(
-    array: str, dtype: str, box: Box, narrowed: str, summary: tuple[Any, ...] | None, lists: Digests
-) -> BoxReader | SummaryReader:
+    array: str,
+    dtype: str,
+    box: Box,
+    narrowed: str,
+    summary: tuple[Any, ...] | None,
+    lists: Digests,
+    column: ColumnRead | None,
+) -> BoxReader | SummaryReader | ColumnReader:
     """The reader for the details of a PIECE task."""
+    if column:
+        return ColumnReader(array, column)
     if summary:
         return SummaryReader(array, dtype, box, narrowed, SummarySpec(*summary))
     return BoxReader(array, dtype, box, narrowed, lists)

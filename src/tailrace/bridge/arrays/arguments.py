@@ -5,11 +5,12 @@ from math import prod
 from typing import Any, Literal
 
 import numpy as np
-from numpy.typing import ArrayLike, NDArray
+from numpy.typing import NDArray
 
 from tailrace.bridge.arrays.blocks import BlockKey, Listed, all_blocks, array_name
 from tailrace.bridge.arrays.buffers import Reservation
 from tailrace.bridge.arrays.cutting import Arrays
+from tailrace.bridge.particles.cutting import Columns
 from tailrace.net.system import pages
 from tailrace.net.system.pool import Buffer, Pool
 from tailrace.protocol.arrays import dlpack
@@ -32,13 +33,16 @@ class PutArguments:
             raise self._undeclared(name)
         return self._declared[name]
 
-    def check(self, arrays: Mapping[str, ArrayLike], step: int, unwanted: Collection[str]) -> Arrays:
+    def check(self, arrays: Mapping[str, Any], step: int, unwanted: Collection[str]) -> Arrays:
         if type(arrays) is not dict and not isinstance(arrays, Mapping):  # The second test is slow.
             raise TypeError(f"put takes a dict of arrays by name; this rank declared {list(self._declared)}")
         checked: dict[BlockKey, Any] = {}
         for name, given in self._spread(arrays) if self._has_lists else arrays.items():
             if (block := self._blocks.get(name)) is None:
                 raise self._undeclared(name)
+            if block.columns:
+                checked[name] = _checked_columns(array_name(name), block, given)
+                continue
             array = given if type(given) is np.ndarray else _unmasked(name, given)
             if array.shape != block.shape:
                 raise ValueError(f"{name!r} has shape {array.shape}, but its block has shape {block.shape}")
@@ -109,9 +113,35 @@ class PutArguments:
                 order: Literal["C", "F"] = "C" if array.flags.c_contiguous else "F"
                 del safe[name]
                 postponed[name] = lent[name].ravel("K").reshape(array.shape, order=order)
-            elif np.may_share_memory(array, reservation.piece):  # Cutting would overwrite it as it reads it.
-                safe[name] = array.copy()
+            elif not self._blocks[name].columns and np.may_share_memory(array, reservation.piece):
+                safe[name] = array.copy()  # Cutting would overwrite it as it reads it.
         return safe, postponed
+
+
+def _checked_columns(name: str, block: Block, given: Any) -> Columns:
+    """The declared columns of some particles. Any others are ignored."""
+    names = given if isinstance(given, Mapping) else getattr(getattr(given, "dtype", None), "names", None)
+    if names is None:
+        raise TypeError(
+            f"{name!r} are particles, so put takes a dict of columns or a structured array, "
+            f"not this {type(given).__name__}"
+        )
+    columns = {}
+    for column in block.columns:
+        label = f"{name}[{column.name!r}]"
+        if column.name not in names:
+            raise ValueError(f"{label} was declared, but put was given only the columns {list(names)}")
+        values = given[column.name]
+        values = values if type(values) is np.ndarray else _unmasked(label, values)
+        if values.ndim != 1:
+            raise ValueError(f"{label} has shape {values.shape}, but a column has one axis")
+        if values.dtype != column.dtype and len(values):  # An empty list has no type of its own.
+            raise TypeError(f"{label} has dtype {values.dtype}, but was declared as {column.dtype}")
+        columns[column.name] = values.astype(column.dtype, copy=False)
+    if len(set(map(len, columns.values()))) > 1:
+        lengths = {column: len(values) for column, values in columns.items()}
+        raise ValueError(f"the columns of {name!r} differ in length: {lengths}")
+    return columns
 
 
 def _covers(array: NDArray[Any], lent: NDArray[Any]) -> bool:

@@ -3,6 +3,7 @@
 from collections.abc import Mapping
 from typing import Any, NamedTuple, TypeAlias
 
+from tailrace.bridge.particles.declaration import Particles
 from tailrace.protocol.arrays.declaration import Block, Declaration, as_list, check_name
 
 MOST_BLOCKS = 64
@@ -23,16 +24,18 @@ BlockKey: TypeAlias = str | Listed
 """A block that was declared by itself goes by its array's name."""
 
 
-def checked_declaration(arrays: Mapping[str, Any]) -> dict[str, Block | list[Block]]:
-    """A copy of the `arrays` that a bridge was given."""
+def checked_declaration(arrays: Mapping[str, Any], rank: int, size: int) -> dict[str, Block | list[Block]]:
+    """A copy of the `arrays` that a bridge was given, with the rank's cell in place of each `Particles`."""
     if not isinstance(arrays, Mapping):
         raise TypeError("`arrays` maps names to blocks, as in {'phi': tailrace.Block(...)}")
     declared = {}
     for name, given in arrays.items():
         held = list(given) if isinstance(given, list | tuple) else given
+        held = held.cell(rank, size) if isinstance(held, Particles) else held
         if not isinstance(name, str) or not all(isinstance(block, Block) for block in as_list(held)):
             raise TypeError(
-                f"`arrays` maps names to tailrace.Block, or to lists of them, but it has {name!r}: {given!r}"
+                "`arrays` maps names to tailrace.Block, or to lists of them, or to tailrace.Particles, "
+                f"but it has {name!r}: {given!r}"
             )
         check_name(name)
         if (count := len(as_list(held))) > MOST_BLOCKS:

@@ -12,14 +12,17 @@ from typing import NamedTuple
 
 import numpy as np
 
-from tailrace.bridge.arrays.cutting import Cut, RankContract
+from tailrace.bridge.arrays.cutting import Arrays, Cut, Orders, RankContract
 from tailrace.bridge.outbox import OutboxEntry
+from tailrace.bridge.particles.limits import PutLimits
+from tailrace.bridge.particles.memory import ParticleMemory
 from tailrace.bridge.receipt import Receipt
 from tailrace.net.system import pages
 from tailrace.net.system.pool import Buffer, Pool
 from tailrace.protocol.arrays.declaration import Declaration
 from tailrace.protocol.control.progress_report import NO_REVISION
 from tailrace.protocol.wire.documents import LEAST_SLOTS, buffer_slots
+from tailrace.protocol.wire.messages import TileCopy
 from tailrace.protocol.wire.tiles import Term
 
 SLACK_SHARE = 0.05
@@ -35,6 +38,22 @@ class Reservation(NamedTuple):
     """The pipelines that the cut is for."""
     entry: OutboxEntry
     """The step's entry in the outbox. It is made ahead, since making it would take a tenth of a small put."""
+    particle_memory: ParticleMemory
+    particle_tiles: list[tuple[TileCopy, memoryview]]
+
+    def copy_particles(self, arrays: Arrays, limits: PutLimits) -> None:
+        receipt, cut = self.entry.receipt, self.cut.particles
+        assert receipt and cut
+        copied = cut.copy(arrays, receipt.step, limits.join.rank, limits, self.particle_memory)
+        self.particle_tiles.extend(copied.tiles)
+        self.entry.buffer_bytes += copied.nbytes
+        receipt.nbytes += copied.nbytes
+        receipt.distinct_bytes += copied.distinct_bytes
+
+    def tiles(self, orders: Orders, step: int, rank: int) -> list[tuple[TileCopy, memoryview]]:
+        """All the tiles of a step that has been copied, the most urgent first."""
+        tiles = self.cut.tiles(orders, self.piece, step, rank) + self.particle_tiles
+        return sorted(tiles, key=lambda tile: tile[0].tile)
 
 
 @dataclass(slots=True)
@@ -59,6 +78,7 @@ class Buffers:
         self.revision = NO_REVISION
         """The latest revision of the placement whose terms `contract` has."""
         self.pool = Pool(0, touched)
+        self.particles = ParticleMemory(budget_bytes)
         self.reserved: dict[int, Reservation] = {}
         """The reservation of each future step that the rank has voted for."""
         self.lent: frozenset[str] = frozenset()
@@ -77,7 +97,12 @@ class Buffers:
     @property
     def slots(self) -> int:
         """How many pieces with elements the rank may hold. Summaries alone have room of their own."""
-        return max(1, buffer_slots(self.contract.largest.bulk_bytes, self._budget_bytes))
+        step_bytes = self.contract.largest.bulk_bytes + self.particles.pool.size_bytes
+        return max(1, buffer_slots(step_bytes, self._budget_bytes))
+
+    @property
+    def current_bytes(self) -> int:
+        return self.pool.current_bytes + self.particles.pool.current_bytes
 
     def reserve(
         self, step: int, readers: frozenset[int], promise: Promise | None = None, *, has_slot: bool = True
@@ -92,10 +117,10 @@ class Buffers:
             return False
         if promise and not promise.allows(cut):
             return False
+        if cut.takes_slot and not has_slot:
+            return False
         if not cut.bulk_bytes:
             piece = memoryview(bytearray(cut.size_bytes))
-        elif not has_slot:
-            return False
         elif held and cut.size_bytes <= len(held.piece):
             piece = held.piece
         elif cut.size_bytes > self.pool.size_bytes:
@@ -110,8 +135,8 @@ class Buffers:
             self.deferred_task = self.deferred_task or self._grow
             return False
         receipt = Receipt(step, "pending", cut.nbytes, cut.distinct_bytes)
-        entry = OutboxEntry(receipt, takes_slot=cut.bulk_bytes > 0)
-        self.reserved[step] = Reservation(cut, piece, readers, entry)
+        entry = OutboxEntry(receipt, takes_slot=cut.takes_slot, buffer_bytes=cut.bulk_bytes)
+        self.reserved[step] = Reservation(cut, piece, readers, entry, self.particles, [])
         return True
 
     def note_loan(self, name: str, step: int, promise: Promise) -> None:
@@ -129,7 +154,7 @@ class Buffers:
     def may_take_slot(self, readers: frozenset[int]) -> bool:
         """Whether these pipelines are sent elements, or their cut has yet to be worked out."""
         cut = self.contract.known(readers, self.lent)
-        return cut is None or cut.bulk_bytes > 0
+        return cut is None or cut.takes_slot
 
     def renew(self, position: int, promise: Promise) -> int | None:
         """Brings the reservations up to the latest terms, so that nothing is cut for a job that has gone.
@@ -154,6 +179,8 @@ class Buffers:
         """Allocates the buffers that every run needs now, since that would slow its first steps down."""
         if self._is_understocked():
             self.deferred_task = self.deferred_task or self._grow
+        elif self.particles.needs_spare(self.slots):
+            self.deferred_task = self.deferred_task or self.particles.add_spare
 
     def _is_understocked(self) -> bool:
         return self.pool.size_bytes > 0 and self._stocked < min(LEAST_SLOTS, self.slots)
@@ -179,6 +206,8 @@ class Buffers:
         self.contract = RankContract(self.terms, self._blocks)
         self._outdated = list(self.reserved)
         largest = self.contract.largest
+        if not largest.particles:
+            self.particles.forget_steps()
         needed_bytes = largest.size_bytes if largest.bulk_bytes else 0
         most_bytes = (1 + SLACK_SHARE) * needed_bytes
         if self._budget_bytes is not None:

@@ -10,17 +10,15 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from tailrace.bridge.arrays.blocks import BlockKey, all_blocks, array_name, blocks_of, first_blocks
+from tailrace.bridge.particles.cutting import ParticleCut
 from tailrace.protocol.arrays import boxes, index_lists
 from tailrace.protocol.arrays.declaration import Block, Declaration, as_list
 from tailrace.protocol.arrays.summaries import native_reduction
 from tailrace.protocol.control.jobs import Part, Read
 from tailrace.protocol.wire import documents, pushdown, tiles
 from tailrace.protocol.wire.messages import Key, Kind, TileCopy
-from tailrace.protocol.wire.tiles import Term, Tile
+from tailrace.protocol.wire.tiles import ALIGN_BYTES, Term, Tile
 from tailrace.simd import _native
-
-ALIGN_BYTES = 64
-"""The alignment of a tile's first part of each array and type. The others follow without a gap."""
 
 Arrays: TypeAlias = Mapping[BlockKey, NDArray[Any]]
 Orders: TypeAlias = dict[int, bool]
@@ -53,16 +51,26 @@ class _Extent(NamedTuple):
 class Cut:
     """Where each contracted box lies in its block, and where it goes in the piece."""
 
-    def __init__(self, divided: Sequence[Tile], declared: Declaration, lists: index_lists.Table) -> None:
-        blocks = first_blocks(declared)
+    def __init__(
+        self,
+        every_tile: Sequence[Tile],
+        declared: Declaration,
+        lists: index_lists.Table,
+        terms: Sequence[Term] = (),
+    ) -> None:
+        self.arrays = {read.array for tile in every_tile for read in tile.reads}
+        numbered = {number: tile for number, tile in enumerate(every_tile) if not tile.has_particles}
+        self.particles = ParticleCut(every_tile, terms) if len(numbered) < len(every_tile) else None
+        """The tiles whose sizes differ from step to step. All that follows is about the others."""
+        blocks, divided = first_blocks(declared), list(numbered.values())
         reads = [read for tile in divided for read in tile.reads]
-        self.arrays = {read.array for read in reads}
         self.nbytes = tiles.read_bytes(reads, blocks)
         """The bytes of all the tiles' elements and summaries."""
         self.distinct_bytes = tiles.read_bytes(tiles.counted_once(divided), blocks)
         """The contracted bytes, each counted once."""
         self.bulk_bytes = tiles.read_bytes([read for read in reads if not read.summary], blocks)
         """The bytes of elements, with the separate copies that some pipelines get. Summaries do not count."""
+        self.takes_slot = bool(self.bulk_bytes or self.particles)
         self.has_summaries = any(read.summary for read in reads)
         self.size_bytes = 0
         """The room that the piece takes, with padding."""
@@ -74,16 +82,16 @@ class Cut:
             if array_name(key) in self.arrays and _may_wait(block, array_name(key), divided)
         }
         """The blocks that `put` can put off if lent: a pipeline gets all of one, or none gets any."""
-        counts = Counter(pipeline for tile in divided for pipeline in tile.readers)
-        self._extents: list[_Extent] = []
-        for tile in divided:
+        counts = Counter(pipeline for tile in every_tile for pipeline in tile.readers)
+        self._extents: dict[int, _Extent] = {}
+        for number, tile in numbered.items():
             start = self.size_bytes = self.size_bytes + -self.size_bytes % ALIGN_BYTES
             moves = self._lay_out(tile.reads, start, declared, lists)
             own_counts = [counts[pipeline] for pipeline in tile.readers]
-            self._extents.append(_Extent(tile.readers, own_counts, start, self.size_bytes, moves))
+            self._extents[number] = _Extent(tile.readers, own_counts, start, self.size_bytes, moves)
         self._copies = [
             (move.block, move.selection, move.gap, move.offset, move.reduction)
-            for extent in self._extents
+            for extent in self._extents.values()
             for move in extent.moves
         ]
 
@@ -109,7 +117,7 @@ class Cut:
     ) -> list[tuple[TileCopy, memoryview]]:
         """The messages and payloads of a piece that has been filled."""
         filled = []
-        for number, (readers, counts, start, stop, moves) in enumerate(self._extents):
+        for number, (readers, counts, start, stop, moves) in self._extents.items():
             parts = [move.in_f if orders[move.offset] else move.in_c for move in moves]
             key = Key(Kind.PIECE, step, rank, readers=readers)
             filled.append((TileCopy(key, parts, number, counts), piece[start:stop]))
@@ -171,7 +179,7 @@ class RankContract:
         self._lists = {digest: packed for term in terms for digest, packed in term.index_lists.items()}
         self._blocks = blocks = first_blocks(declared)
         self._held = {
-            name: pushdown.Holding(block.dtype, [each.box for each in as_list(declared[name])])
+            name: pushdown.Holding(block.dtype, [each.box for each in as_list(declared[name])], block.columns)
             for name, block in blocks.items()
         }
         self._summarised = frozenset(read.array for term in terms for read in term.reads if read.summary)
@@ -211,5 +219,5 @@ class RankContract:
             divided = tiles.divide(
                 [replace(term, reads=chosen[term.pipeline]) for term in terms], self._blocks
             )
-            self._cuts[asking, lent] = Cut(divided, self._declared, self._lists)
+            self._cuts[asking, lent] = Cut(divided, self._declared, self._lists, terms)
         return self._cuts[asking, lent]

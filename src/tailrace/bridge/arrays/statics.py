@@ -7,9 +7,10 @@ import numpy as np
 
 from tailrace.bridge.arrays.blocks import all_blocks
 from tailrace.bridge.arrays.buffers import touched
-from tailrace.bridge.arrays.cutting import ALIGN_BYTES, Arrays, Cut
+from tailrace.bridge.arrays.cutting import Arrays, Cut
 from tailrace.protocol.arrays.declaration import Declaration
 from tailrace.protocol.wire.messages import TileCopy
+from tailrace.protocol.wire.tiles import ALIGN_BYTES
 from tailrace.simd import _native
 
 

@@ -111,6 +111,7 @@ class RunSession:
             return
         if buffers.is_current:
             buffers.revision = self.assignment.revision
+        buffers.particles.follow_steps()
         spare = self.voter.vote([] if leaving else self.schedule.offers, solver.position, solver.promise)
         since = buffers.renew(solver.position, solver.promise)
         if since is not None and self._adopted[0] != self.assignment.revision:
@@ -126,7 +127,7 @@ class RunSession:
         if self._offered_on != (offered_on := (self.assignment.epoch, self.links.bulk)):
             self._offered_on = offered_on
             if keys := outbox.offer_again():
-                self.links.offer(m.Have(keys))
+                self.links.offer(outbox.have(keys))
         outbox.push()
         if leaving:
             # No commit will come for a suspended analysis' steps.

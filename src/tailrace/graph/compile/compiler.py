@@ -250,9 +250,9 @@ def _reads(tasks: list[Task]) -> dict[int, list[Read]]:
     asked: dict[int, list[Read]] = defaultdict(list)
     for task in tasks:
         if task.kind == PIECE:
-            array, _, box, narrowed, summary, lists, _ = task.details
+            array, _, box, narrowed, summary, lists, column, _ = task.details
             asked[_partition(task)].append(
-                Read(array, box, narrowed, summary and SummarySpec(*summary), lists)
+                Read(array, box, narrowed, summary and SummarySpec(*summary), lists, column)
             )
     reads = {}
     for rank, own in sorted(asked.items()):

@@ -155,6 +155,7 @@ class _Assembler:
         self._first_equal = cache(lambda decomposition: decomposition)
 
     def layout(self, name: str, parts: list[tuple[_Table, _Entry]]) -> Layout:
+        _check_particles(name, parts)
         for field in ("global_shape", "dtype", "every", "static"):
             _require_agreement(name, field, [(t, getattr(entry.empty_block, field)) for t, entry in parts])
         held = [(table, entry) for table, entry in parts if entry.blocks]
@@ -173,7 +174,27 @@ class _Assembler:
             self._joined[blocks] = decomposition, _coordinates(name, dims, blocks)
         decomposition, coords = self._joined[blocks]
         labels = _labels(name, block, dict(zip(dims, coords, strict=True)))
-        return Layout(name, block.global_shape, block.dtype, decomposition, block.every, block.static, labels)
+        return Layout(
+            name,
+            block.global_shape,
+            block.dtype,
+            decomposition,
+            block.every,
+            block.static,
+            labels,
+            block.columns,
+        )
+
+
+def _check_particles(name: str, parts: list[tuple[_Table, _Entry]]) -> None:
+    columns = [(table, tuple(sorted(entry.empty_block.columns))) for table, entry in parts]
+    _require_agreement(name, "columns", columns)
+    if (block := parts[0][1].empty_block).columns:
+        silent = set(range(*block.global_shape[:1])).difference(*(table.ranks for table, _ in parts))
+        if silent:
+            raise ValueError(
+                f"every rank must declare the particles {name!r}, but {name_ranks(silent)} did not"
+            )
 
 
 def _require_agreement(name: str, what: str, by_table: Sequence[tuple[_Table, Any]]) -> None:

@@ -13,6 +13,7 @@ from tailrace.protocol.arrays import boxes, coordinates
 from tailrace.protocol.arrays.boxes import Box
 from tailrace.protocol.arrays.decomposition import Decomposition
 from tailrace.protocol.arrays.labels import Labels
+from tailrace.protocol.arrays.particles import Column
 
 MOST_AXES = 32
 MOST_BYTES = 2**63 - 1
@@ -38,20 +39,15 @@ class Block(Struct):
     """The unit of the values, or a dict of units by axis name and by the array's own name."""
     digests: dict[str, coordinates.Digest] | None = None
     """By axis name: what stands for this block's coordinates. It is filled in from `coords`."""
+    columns: tuple[Column, ...] = ()
+    """Only particles have these. The block is then the one cell that stands for the rank's rows."""
 
     def __post_init__(self) -> None:
         self.global_shape, self.start, self.shape = (
             tuple(map(index, axes)) for axes in (self.global_shape, self.start, self.shape)
         )
         self.every, self.static = index(self.every), bool(self.static)
-        dtype = np.dtype(self.dtype)
-        if dtype.kind not in "biufc" or not dtype.isnative:
-            raise TypeError(f"dtype {dtype} is not a boolean, integer, float or complex type in native order")
-        if dtype.char in "gG":
-            raise TypeError(
-                f"dtype {dtype.type.__name__} differs between x86 and Arm processors: declare the block "
-                f"as {'float64' if dtype.kind == 'f' else 'complex128'}, and convert the array before `put`"
-            )
+        dtype = checked_dtype(self.dtype)
         self.dtype = dtype.name
         if not len(self.global_shape) == len(self.start) == len(self.shape):
             raise ValueError(f"global_shape, start and shape differ in length: {self}")
@@ -122,6 +118,8 @@ class Layout(Struct, frozen=True):
     every: int = 1
     static: bool = False
     labels: Labels | None = None
+    columns: tuple[Column, ...] = ()
+    """Only particles have these. The array then has one cell for each rank."""
 
     @property
     def nbytes(self) -> int:
@@ -137,6 +135,18 @@ class Layout(Struct, frozen=True):
 
 def as_list(held: Block | list[Block]) -> list[Block]:
     return held if isinstance(held, list) else [held]
+
+
+def checked_dtype(given: Any) -> np.dtype[Any]:
+    dtype: np.dtype[Any] = np.dtype(given)
+    if dtype.kind not in "biufc" or not dtype.isnative:
+        raise TypeError(f"dtype {dtype} is not a boolean, integer, float or complex type in native order")
+    if dtype.char in "gG":
+        raise TypeError(
+            f"dtype {dtype.type.__name__} differs between x86 and Arm processors: declare the block "
+            f"as {'float64' if dtype.kind == 'f' else 'complex128'}, and convert the array before `put`"
+        )
+    return dtype
 
 
 def check_name(name: str, what: str = "an array's name") -> None:

@@ -13,6 +13,7 @@ from tailrace.protocol.arrays import index_lists
 from tailrace.protocol.arrays.boxes import Box
 from tailrace.protocol.arrays.index_lists import Digests
 from tailrace.protocol.arrays.labels import Labels
+from tailrace.protocol.arrays.particles import ColumnRead
 from tailrace.protocol.arrays.summaries import SummarySpec
 from tailrace.protocol.state.captures import ShardPlan
 from tailrace.protocol.state.snapshots import Signature
@@ -63,6 +64,8 @@ class Read(Struct, frozen=True, array_like=True, gc=False, omit_defaults=True):
     """The summary that is then made of them and sent in their place, if any."""
     lists: Digests = ()
     """The lists of indices that pick the elements, if any. `index_lists` says what the box then means."""
+    column: ColumnRead | None = None
+    """What is read of particles. The box is then the rank's one cell."""
 
 
 class Program(Struct, frozen=True):
@@ -252,6 +255,11 @@ class AnalysisSpec(Struct, frozen=True):
     result_bytes: int = 0
     """The size of a step's result, as far as that is known before it is computed."""
 
+    @property
+    def reads_particles(self) -> bool:
+        """Particles may be on any rank, so all ranks are asked for them if one is."""
+        return any(read.column for read in self.reads.get(0, ()))
+
 
 class JobSpec(Struct, frozen=True):
     name: str
@@ -285,4 +293,9 @@ class Part(Struct, frozen=True, array_like=True, gc=False, omit_defaults=True):
     narrowed: str = ""
     summary: SummarySpec | None = None
     lists: Digests = ()
-    """These three are as in `Read`."""
+    column: ColumnRead | None = None
+    """These four are as in `Read`."""
+    rows: int = 0
+    """How many values the column has on this step."""
+    failure: str = ""
+    """The limit that has kept the column's values on the rank, if one has."""

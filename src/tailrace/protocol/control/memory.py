@@ -14,6 +14,8 @@ TASK_SHARE = 0.3
 RESULT_SHARE = 0.05
 CHECKPOINT_SHARE = 1 / 3
 """The largest share of the room for data that one job may take to keep all of its checkpoints."""
+PARTICLE_SHARE = 1 / 3
+"""The share of the room for data that is set aside while any job reads particles."""
 LEAST_MEMORY_BYTES = 10**6
 _SIZE = re.compile(r"(\d+\.?\d*(?:e\d{1,2})?|\.\d+) *(?:([kmgt])(b|ib|i|)|b|)")
 
@@ -46,6 +48,11 @@ def divide(limit_bytes: int | None) -> Shares:
     return Shares(
         *(int(share * usable_bytes) for share in (DATA_SHARE, TASK_SHARE, RESULT_SHARE, 1 - RESULT_SHARE))
     )
+
+
+def particle_room(limit_bytes: int | None) -> int:
+    """What a worker has for the particles beyond the offers' grants, with second copies."""
+    return int(PARTICLE_SHARE * divide(limit_bytes).data_bytes)
 
 
 def checkpoint_room(limits: Iterable[int]) -> int:

@@ -21,7 +21,11 @@ def new_segment(
     run: str, first_step: int, layouts: Mapping[str, Layout], launch: str, simulation: str
 ) -> Segment:
     """A run as it forms."""
-    arrays = sorted((name, layout.shape, layout.dtype) for name, layout in layouts.items())
+    arrays = sorted(
+        # The shape of particles is the number of ranks, which a restart may change.
+        (name, (), "particles") if layout.columns else (name, layout.shape, layout.dtype)
+        for name, layout in layouts.items()
+    )
     return Segment(
         run,
         first_step,

@@ -12,6 +12,7 @@ from tailrace.protocol.arrays import boxes, index_lists
 from tailrace.protocol.arrays.declaration import Layout
 from tailrace.protocol.arrays.decomposition import Decomposition, SharedTables
 from tailrace.protocol.arrays.index_lists import Digests
+from tailrace.protocol.arrays.particles import ColumnRead
 from tailrace.protocol.arrays.summaries import SUMMARY, SummarySpec
 from tailrace.protocol.control.jobs import AnalysisSpec, JobSpec, Program, Read
 from tailrace.protocol.state_machine import Payload
@@ -68,9 +69,10 @@ class Form(NamedTuple):
     narrowed: str
     summary: SummarySpec | None
     lists: Digests
+    column: ColumnRead | None
 
     def read(self, box: boxes.Box) -> Read:
-        return Read(self.array, box, self.narrowed, self.summary, self.lists)
+        return Read(self.array, box, self.narrowed, self.summary, self.lists, self.column)
 
 
 Document = TypeVar("Document", Run, JobSpec)
@@ -131,7 +133,9 @@ def plain(read: Read) -> Read:
 
 
 def sent_bytes(read: Read, dtype: str) -> int:
-    """The size of what a rank sends for a read of an array of this type."""
+    """The size of what a rank sends for a read of an array of this type. For particles it is the grant."""
+    if read.column:
+        return read.column.granted_bytes
     return SUMMARY.size if read.summary else boxes.size(read.box) * np.dtype(read.narrowed or dtype).itemsize
 
 
@@ -164,8 +168,8 @@ def bytes_by_rank(
         own = by_form(map(plain, reads) if as_read else reads)
         return sum(
             most_elements(found, layouts[array].boxes_of(rank))
-            * np.dtype(narrowed or layouts[array].dtype).itemsize
-            for (array, narrowed, summary, _), found in own.items()
+            * (column.granted_bytes if column else np.dtype(narrowed or layouts[array].dtype).itemsize)
+            for (array, narrowed, summary, _, column), found in own.items()
             if not summary
         )
 
@@ -173,7 +177,7 @@ def bytes_by_rank(
 
 
 def form_of(read: Read) -> Form:
-    return Form(read.array, read.narrowed, read.summary, read.lists)
+    return Form(read.array, read.narrowed, read.summary, read.lists, read.column)
 
 
 def by_form(reads: Iterable[Read]) -> dict[Form, set[boxes.Box]]:

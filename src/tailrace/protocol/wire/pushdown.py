@@ -1,10 +1,11 @@
 """Which of the reductions that the pipelines ask of a rank it really makes.
 
-A pipeline's program runs on whatever comes: the summary or the narrowed elements that it asked for, or else
-the plain elements, which the worker then reduces. So the choice can follow the other jobs, and never changes
-a result. The rank and the scheduler's plan of memory both make it here.
+A pipeline's program runs on whatever comes: the summary, the narrowed elements or the filtered rows that it
+asked for, or else the plain elements, which the worker then reduces. So the choice can follow the other jobs,
+and never changes a result. The rank and the scheduler's plan of memory both make it here.
 """
 
+from collections import Counter
 from collections.abc import Collection, Container, Iterable, Mapping, Sequence
 from itertools import groupby
 from operator import attrgetter
@@ -16,11 +17,14 @@ from msgspec.structs import replace
 from tailrace.protocol.arrays import boxes
 from tailrace.protocol.arrays.boxes import Box
 from tailrace.protocol.arrays.declaration import Layout
+from tailrace.protocol.arrays.particles import Column, ColumnRead
 from tailrace.protocol.control.jobs import AnalysisSpec, Read
 from tailrace.protocol.wire import documents
 
 MOST_PASSES = 3
 """The different summaries of an array cover no more than this many times a rank's elements of it."""
+MOST_FILTERS = 4
+"""A pipeline with more different filters than this for one kind of particle is sent whole columns."""
 
 
 class Holding(NamedTuple):
@@ -28,6 +32,7 @@ class Holding(NamedTuple):
 
     dtype: str
     blocks: list[Box]
+    columns: tuple[Column, ...] = ()
 
 
 class PipelineReads(NamedTuple):
@@ -61,6 +66,7 @@ def choose(
         anyway.update(sent[read] for each in pipelines for read in each.reads if not sent[read].summary)
         for pipeline, _, reads in pipelines:
             forms = [in_place_of(sent[read], anyway) if read.array in lent else sent[read] for read in reads]
+            forms = _with_useful_filters(forms, held)
             chosen[pipeline] = reads if forms == reads else documents.union(forms)
     return chosen
 
@@ -101,9 +107,13 @@ def planned(
             for n, priority, spec in pipelines
             if rank in spec.reads
         ]
-        reduced = {read.array for each in requests for read in each.reads if read.summary or read.narrowed}
+        asked = (read for request in requests for read in request.reads)
+        reduced = {read.array for read in asked if read.summary or read.narrowed or read.column}
         if reduced:
-            held = {name: Holding(layouts[name].dtype, layouts[name].boxes_of(rank)) for name in reduced}
+            held = {
+                name: Holding(layouts[name].dtype, layouts[name].boxes_of(rank), layouts[name].columns)
+                for name in reduced
+            }
             chosen = choose(requests, held, reduced if all_lent else ())
             for pipeline, _, reads in requests:
                 if chosen[pipeline] is not reads:
@@ -139,12 +149,35 @@ def _within_passes(reads: Iterable[Read], held: Mapping[str, Holding]) -> list[R
     return forms
 
 
+def _with_useful_filters(reads: list[Read], held: Mapping[str, Holding]) -> list[Read]:
+    """One pipeline's reads, with whole columns in place of the filters that would only slow `put` down.
+
+    Those are the filters whose columns the pipeline gets anyway, or all of them if there are too many.
+    """
+    filters = {(read.array, read.column.where) for read in reads if read.column and read.column.where}
+    if not filters:
+        return reads
+    counts, forms = Counter(array for array, _ in filters), []
+    for read in reads:
+        whole = whole_columns(read, held[read.array].columns) if read.array in counts else [read]
+        forms += whole if counts[read.array] > MOST_FILTERS or set(whole).issubset(reads) else [read]
+    return forms
+
+
+def whole_columns(read: Read, declared: Iterable[Column]) -> list[Read]:
+    """The unfiltered reads from which a worker can make this read of particles."""
+    if not (read.column and read.column.where):
+        return [read]
+    names = {read.column.name, *(test.column for test in read.column.where)}
+    return [replace(read, column=ColumnRead(c.name, c.dtype)) for c in declared if c.name in names]
+
+
 def _not_worth_narrowing(reads: Iterable[Read], held: Mapping[str, Holding]) -> set[str]:
     """The arrays whose narrowed and plain elements together would be no smaller than the plain ones alone."""
     elements = [read for read in reads if not (read.summary or read.lists)]
     widened = set()
     for array in {read.array for read in elements if read.narrowed}:
-        (dtype, blocks), own = held[array], [read for read in elements if read.array == array]
+        (dtype, blocks, _), own = held[array], [read for read in elements if read.array == array]
         apart_bytes = sum(
             documents.most_elements({read.box for read in own if read.narrowed == narrowed}, blocks)
             * np.dtype(narrowed or dtype).itemsize

@@ -4,11 +4,13 @@ Pipelines share the elements that they have in common, with two exceptions. One 
 far larger tile alive on its own gets a second copy of its few elements. So does one whose share would take
 long to work out, or would break into many boxes, as rows do where they cross columns.
 
-Summaries have tiles of their own, unless all their readers wait for a tile of elements anyway.
+Summaries have tiles of their own, unless all their readers wait for a tile of elements anyway. Particles
+always have their own, since those may have to wait for room.
 """
 
 from collections import Counter
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from itertools import starmap
 from typing import NamedTuple
 
 from msgspec import Struct
@@ -19,6 +21,8 @@ from tailrace.protocol.arrays.declaration import Block, Layout
 from tailrace.protocol.control.jobs import Read, Steps
 from tailrace.protocol.wire import documents, pushdown
 
+ALIGN_BYTES = 64
+"""The alignment of a tile's first part of each array and type. The others follow without a gap."""
 MINOR_SHARE = 1 / 64
 """A pipeline that reads no more than this share of what the largest one does gets its own copy."""
 LAGGING_SHARE = 1 / 2
@@ -44,8 +48,12 @@ class Term(Struct, frozen=True, array_like=True):
 
 class Tile(NamedTuple):
     readers: tuple[int, ...]
-    """The pipelines that read some of it. No two tiles of a piece have the same readers."""
+    """The pipelines that read some of it. A piece has one tile for them, and one more for their particles."""
     reads: list[Read]
+
+    @property
+    def has_particles(self) -> bool:
+        return any(read.column for read in self.reads[:1])
 
 
 def own_copy_share(depth: int) -> float:
@@ -62,7 +70,20 @@ def divide(terms: Sequence[Term], blocks: Mapping[str, Block | Layout]) -> list[
     for term in terms:
         for read in filter(lambda read: read.summary, term.reads):
             summaries.setdefault(read, []).append(term.pipeline)
-    terms = [replace(term, reads=[read for read in term.reads if not read.summary]) for term in terms]
+    tiles = _share_out(terms, blocks, lambda read: not (read.summary or read.column))
+    for read, pipelines in summaries.items():
+        tiles.setdefault(tuple(sorted(pipelines)), []).append(read)
+    of_particles = _share_out(terms, blocks, lambda read: bool(read.column))
+    priority = {term.pipeline: term.priority for term in terms}
+    divided = starmap(Tile, [*tiles.items(), *of_particles.items()])
+    return sorted(divided, key=lambda tile: -max(priority[pipeline] for pipeline in tile.readers))
+
+
+def _share_out(
+    terms: Sequence[Term], blocks: Mapping[str, Block | Layout], is_chosen: Callable[[Read], bool]
+) -> dict[tuple[int, ...], list[Read]]:
+    """By their readers: the tiles of the chosen reads."""
+    terms = [replace(term, reads=[*filter(is_chosen, term.reads)]) for term in terms]
     sizes = {term.pipeline: read_bytes(term.reads, blocks) for term in terms}
     rest = sorted(
         (term for term in terms if term.reads), key=lambda term: (-term.priority, -sizes[term.pipeline])
@@ -75,11 +96,7 @@ def divide(terms: Sequence[Term], blocks: Mapping[str, Block | Layout]) -> list[
         for readers, reads in sharing.among([term for term in rest if term.pipeline not in apart]):
             tiles.setdefault(readers, []).extend(reads)
         rest = [term for term in rest if term.pipeline in apart]
-    for read, pipelines in summaries.items():
-        tiles.setdefault(tuple(sorted(pipelines)), []).append(read)
-    priority = {term.pipeline: term.priority for term in terms}
-    ordered = sorted(tiles, key=lambda readers: -max(priority[pipeline] for pipeline in readers))
-    return [Tile(readers, tiles[readers]) for readers in ordered]
+    return tiles
 
 
 def counted_once(divided: Sequence[Tile]) -> list[Read]:

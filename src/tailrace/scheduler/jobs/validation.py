@@ -111,6 +111,7 @@ def _fits(analysis: AnalysisSpec, run: Run) -> bool:
             _is_inside(read, run.layouts.get(read.array), rank)
             and _can_pick(read, analysis.index_lists, run.layouts[read.array], rank)
             and _can_reduce(read, run.layouts[read.array], rank)
+            and _has_columns(read, run.layouts[read.array])
             for rank, reads in analysis.reads.items()
             for read in reads
         )
@@ -161,6 +162,18 @@ def _can_reduce(read: Read, layout: Layout, rank: int) -> bool:
         and (read.narrowed or layout.dtype) in SUMMARISED
         and len(read.summary.levels) == LEVELS.size
         and any(_lies_in(read.box, block) for block in layout.boxes_of(rank))
+    )
+
+
+def _has_columns(read: Read, layout: Layout) -> bool:
+    """Whether particles are read by their declared columns, and any other array is not."""
+    if (column := read.column) is None or not layout.columns:
+        return column is None and not layout.columns
+    dtypes = {declared.name: declared.dtype for declared in layout.columns}
+    return (
+        read == Read(read.array, read.box, column=column)
+        and (dtypes | {"": "V0"}).get(column.name) == column.dtype
+        and all(test.column in dtypes and test.has_number for test in column.where)
     )
 
 

@@ -1,5 +1,6 @@
 """What the running pipelines ask of memory, by rank. It does not depend on the placement."""
 
+from collections import Counter
 from collections.abc import Collection, Mapping, Sequence
 from copy import copy
 from itertools import pairwise
@@ -214,10 +215,9 @@ def _effort(run: Run, claims: Sequence[Claim], sent: Sequence[AnalysisSpec], ran
         if (reads := spec.reads.get(rank))
     ]
     divided = tiles.divide(terms, run.layouts)
-    tile_bytes = {
-        tile.readers: tiles.read_bytes([read for read in tile.reads if not read.summary], run.layouts)
-        for tile in divided
-    }
+    tile_bytes = Counter[tuple[int, ...]]()
+    for readers, reads in divided:  # The same readers may have a tile of elements, and one of particles.
+        tile_bytes[readers] += tiles.read_bytes([read for read in reads if not read.summary], run.layouts)
     reads = [read for tile in divided for read in tile.reads]
     elements = [read for read in reads if not read.summary]
     static = {r for claim in claims for r in claim.spec.reads.get(rank, ()) if run.layouts[r.array].static}

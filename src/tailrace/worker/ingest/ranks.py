@@ -15,6 +15,7 @@ from tailrace.protocol.wire import documents
 from tailrace.protocol.wire import messages as m
 from tailrace.protocol.wire.tiles import Term
 from tailrace.worker.ingest.control_links import ControlLinks
+from tailrace.worker.ingest.excess import Excess
 from tailrace.worker.ingest.rank_session import RankSession, count_votes, is_news
 from tailrace.worker.storage.replicas import Replicas
 from tailrace.worker.view import View
@@ -41,6 +42,7 @@ class Ranks:
             view,
         )
         self._sessions: dict[int, RankSession] = {}
+        self._excess = Excess(machine, replicas, view)
         self._bulk: dict[Link, m.Attach] = {}
         self._link_reports: dict[int, m.LinkReport] = {}
         """By worker, the control links that it has reported in this epoch."""
@@ -56,6 +58,7 @@ class Ranks:
         before = self._sessions if view.placement.run == self._view.placement.run else {}
         self._view, self._link_reports = view, {}
         self._control_links.install(view)
+        self._excess = Excess(self._machine, self._replicas, view)
         self._sessions = {rank: before.get(rank, RankSession()).in_next_epoch() for rank in view.ranks}
         for item in self._replicas.items.values():
             self.note(item.copy)
@@ -123,6 +126,10 @@ class Ranks:
             case m.Copy() if _is_well_formed(attach.rank, message):
                 self._take(session, message, payload)
             case m.Have() if not self._view.is_sealed:
+                if message.excess:
+                    self._excess.add(
+                        link, {key: n for key, n in message.excess if _may_send(attach.rank, key)}
+                    )
                 offer = m.Have([key for key in message.keys if _may_send(attach.rank, key)])
                 self._machine.send(link, m.Got(self._replicas.consider(link, offer, shared=False)))
             case m.Lack():
@@ -133,6 +140,7 @@ class Ranks:
 
     def closed(self, link: Link, ending: Ending) -> None:
         if self._bulk.pop(link, None):
+            self._excess.closed(link)
             return
         rank = self._control_links.attached[link].rank
         self._control_links.closed(link, ending)
@@ -153,6 +161,8 @@ class Ranks:
     def note(self, copy: m.Copy) -> None:
         """Takes in what an item says about its rank."""
         key = copy.key
+        if isinstance(copy, m.TileCopy) and copy.excess_bytes and self._view.holders(key)[0] == self._view.me:
+            self._excess.hold(key, copy.excess_bytes)
         if (
             key.pipeline
             or (session := self._sessions.get(key.partition)) is None
@@ -171,6 +181,7 @@ class Ranks:
             self._replicate(session)
 
     def announce(self) -> None:
+        self._excess.admit()
         for rank, session in self._sessions.items():
             if not session.gone:
                 self._tell(session, self._view.run_state.schedule.for_rank(rank))
@@ -326,12 +337,15 @@ class Ranks:
     def _is_run_small(self) -> bool:
         """Whether a default `put` should wait for its verdict.
 
-        Summarised elements count too, or a job that sends less would make `put` begin to wait.
+        Summarised elements count too, or a job that sends less would make `put` begin to wait. Particles may
+        be of any size, so a run whose jobs read them is never small.
         """
         view = self._view
         if view.run is None or view.run.size > SMALL_RANKS:
             return False
         specs, ranks = [analysis.spec for analysis in view.fed], range(view.run.size)
+        if any(spec.reads_particles for spec in specs):
+            return False
         return sum(documents.bytes_by_rank(specs, view.run.layouts, ranks, as_read=True)) <= SMALL_BYTES
 
     def _take(self, session: RankSession, copy: m.Copy, payload: Payload) -> None:

@@ -5,6 +5,7 @@ from typing import TypeAlias
 
 from msgspec import Struct
 
+from tailrace.protocol.arrays.particles import GRANTED_ROWS
 from tailrace.protocol.control.jobs import Part, ResultStatus
 from tailrace.protocol.control.placement import Watermark
 from tailrace.protocol.control.steering import Numbers
@@ -39,6 +40,7 @@ class Key(Struct, frozen=True, order=True, array_like=True, gc=False):
     """The item holds several results, of which the last starts at `step`."""
     readers: tuple[int, ...] = ()
     """For a tile of a piece: the pipelines that read it."""
+    has_particles: bool = False
 
 
 class Record(Struct, frozen=True, array_like=True, gc=False):
@@ -77,6 +79,16 @@ class TileCopy(Copy):
     def is_summary(self) -> bool:
         """Whether it has only summaries, which are tiny and must not wait behind elements."""
         return bool(self.parts) and all(part.summary for part in self.parts)
+
+    @property
+    def particle_bytes(self) -> int:
+        return sum(part.column.size_bytes(part.rows) for part in self.parts if part.column)
+
+    @property
+    def excess_bytes(self) -> int:
+        """Its size if it has more particles than its offer grants, and otherwise 0."""
+        is_excess = self.key.has_particles and any(part.rows > GRANTED_ROWS for part in self.parts)
+        return self.particle_bytes if is_excess else 0
 
 
 class TimestampCopy(Copy):
@@ -119,6 +131,8 @@ class Have(Message):
     keys: list[Key]
     is_spare: bool = False
     """From a rank's former primary: these need no second copy on the workers, as the rank should have one."""
+    excess: list[tuple[Key, int]] = []
+    """From a rank: further tiles, with their `excess_bytes`. They are answered only once there is room."""
 
 
 class Want(Message):
@@ -131,6 +145,13 @@ class Lack(Message):
     """Answers `Want`: the sender has dropped these since it offered them."""
 
     keys: list[Key]
+
+
+class NoRoom(Message):
+    """Answers `Have`: this tile of particles will never have room. The rank sends the reason in its place."""
+
+    key: Key
+    reason: str
 
 
 class Got(Message):
@@ -150,4 +171,4 @@ class Beat(Message):
     """To a rank: this worker is out of touch with the scheduler or a peer, so its steps may go no further."""
 
 
-AboutCopies: TypeAlias = AnyCopy | Have | Want | Lack | Got | Beat
+AboutCopies: TypeAlias = AnyCopy | Have | Want | Lack | NoRoom | Got | Beat
