@@ -201,7 +201,7 @@ class Scheduler(Machine):
             case campaign_messages.Compiled() as compiled, _:
                 self._campaigns.note_compiled(compiled, payload, name, self.placement.epoch)
             case campaign_messages.Unreadable(pipeline, error), Running():
-                self._campaigns.note_unreadable(pipeline, error)
+                self._campaigns.origins.note_unreadable(pipeline, error)
             case m.Accuse(self._epoch, suspects, is_heard), Running():
                 self.membership.has_bad_link |= is_heard
                 self.membership.accuse(name, suspects)

@@ -4,7 +4,7 @@ import pytest
 
 from tailrace.protocol.arrays.assembly import assemble
 from tailrace.scheduler.flow.rate import AHEAD_S
-from tailrace.scheduler.jobs import registry
+from tailrace.scheduler.placement import demand
 from tests.simulated import users
 from tests.simulated.jobs.test_jobs import statuses
 from tests.simulated.jobs.test_memory import refusal_of
@@ -17,7 +17,7 @@ STEP_BYTES = 32_000
 @pytest.fixture
 def story(monkeypatch, room_steps):
     """A job of priority 0 has just hung, and has borrowed most of the memory that floats."""
-    monkeypatch.setattr(registry, "LIGHT_STATE_BYTES", 1000)
+    monkeypatch.setattr(demand, "LIGHT_STATE_BYTES", 1000)
     with users.rows_by_rank(STEP_BYTES // SIZE // 8), users.in_floats(), data_room(room_steps * STEP_BYTES):
         story = Story(buffer_bytes=3 * STEP_BYTES)
         story.world.hung.add(100)

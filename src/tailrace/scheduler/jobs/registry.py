@@ -1,7 +1,7 @@
-"""The run and its jobs: taking jobs on, ending them, and the placement that they call for."""
+"""The run and its jobs: their beginnings and ends, and the placement that they call for."""
 
 from collections.abc import Iterable, Mapping, Sequence, Set
-from typing import Literal, NamedTuple
+from typing import Literal
 
 import numpy as np
 from msgspec.structs import replace
@@ -9,32 +9,25 @@ from msgspec.structs import replace
 from tailrace.protocol.control import steering
 from tailrace.protocol.control.jobs import JobSpec
 from tailrace.protocol.control.placement import (
-    PEEK_PRIORITY,
     Ended,
     JobEntry,
     Member,
-    Pipeline,
     Placement,
-    Reserved,
     Watermark,
 )
 from tailrace.protocol.control.run_state import RunState, Schedule
-from tailrace.protocol.state.captures import Room
 from tailrace.protocol.state_machine import Payload
 from tailrace.protocol.wire import documents
 from tailrace.protocol.wire.documents import Run
-from tailrace.protocol.wire.messages import Report, Submit
+from tailrace.protocol.wire.messages import Report
 from tailrace.scheduler.flow.admission import Admission
-from tailrace.scheduler.jobs import drain, resumption, validation
-from tailrace.scheduler.jobs.table import NAME_TAKEN, NUMBER_TAKEN, JobTable
+from tailrace.scheduler.jobs import drain, resumption
+from tailrace.scheduler.jobs.table import JobTable
 from tailrace.scheduler.placement import assignment, memory_plan, quotas
-from tailrace.scheduler.placement.demand import Bytes, Claim, Demand
+from tailrace.scheduler.placement.demand import Claim, Demand
 
 RETAINED_JOBS = 32
-RETAINED_PROGRAM_BYTES = 128 << 10
-"""A job that is over keeps programs of up to this size, which saves sending a second document."""
 RETAINED_FENCES = 16
-LIGHT_STATE_BYTES = 1 << 20
 WORTHWHILE_BYTES = 4 << 20
 WORTHWHILE_SHARE = 0.2
 """A new job moves ranks only if that takes both this many bytes and this share off the busiest worker.
@@ -43,27 +36,15 @@ Moving ranks costs the running jobs their work in progress.
 """
 
 
-class _Plan(NamedTuple):
-    """What taking a job on would come to."""
-
-    first_step: int
-    """The first step that it has a result for."""
-    rooms: dict[int, Room]
-    """By pipeline: the room for its captures."""
-    emptied: list[JobEntry]
-    """Jobs that are over, as they will be once their captures have made way."""
-    reserved: Reserved
-
-
 class JobRegistry:
     def __init__(self) -> None:
         self.run: Run | None = None
         self.table = JobTable(Placement())
         self.documents: dict[str, Payload] = {}
         self.admission = Admission(RunState())
-        self._specs: dict[int, JobSpec] = {}
+        self.specs: dict[int, JobSpec] = {}
         """By job id, the specification of each running job that receives this run's steps."""
-        self._barred: Mapping[str, Set[int]] = {}
+        self.barred: Mapping[str, Set[int]] = {}
         self._latest_demand: Demand | None = None
         self._safer: memory_plan.Reservations | None = None
         """Those of a placement that keeps the copies further apart than the present one, if there is one."""
@@ -87,10 +68,6 @@ class JobRegistry:
     def unfinished(self) -> list[JobEntry]:
         return [job for job in self.jobs.values() if not job.is_over]
 
-    def spec_of(self, job_id: int) -> JobSpec:
-        """A running job as it was taken on."""
-        return self._specs[job_id]
-
     def has_started(self, job: JobEntry) -> bool:
         return self.admission.run_state.has_started(job)
 
@@ -100,7 +77,7 @@ class JobRegistry:
         return any(attempt.job != job_id and not attempt.error for attempt in attempts)
 
     def awaits_upload(self, job_id: int) -> bool:
-        spec = self._specs.get(job_id)
+        spec = self.specs.get(job_id)
         uploads = spec is not None and any(analysis.manifest for analysis in spec.analyses)
         return (
             uploads
@@ -112,7 +89,7 @@ class JobRegistry:
         """Takes over from an earlier scheduler. The documents must be here already."""
         self.run = documents.unpack(self.documents[placement.run], Run) if placement.run else None
         self.table = JobTable(placement)
-        self._specs = {
+        self.specs = {
             job.id: documents.unpack(self.documents[job.document], JobSpec) for job in placement.fed()
         }
         self.admission = Admission(run_state)
@@ -121,7 +98,7 @@ class JobRegistry:
 
     def may_make_way(self) -> bool:
         """Whether another run may take this one's place. That waits for no analysis' tasks."""
-        run_state, own = self.admission.run_state, self._own()
+        run_state, own = self.admission.run_state, self.own_jobs()
         can_drain = (run_state.complete and job.state == "running" and self.has_started(job) for job in own)
         return self.run is None or (run_state.vacated and all(can_drain))
 
@@ -129,119 +106,26 @@ class JobRegistry:
         """Starts a new run. The old one's unfinished jobs drain, or end if they are peeks."""
         run_state = self.admission.run_state
         cursors = {pipeline: cursor for pipeline, cursor in run_state.cursors.items() if cursor.is_draining}
-        for job in self._own():
+        for job in self.own_jobs():
             if job.is_peek:
                 self._end(
                     job, "cancelled", [run_state.cursors[pipeline.id].watermark for pipeline in job.pipelines]
                 )
             else:
                 draining, its_cursors = drain.start_draining(
-                    job, run_state, self._demand(), self.admission.ledger
+                    job, run_state, self.demand(), self.admission.ledger
                 )
                 self.table.put(draining)
                 cursors |= its_cursors
-        self._specs = {}
+        self.specs = {}
         self.run, self.admission = run, Admission(RunState(Schedule(reached=run.first_step), cursors=cursors))
         self.admission.ledger.inherit(job for job in self.unfinished() if job.state == "running")
         self.documents[run.id] = documents.pack(run)
 
-    def submit(self, request: Submit, packed: Payload, placement: Placement, campaign: int = 0) -> str:
-        """Takes a job on, or returns why not. `campaign` is the recipe that it was compiled from.
-
-        A job that has no room for the states of its earlier checkpoints keeps only the latest.
-        """
-        if isinstance(spec := self._validate(request, packed), str):
-            return spec
-        if isinstance(plan := self._plan(request, spec, placement, campaign), str):
-            if all(analysis.snapshots <= 1 for analysis in spec.analyses):
-                return plan
-            analyses = [replace(analysis, snapshots=min(1, analysis.snapshots)) for analysis in spec.analyses]
-            smaller = documents.pack(replace(spec, analyses=analyses))
-            # The first refusal is the one to give, since the limit that it names keeps all checkpoints.
-            return plan if self.submit(request, smaller, placement, campaign) else ""
-        job = self._entry(request, spec, plan, placement.epoch, campaign)
-        self._apply(job, spec, plan)
-        self.documents[job.document] = packed
-        if job.has_outline:
-            self.documents[job.outline] = documents.pack(documents.outline(spec))
-        return ""
-
-    def _validate(self, request: Submit, packed: Payload) -> JobSpec | str:
-        """The job, or why it cannot run beside the others however much room there is."""
-        if isinstance(spec := validation.open_job(packed, self.open_run), str):
-            return spec
-        ids = range(request.job, request.job + len(spec.analyses))
-        pipelines = (pipeline for job in self.jobs.values() for pipeline in job.pipelines)
-        if str(request.job) in self.documents or any(pipeline.id in ids for pipeline in pipelines):
-            return NUMBER_TAKEN
-        if (self.running(spec.name) or self.table.active_campaign(spec.name)) and not request.replace:
-            return NAME_TAKEN
-        return (
-            self.why_not_steer([each.steers for each in spec.analyses])
-            or validation.why_too_many_listed([*self._specs.values(), spec])
-            or spec
-        )
-
-    def _plan(self, request: Submit, spec: JobSpec, placement: Placement, campaign: int) -> _Plan | str:
-        """Finds room and a first step for a job, or returns why there is none. It changes no job."""
-        assert self.run
-        claims = [
-            Claim(pipeline, request.priority, each, request.job, spec.name)
-            for pipeline, each in enumerate(spec.analyses, request.job)
-        ]
-        rooms, plan, emptied = self._make_room(claims, placement)
-        demand = self._demand(claims)
-        is_light = _is_light(request.job, demand)
-        if plan.shortfall and not (plan.runs and self._may_overdraw(claims, placement, campaign)):
-            return self._with_others(plan.shortfall, request.priority, spec.name)
-        if not is_light and (refusal := self._why_unfair(request.priority, plan)):
-            return refusal
-        run_state = self.admission.run_state
-        first = run_state.schedule.reached
-        if not is_light:  # Ranks have no buffers for the steps that an equal or higher job could not join.
-            earlier = (job.pipelines[0] for job in self._own() if job.priority >= request.priority)
-            first = max([first, *(run_state.first_of(pipeline) or 0 for pipeline in earlier)])
-        past = [each.name for each in spec.analyses if not each.steps.between(first)]
-        if past and not campaign:
-            return f"it could start at step {first}, which is past all the steps that {past[0]!r} asks for."
-        if campaign:  # A recipe that came before the run's first put has a result for each step.
-            first = self.run.first_step
-        return _Plan(first, rooms, emptied, _reserved_by(claims, demand))
-
-    def _may_overdraw(self, claims: Sequence[Claim], placement: Placement, campaign: int) -> bool:
-        """Whether a job is taken on although the reservations would then not fit after a loss.
-
-        A recipe keeps its reservation whatever has been lost since, and an alert needs none to speak of.
-        A replacement needs room beside the job that it replaces only for a moment.
-        """
-        assert self.run
-        job, demand = claims[0].job, self._demand(claims)
-        if self.has_predecessor(job, campaign) and not self._keeps_more_checkpoints(claims):
-            return True
-        if not self.admission.budget.is_covered:
-            return _is_light(job, demand)
-        if not self.running(claims[0].job_name):
-            return False
-        lasting = [
-            claim for claim in demand.claims if claim.job == job or claim.job_name != claims[0].job_name
-        ]
-        alone = Demand(self.run, lasting, demand).keeping(demand.kept_by_jobs, demand.kept_by_recipes)
-        return not memory_plan.plan(
-            assignment.arrange(placement, placement.members, alone, self._barred), alone
-        ).shortfall
-
-    def _keeps_more_checkpoints(self, claims: Sequence[Claim]) -> bool:
-        """Whether the job asks for several checkpoints, where the last one of its name had room for one."""
-        namesakes = (job for job in self.jobs.values() if job.name == claims[0].job_name)
-        latest = max(namesakes, key=lambda job: job.revision, default=None)
-        pasts = [pipeline.past for pipeline in latest.pipelines if pipeline.past] if latest else []
-        had_one = any(past.checkpoints == 1 for past in pasts)
-        return had_one and any(claim.spec.snapshots > 1 for claim in claims)
-
     def blocked_jobs(self) -> list[tuple[JobEntry, str]]:
         """The jobs that wait for memory which will not come free, each with the words to refuse it in."""
         admission, blocked = self.admission, []
-        for job_id in sorted(admission.ledger.waiting & self._specs.keys()):
+        for job_id in sorted(admission.ledger.waiting & self.specs.keys()):
             if (names := admission.ledger.blockers(job_id, admission.run_state, admission.hung)) is not None:
                 listed = ", ".join(map(repr, names))
                 reason = f"a hung analysis holds the memory that it would reserve. Cancel {listed}."
@@ -257,40 +141,8 @@ class JobRegistry:
             for step in cursor.uncommitted()
         )
 
-    def _entry(self, request: Submit, spec: JobSpec, plan: _Plan, epoch: int, campaign: int) -> JobEntry:
-        assert self.run
-        pipelines = [
-            Pipeline(
-                pipeline,
-                each.name,
-                replace(each.steps, start=each.steps.between(plan.first_step).start),
-                each.depth,
-                [sharer.name for sharer in each.sharers],
-                fences=[(epoch, 0)],
-                stretch=each.stretch,
-                room=plan.rooms.get(pipeline),
-                lender=each.loan.pipeline if each.loan else None,
-                ranks=self.run.size,
-            )
-            for pipeline, each in enumerate(spec.analyses, request.job)
-        ]
-        whole = sum(each.nbytes for each in self.run.layouts.values())
-        return JobEntry(
-            request.job,
-            spec.name,
-            self.run.id,
-            "running",
-            spec.read_bytes,
-            spec.read_bytes / max(1, whole),
-            pipelines,
-            request.priority,
-            order=spec.order,
-            campaign=campaign,
-            reserved=plan.reserved,
-            has_outline=sum(map(documents.inline_bytes, spec.analyses)) > RETAINED_PROGRAM_BYTES,
-        )
-
-    def _apply(self, job: JobEntry, spec: JobSpec, plan: _Plan) -> None:
+    def add(self, job: JobEntry, spec: JobSpec, packed: Payload) -> None:
+        """Enters a job that has been taken on. It replaces any running job of its name."""
         replaces = None
         for old in self.running(spec.name)[-1:]:
             replaces = old.id
@@ -299,30 +151,30 @@ class JobRegistry:
                 self.cancel(old.id)
         if not job.campaign:
             self.table.retire_campaign(spec.name, "replaced")
-        for emptied in plan.emptied:
-            self.table.put(emptied)
-        self._specs[job.id] = spec
+        self.specs[job.id], self.documents[job.document] = spec, packed
+        if job.has_outline:
+            self.documents[job.outline] = documents.pack(documents.outline(spec))
         self.table.put(replace(job, replaces=replaces))
 
     def running(self, name: str) -> list[JobEntry]:
         """The present run's running jobs of that name. While one replaces another, the newer comes last."""
-        return [job for job in self._own() if job.state == "running" and job.name == name]
+        return [job for job in self.own_jobs() if job.state == "running" and job.name == name]
 
     def why_not_steer(self, names: Sequence[str]) -> str:
         """Why the run cannot take these steering names too. Empty if it can."""
-        taken = [each.steers for spec in self._specs.values() for each in spec.analyses]
+        taken = [each.steers for spec in self.specs.values() for each in spec.analyses]
         return steering.why_too_many({*names, *taken, *self.admission.run_state.schedule.steering} - {""})
 
     def cancel(self, job_id: int) -> None:
         """Begins to cancel a job. It ends once its coordinators have reported where its results stop."""
-        self._specs.pop(job_id, None)
+        self.specs.pop(job_id, None)
         if job_id in self.jobs and self.jobs[job_id].state == "running":
             self.table.put(replace(self.jobs[job_id], state="cancelling"))
 
     def discard(self, job_id: int) -> None:
         """Forgets a job that has not started, or is over."""
         self.table.remove(job_id)
-        self._specs.pop(job_id, None)
+        self.specs.pop(job_id, None)
 
     def end_jobs(self) -> None:
         """Ends the jobs whose results are all committed, and the cancelled jobs that have stopped."""
@@ -348,10 +200,10 @@ class JobRegistry:
 
     def needs_new_epoch(self, placement: Placement) -> bool:
         """Whether a change of the jobs makes it worth moving ranks or copies, which an amendment cannot."""
-        new = [self.jobs[job_id] for job_id in self._specs.keys() - {job.id for job in placement.jobs}]
+        new = [self.jobs[job_id] for job_id in self.specs.keys() - {job.id for job in placement.jobs}]
         if not new or (self.admission.run_state.cursors and all(job.is_peek for job in new)):
             return False
-        demand, better = self._demand(), self._arrange(placement, placement.members)
+        demand, better = self.demand(), self._arrange(placement, placement.members)
         if (better.primaries, better.standbys) == (placement.primaries, placement.standbys):
             return False
         now, then = memory_plan.plan(placement, demand), memory_plan.plan(better, demand)
@@ -373,7 +225,7 @@ class JobRegistry:
     def preview(self, placement: Placement) -> tuple[Placement, memory_plan.Budget]:
         """Where a new epoch with the same workers would put the ranks, and the room that would leave."""
         better = self._arrange(placement, placement.members)
-        return better, memory_plan.plan(better, self._demand())
+        return better, memory_plan.plan(better, self.demand())
 
     def amend(self, before: Placement) -> Placement:
         """The same placement with the present jobs."""
@@ -399,7 +251,7 @@ class JobRegistry:
         barred: Mapping[str, Set[int]],
     ) -> Placement:
         """The placement of a new epoch. `workers` has those that serve, and those on the bench."""
-        serving, self._barred = len(workers[0]), barred
+        serving, self.barred = len(workers[0]), barred
         everyone = assignment.with_limits([*workers[0], *workers[1]])
         placement = self._arrange(before, everyone[:serving])
         placement = replace(placement, epoch=epoch, benched=everyone[serving:])
@@ -426,11 +278,11 @@ class JobRegistry:
 
     def _budget_for(self, placement: Placement) -> memory_plan.Budget:
         """Plans for the placement that comes into force, and enters that in the ledger."""
-        demand, self._safer = self._demand().with_results(self._result_bytes), None
+        demand, self._safer = self.demand().with_results(self._result_bytes), None
         budget = memory_plan.plan(placement, demand)
         assert budget.reservations
         if len(placement.members) > 1 and assignment.exposure(placement):
-            better = assignment.arrange(placement, placement.members, demand, self._barred)
+            better = assignment.arrange(placement, placement.members, demand, self.barred)
             safer = memory_plan.plan(better, demand)
             if safer.fits and assignment.exposure(better) < assignment.exposure(placement):
                 # Only a backlog can keep the copies from moving there, so nothing is lent until they have.
@@ -439,9 +291,7 @@ class JobRegistry:
             job.id
             for job in placement.fed()
             if not (
-                self.has_started(job)
-                or self.has_predecessor(job.id, job.campaign)
-                or _is_light(job.id, demand)
+                self.has_started(job) or self.has_predecessor(job.id, job.campaign) or demand.is_light(job.id)
             )
         }
         self.admission.ledger.adopt(
@@ -457,11 +307,11 @@ class JobRegistry:
     def _arrange(self, before: Placement, members: Sequence[Member]) -> Placement:
         """Spreads the ranks and the standbys, with room for the steps that are held."""
         if self.run is None:
-            return assignment.arrange(before, members, None, self._barred)
+            return assignment.arrange(before, members, None, self.barred)
         backlog = self.admission.ledger.backlog(self.admission.run_state)
-        return assignment.arrange_for_backlog(before, members, self._demand(), self._barred, backlog)
+        return assignment.arrange_for_backlog(before, members, self.demand(), self.barred, backlog)
 
-    def _own(self) -> list[JobEntry]:
+    def own_jobs(self) -> list[JobEntry]:
         """The unfinished jobs of the present run."""
         return [job for job in self.unfinished() if not job.pipelines[0].draining]
 
@@ -474,7 +324,7 @@ class JobRegistry:
             first = cursor.first if cursor else watermark.step
             ended = Ended(first, watermark.step)
             pipelines.append(replace(pipeline, resume=watermark, phase=ended))
-        self._specs.pop(job.id, None)
+        self.specs.pop(job.id, None)
         aborted = run_state.schedule.aborted if state == "finished" and self.ended else ""
         aborted = job.aborted if job.pipelines[0].draining else aborted
         self.table.put(replace(job, state=state, pipelines=pipelines, aborted=aborted))
@@ -498,7 +348,7 @@ class JobRegistry:
             for pipeline in pipelines
             if pipeline.lender in coordinators
         }
-        at_once = memory_plan.Reservations(placement, self._demand()).at_once if self._specs else {}
+        at_once = memory_plan.Reservations(placement, self.demand()).at_once if self.specs else {}
         at_once |= {n.id: min(n.room.at_once, at_once.get(n.id, 1)) for n in pipelines if n.room}
         for job in list(self.jobs.values()):
             placed = [
@@ -516,67 +366,14 @@ class JobRegistry:
         self.documents = {name: self.documents[name] for name in placement.documents()}
         return placement
 
-    def _make_room(
-        self, claims: Sequence[Claim], placement: Placement
-    ) -> tuple[dict[int, Room], memory_plan.Budget, list[JobEntry]]:
-        """The new pipelines' room for captures, the budget, and the jobs whose captures have to go.
-
-        What draining jobs hold is left out. The new job waits for that, as for any other loan.
-        """
-        assert self.run
-        run, demand, is_peek = self.run, self._demand(claims), claims[0].priority == PEEK_PRIORITY
-        # A peek moves no rank while other jobs run.
-        if not (is_peek and self.admission.run_state.cursors):
-            placement = assignment.arrange(placement, placement.members, demand, self._barred)
-
-        def grant(jobs: Iterable[JobEntry]) -> tuple[dict[int, Room], memory_plan.Budget]:
-            beside = self._demand(claims, jobs)
-
-            def plan_with(more: Bytes) -> memory_plan.Budget:
-                return memory_plan.plan(placement, beside.keeping([(claims[0].job, more)]))
-
-            return quotas.grant(claims, run, plan_with)
-
-        granted, emptied = grant(self.jobs.values()), {}
-        unrecorded = self.table.unrecorded_jobs()
-        dispensable = [job for job in self.jobs.values() if job.id not in unrecorded]
-        for job in [] if is_peek else quotas.emptied(dispensable):
-            if granted[1].shortfall and not grant(self.unfinished())[1].shortfall:
-                emptied[job.id] = job
-                granted = grant({**self.jobs, **emptied}.values())
-        return *granted, list(emptied.values())
-
-    def _why_unfair(self, priority: int, plan: memory_plan.Budget) -> str:
-        """Why a new job of this priority would leave one of a higher priority too few of the ranks' slots."""
-        for job in sorted(self._own(), key=lambda job: job.priority):
-            takes_slots = any(pipeline.id not in plan.summarised for pipeline in job.pipelines)
-            loses_slots = job.priority in plan.own_slots and plan.slots < documents.LEAST_SLOTS
-            if job.priority > priority and takes_slots and loses_slots:
-                return (
-                    f"a rank's buffer_bytes would hold only {plan.slots} of the {documents.LEAST_SLOTS} "
-                    "steps that keep a job of a higher priority from skipping. Raise that, or read less."
-                ) + _or_cancel(other for other in self._own() if other.priority < job.priority)
-        return ""
-
-    def _with_others(self, shortfall: str, priority: int, name: str) -> str:
-        """Adds to a shortfall which jobs to cancel: those below this priority, or else any that hold room."""
-        others = [job for job in (*self._own(), *self._idle_recipes()) if job.name != name]
-        if not others:
-            return shortfall
-        holding = [job for job in others if any(job.reserved)] or others
-        lower = [job for job in holding if job.priority < priority]
-        is_lower = any(job.priority > priority for job in others)
-        among = "which include a job of a higher priority, " if is_lower else ""
-        return f"together with the running jobs, {among}{shortfall}{_or_cancel(lower or holding)}"
-
-    def _idle_recipes(self) -> list[JobEntry]:
+    def idle_recipes(self) -> list[JobEntry]:
         """The latest job of each active recipe that has none running. It may be a replaced recipe's."""
-        running = {self.jobs[job_id].name for job_id in self._specs}
+        running = {self.jobs[job_id].name for job_id in self.specs}
         by_age = sorted(self.jobs.values(), key=lambda job: job.revision)
         latest = {job.name: job for job in by_age if job.campaign and job.name not in running}
         return [job for name, job in latest.items() if self.table.active_campaign(name)]
 
-    def _demand(self, more: Sequence[Claim] = (), jobs: Iterable[JobEntry] | None = None) -> Demand:
+    def demand(self, more: Sequence[Claim] = (), jobs: Iterable[JobEntry] | None = None) -> Demand:
         """Returns the memory demand of the running pipelines and of `more`, beside the captures of `jobs`.
 
         It is cached, because adding it up for thousands of ranks would delay a failover.
@@ -584,7 +381,7 @@ class JobRegistry:
         assert self.run
         claims = [
             Claim(pipeline.id, self.jobs[job_id].priority, analysis, job_id, spec.name)
-            for job_id, spec in self._specs.items()
+            for job_id, spec in self.specs.items()
             for pipeline, analysis in zip(self.jobs[job_id].pipelines, spec.analyses, strict=True)
         ]
         claims, latest = [*claims, *more], self._latest_demand
@@ -594,30 +391,9 @@ class JobRegistry:
             self.run, self.jobs.values() if jobs is None else jobs, self.documents
         )
         by_recipes = {}
-        for job in self._idle_recipes():
+        for job in self.idle_recipes():
             if all(claim.job_name != job.name for claim in more):
                 ranks = job.pipelines[0].ranks or self.run.size
                 by_recipes[job.name] = np.full(ranks, job.reserved.step_bytes / ranks)
                 by_jobs.append((job.id, np.full(ranks, job.reserved.state_bytes / ranks)))
         return latest.keeping(by_jobs, by_recipes)
-
-
-def _reserved_by(claims: Sequence[Claim], demand: Demand) -> Reserved:
-    """Each analysis has its present state, the next one, and those that it retains for later runs."""
-    states = sum((2 + claim.spec.snapshots) * sum(claim.spec.state_bytes.values()) for claim in claims)
-    static_bytes = demand.static[claims[0].job].sum()
-    return Reserved(int(demand.size_of(demand.needs(claims)).sum()), int(states + static_bytes))
-
-
-def _is_light(job: int, demand: Demand) -> bool:
-    """Whether the job needs no room to speak of. An alert is sent only summaries."""
-    claims = demand.by_job()[job]
-    state_bytes = demand.static[job].sum() + sum(sum(claim.spec.state_bytes.values()) for claim in claims)
-    holds_data = any(claim.spec.shards or claim.pipeline not in demand.summarised for claim in claims)
-    return bool(state_bytes <= LIGHT_STATE_BYTES) and not holds_data
-
-
-def _or_cancel(jobs: Iterable[JobEntry]) -> str:
-    """Names these jobs, the largest first, as a further way out of a refusal."""
-    names = dict.fromkeys(repr(job.name) for job in sorted(jobs, key=lambda job: -sum(job.reserved)))
-    return f" Or cancel {', '.join(names)}." if names else ""

@@ -12,6 +12,7 @@ from tailrace.scheduler.flow import steering
 from tailrace.scheduler.jobs.peeks import Peeks
 from tailrace.scheduler.jobs.recipes import Campaigns
 from tailrace.scheduler.jobs.registry import JobRegistry
+from tailrace.scheduler.jobs.submission import submit
 
 REMEMBERED_REFUSALS = 64
 
@@ -107,7 +108,7 @@ class RequestHandler:
         if request.job in self._refusals:
             return m.Answer(self._refusals.pop(request.job))
         if (job := registry.jobs.get(request.job)) is None:
-            refusal = registry.submit(request, packed, placement)
+            refusal = submit(registry, request, packed, placement)
             return m.Answer(refusal) if refusal else None
         if (progress := self._progress_since(job)) is None or registry.may_yet_be_blocked(job):
             return None

@@ -23,6 +23,7 @@ RESERVED_STEPS = 3
 """A job reserves room for two offers and the step in work."""
 STEPS_BESIDE_A_HANG = 2
 """While one analysis hangs, the others of its job can receive one step as they work on another."""
+LIGHT_STATE_BYTES = 1 << 20
 
 
 class Claim(NamedTuple):
@@ -135,6 +136,14 @@ class Demand:
         for claim in self.claims:
             jobs.setdefault(claim.job, []).append(claim)
         return jobs
+
+    def is_light(self, job: int) -> bool:
+        """Whether the job needs no room to speak of. An alert is sent only summaries."""
+        claims = self.by_job()[job]
+        if any(claim.spec.shards or claim.pipeline not in self.summarised for claim in claims):
+            return False
+        state_bytes = sum(sum(claim.spec.state_bytes.values()) for claim in claims)
+        return bool(self.static[job].sum() + state_bytes <= LIGHT_STATE_BYTES)
 
     def pinned_by(self, pipelines: Collection[int]) -> Bytes:
         """The tiles of a step that stay alive while only these pipelines lease it."""

@@ -1,0 +1,160 @@
+"""Each campaign's history: the runs that it has seen, and the states that its jobs have made.
+
+The placement lists the states of the jobs that are over. Those of running jobs are read from the run state.
+"""
+
+from collections.abc import Iterator
+
+from msgspec.structs import replace
+
+from tailrace.protocol.control.jobs import FOREVER
+from tailrace.protocol.control.placement import (
+    RESUMED,
+    Campaign,
+    JobEntry,
+    Pipeline,
+    Watermark,
+)
+from tailrace.protocol.state import lineage, spares
+from tailrace.protocol.state.snapshots import Clock, History, Snapshot
+from tailrace.scheduler.jobs import restore_sources
+from tailrace.scheduler.jobs.registry import JobRegistry
+
+
+class Histories:
+    def __init__(self, registry: JobRegistry) -> None:
+        self._registry = registry
+
+    def first_step(self) -> int | None:
+        """Returns the step from which the present run supersedes earlier runs.
+
+        For a run with `is_sequel`, it returns None until the ranks have reported their positions.
+        """
+        run, admission = self._registry.run, self._registry.admission
+        if run and not run.is_sequel:
+            return run.first_step
+        return (
+            admission.run_state.schedule.reached
+            if admission.progress and admission.progress.present
+            else None
+        )
+
+    def note_run(self) -> None:
+        """Enters the run in the history of each recipe that came before it, without waiting for a job.
+
+        Whether a sequel belongs there is known only once the saved runs have been read.
+        """
+        run, first_step = self._registry.open_run, self.first_step()
+        if run is None or first_step is None or run.is_sequel:
+            return
+        for campaign in [
+            c for c in self._registry.table.campaigns.values() if c.awaits(run.id) and c.joined != run.id
+        ]:
+            if all(segment.run != run.id for segment in campaign.history.segments):
+                history = lineage.with_run(
+                    self.with_live_states(campaign, 0),
+                    lineage.new_segment(run.id, first_step, run.layouts, run.launch, run.simulation),
+                )
+                history = History(lineage.recent(history.segments), campaign.history.snapshots)
+                self._registry.table.put_campaign(replace(campaign, history=history))
+
+    def settle_predecessor(self, campaign: Campaign) -> None:
+        """Decides which run the campaign's latest follows, once its first time is known or will never be."""
+        registry, admission, latest = self._registry, self._registry.admission, campaign.history.segments[-1]
+        if not latest.awaits_time:
+            return
+        is_present = registry.run is not None and registry.run.id == latest.run
+        clock = admission.progress.clock if is_present and admission.progress else None
+        first = clock.times[0] if clock and clock.times else None
+        if first or (clock and clock.is_blank) or registry.ended or not is_present:
+            self._registry.table.put_campaign(
+                replace(campaign, history=lineage.decided(campaign.history, first))
+            )
+
+    def is_inherited(self, job: JobEntry, campaign: Campaign) -> bool:
+        """Whether the job's states belong to the recipe: its own, or one that has carried on from that."""
+        own = self._registry.table.campaigns.get(job.campaign)
+        return own is not None and own.cluster == campaign.cluster
+
+    def live_pipelines(self, campaign: Campaign) -> Iterator[tuple[JobEntry, Pipeline]]:
+        for job in self._registry.unfinished():
+            if self.is_inherited(job, campaign):
+                yield from ((job, pipeline) for pipeline in job.pipelines if pipeline.past)
+
+    def watermark(self, pipeline: Pipeline) -> Watermark:
+        return self._registry.admission.run_state.watermark_of(pipeline)
+
+    def states_of(self, job: JobEntry, pipeline: Pipeline, watermark: Watermark) -> Iterator[Snapshot]:
+        """A replacement may have been due to begin past its run's end, and its state says nothing of that."""
+        run = self._registry.run
+        is_bounded = (run and run.id == job.run) or watermark.state_version == RESUMED
+        end = self.end_of_run(job) if is_bounded else FOREVER
+        return restore_sources.states_of(job, pipeline, replace(watermark, step=min(watermark.step, end)))
+
+    def end_of_run(self, job: JobEntry) -> int:
+        """The step at which the job's run has ended, as far as that is known."""
+        if (run := self._registry.run) and run.id == job.run:
+            return self._registry.admission.run_state.end
+        campaign = self._registry.table.active_campaign(job.name)
+        segments = campaign.history.segments if campaign else []
+        return next((each.end for each in segments if each.run == job.run), FOREVER)
+
+    def with_live_states(self, campaign: Campaign, reached: int) -> History:
+        """The campaign's history with its running pipelines' states, as if the run were at step `reached`."""
+        run, history = self._registry.run, campaign.history
+        pipelines = self.live_pipelines(campaign)
+        live = [
+            each
+            for job, pipeline in pipelines
+            for each in self.states_of(job, pipeline, self.watermark(pipeline))
+        ]
+        states = [*history.snapshots, *live]
+        # Noting each checkpoint as it comes would change the placement, which all workers must then be sent.
+        marked = [each for each in (states if reached else history.snapshots) if each.is_checkpoint]
+        progress = self._registry.admission.progress
+        clock = progress.clock if reached and progress and progress.clock else Clock()
+        segments = [
+            replace(segment, end=max(segment.end, reached), clock=segment.clock.merge(clock))
+            if run and segment.run == run.id
+            else segment
+            for segment in history.segments
+        ]
+        with_marks = {each.run for each in marked}
+        segments = [
+            segment.with_checkpoints(each.step for each in marked if each.run == segment.run)
+            if segment.run in with_marks
+            else segment
+            for segment in segments
+        ]
+        return History(segments, states)
+
+    def pruned(self, campaign: Campaign) -> History:
+        run_state = self._registry.admission.run_state
+        whole = self.with_live_states(campaign, run_state.end if run_state.has_ended else 0)
+        jobs = [self._registry.jobs.get(attempt.job) for attempt in campaign.attempts]
+        latest = [job for job in jobs if job and (job.is_over or self._registry.has_started(job))][-1:]
+        kept = campaign.history.snapshots
+        # While it is not known which run the latest follows, any of the states may be the right ones.
+        for job in [] if whole.segments and whole.segments[-1].awaits_time else latest:
+            pasts = {pipeline.name: pipeline.past for pipeline in job.pipelines if pipeline.past}
+            worthy = [
+                s for n, past in pasts.items() for s in spares.worth_keeping(whole, n, past.checkpoints)
+            ]
+            kept = [each for each in dict.fromkeys(kept) if each in worthy]
+        return History(whole.segments, kept)
+
+    def take_final_states(self) -> None:
+        """Moves the states of the jobs that have ended into their campaigns' histories."""
+        for job in [job for job in self._registry.jobs.values() if job.holds_states and job.is_over]:
+            if any(pipeline.past and pipeline.past.awaits for pipeline in job.pipelines):
+                continue  # It took no step, and so has ended before the job that it replaces.
+            campaign = self._registry.table.active_campaign(job.name)
+            self._registry.table.put(replace(job, holds_states=False))
+            if campaign and self.is_inherited(job, campaign):
+                ended = [
+                    each
+                    for pipeline in job.pipelines
+                    for each in self.states_of(job, pipeline, pipeline.resume)
+                ]
+                history = History(campaign.history.segments, [*campaign.history.snapshots, *ended])
+                self._registry.table.put_campaign(replace(campaign, history=history))

@@ -1,0 +1,224 @@
+"""Which earlier state each pipeline of a recipe's job goes on from, and when that is settled.
+
+A pipeline may have to wait for its origin: for the job that it replaces, for a job of the run before, or for
+its run's first time. `restore_sources` makes the choice itself, and words it.
+"""
+
+from collections.abc import Iterable
+
+from msgspec.structs import replace
+
+from tailrace.protocol.control.jobs import AnalysisSpec, JobSpec
+from tailrace.protocol.control.placement import (
+    RESUMED,
+    Campaign,
+    JobEntry,
+    Pipeline,
+    Watermark,
+)
+from tailrace.protocol.state import lineage
+from tailrace.protocol.state.snapshots import FIRST_TIME, History, RestoreSource, Snapshot
+from tailrace.protocol.wire import documents
+from tailrace.scheduler.jobs import restore_sources
+from tailrace.scheduler.jobs.histories import Histories
+from tailrace.scheduler.jobs.registry import JobRegistry
+
+
+def restart_points(pasts: Iterable[RestoreSource | None], run: str, first_step: int) -> list[Snapshot]:
+    """The origins as checkpoints, since the simulation has restarted here and may have to again."""
+    origins = [past.origin for past in pasts if past and past.origin and not past.awaits]
+    return [replace(s, step=min(s.step, first_step), is_checkpoint=True) for s in origins if s.run != run]
+
+
+def _begins_at(pipeline: Pipeline, analysis: AnalysisSpec, due: int) -> int:
+    """The step at which it is due, unless there was no room for it in the steps that had been promised."""
+    return pipeline.steps.start if analysis.steps.between(due, pipeline.steps.start) else due
+
+
+class Origins:
+    def __init__(self, registry: JobRegistry, histories: Histories) -> None:
+        self._registry, self._histories = registry, histories
+
+    def possible_sources(
+        self, campaign: Campaign, job_id: int, spec: JobSpec, history: History, adopted: dict[str, Snapshot]
+    ) -> list[RestoreSource | None]:
+        """As `_restore_sources`, for each run that the present one may follow."""
+        runs = lineage.outcomes(history.segments[-1])
+        pasts = [
+            self._restore_sources(campaign, job_id, spec, lineage.with_parent(history, run), adopted)
+            for run in runs
+        ]
+        return [
+            restore_sources.awaiting_first_time(dict(zip(runs, own, strict=True)))
+            for own in zip(*pasts, strict=True)
+        ]
+
+    def settle_origin(self, job_id: int, pipeline: Pipeline) -> None:
+        """Gives a replacement its origin, once the pipeline that it replaces has ended or hangs.
+
+        It takes the origin away again once the pipeline has states of its own in place of that.
+        """
+        past = pipeline.past
+        if past is None or not (
+            past.awaits or (past.origin and RESUMED not in self._histories.watermark(pipeline).state_versions)
+        ):
+            return
+        registry, settled = self._registry, replace(past, origin=None, awaits=0)
+        if past.awaits == FIRST_TIME:
+            if (chosen := self._after_first_time(registry.jobs[job_id], past)) is None:
+                return
+            settled = chosen
+        for job in registry.jobs.values():
+            for old in (each for each in job.pipelines if each.id == past.awaits):
+                if job.run != registry.jobs[job_id].run:
+                    if (resumed := self._after_wait(registry.jobs[job_id], pipeline, job, old)) is None:
+                        return
+                    settled = resumed
+                    continue
+                if (taken := self._taken_over(registry.jobs[job_id], pipeline, job, old)) is None:
+                    return
+                settled = taken
+        pipelines = registry.jobs[job_id].pipelines
+        self._registry.table.put_pipelines(
+            job_id, [replace(n, past=settled) if n.id == pipeline.id else n for n in pipelines]
+        )
+
+    def note_unreadable(self, pipeline_id: int, error: str) -> None:
+        """Has a pipeline start afresh, because its saved state is damaged and its job cannot start."""
+        registry = self._registry
+        for job in (each for each in registry.unfinished() if not registry.has_started(each)):
+            for pipeline in job.pipelines:
+                if pipeline.id == pipeline_id and pipeline.past and pipeline.past.origin:
+                    analysis = self._analysis(job, pipeline)
+                    fresh = replace(
+                        pipeline,
+                        past=restore_sources.without_state(pipeline.id, analysis, error),
+                        resume=Watermark(),
+                    )
+                    pipelines = [fresh if each is pipeline else each for each in job.pipelines]
+                    self._registry.table.put(replace(job, pipelines=pipelines), is_new=True)
+
+    def _restore_sources(
+        self, campaign: Campaign, job_id: int, spec: JobSpec, history: History, adopted: dict[str, Snapshot]
+    ) -> list[RestoreSource | None]:
+        """Where each pipeline of the campaign's new job takes its state from."""
+        admission, segment = self._registry.admission, history.segments[-1]
+        replaced = {  # A pipeline that is stuck is not waited for, so its present state has to do.
+            pipeline.name: restore_sources.with_reads(pipeline, self._histories.watermark(pipeline))
+            for job, pipeline in self._histories.live_pipelines(campaign)
+            if job.state == "running"
+            and self._registry.has_started(job)
+            and not pipeline.draining
+            and pipeline.id not in admission.hung - admission.held_up
+        }
+        schedule, first_step = (
+            admission.run_state.schedule,
+            self._histories.first_step() or segment.first_step,
+        )
+        if is_replacement := any(map(self._registry.has_started, self._registry.running(campaign.name))):
+            first_step = schedule.after_promised
+        elif campaign.joined == segment.run:
+            first_step = schedule.reached
+        # A replacement does not wait for what hangs, since it may be the analyst's way out of the hang.
+        stops = lineage.back_to_served(history.segments)
+        late = {
+            pipeline.name: pipeline
+            for job in self._registry.jobs.values()
+            if job.holds_states and self._histories.is_inherited(job, campaign) and job.run in stops
+            for pipeline in job.pipelines
+            if job.campaign == campaign.id or pipeline.id in admission.held_up
+            if self._owes_state(job, pipeline, min(first_step, stops[job.run]))
+        }
+        pasts = [
+            restore_sources.restore_source_of(
+                pipeline.id,
+                analysis,
+                history,
+                replaced.get(analysis.name),
+                _begins_at(pipeline, analysis, first_step),
+                is_in_replacement=is_replacement,
+                adopted=adopted.get(analysis.name),
+            )
+            for pipeline, analysis in zip(self._registry.jobs[job_id].pipelines, spec.analyses, strict=True)
+        ]
+        return [
+            restore_sources.awaiting(past, late[each.name]) if past and each.name in late else past
+            for past, each in zip(pasts, spec.analyses, strict=True)
+        ]
+
+    def _taken_over(
+        self, job: JobEntry, pipeline: Pipeline, earlier: JobEntry, old: Pipeline
+    ) -> RestoreSource | None:
+        """The restore source of a pipeline that replaces `old` in one run, or None while it has to wait."""
+        admission, watermark = self._registry.admission, self._histories.watermark(old)
+        run_state = admission.run_state
+        assert pipeline.past
+        hangs = watermark.step < run_state.end_of(old)
+        if (old.past and old.past.awaits) or (hangs and old.id not in admission.hung - admission.held_up):
+            return None
+        if (first := run_state.first_of(pipeline)) is None:
+            return None
+        # The old one may have been cancelled, or its steps may have ended long before.
+        stop = min(
+            max(first, pipeline.steps.start), run_state.end_of(pipeline), self._histories.end_of_run(job)
+        )
+        has_gap = hangs or self._analysis(job, pipeline).steps.between(watermark.step, stop)
+        fate = "hangs" if hangs else "has ended" if has_gap else ""
+        return restore_sources.taking_over(pipeline.past, earlier, old, watermark, fate)
+
+    def _after_first_time(self, job: JobEntry, past: RestoreSource) -> RestoreSource | None:
+        """The restore source of a pipeline that awaits its run's first time, or None until that has told."""
+        campaign = self._registry.table.campaigns.get(job.campaign)
+        segments = campaign.history.segments if campaign else []
+        likeliest = next(iter(past.by_predecessor.values()))
+        if (own := next((each for each in segments if each.run == job.run), None)) is None:
+            return likeliest
+        if own.awaits_time and own is segments[-1]:
+            return None
+        chosen = past.by_predecessor.get(own.parent, likeliest)
+        if (heir := self._registry.table.active_campaign(job.name)) and self._histories.is_inherited(
+            job, heir
+        ):
+            kept = [*heir.history.snapshots, *restart_points([chosen], job.run, own.first_step)]
+            self._registry.table.put_campaign(replace(heir, history=History(heir.history.segments, kept)))
+        return chosen
+
+    def _owes_state(self, job: JobEntry, pipeline: Pipeline, first_step: int) -> bool:
+        """Whether a pipeline of an earlier run has yet to make its state for a restart at that step."""
+        if pipeline.past and pipeline.past.awaits:
+            return True
+        cursor = None if job.is_over else self._registry.admission.run_state.cursors.get(pipeline.id)
+        return cursor is not None and any(step < first_step for step in cursor.uncommitted())
+
+    def _after_wait(
+        self, job: JobEntry, pipeline: Pipeline, earlier: JobEntry, old: Pipeline
+    ) -> RestoreSource | None:
+        """The restore source of a pipeline that awaits `old`, or None while it has to go on waiting.
+
+        It waits for `old` to end or hang again, since a pipeline that is at work lets go of its states.
+        """
+        past, admission, watermark = pipeline.past, self._registry.admission, self._histories.watermark(old)
+        assert past
+        assert job.due_from is not None
+        is_behind = not earlier.is_over and watermark.step < admission.run_state.end_of(old)
+        if self._owes_state(earlier, old, job.due_from) or (is_behind and old.id not in admission.hung):
+            return None
+        campaign = self._registry.table.campaigns.get(job.campaign)
+        runs = [each.run for each in campaign.history.segments] if campaign else []
+        analysis = self._analysis(job, pipeline)
+        if campaign is None or job.run not in runs:
+            return restore_sources.without_state(pipeline.id, analysis, "its campaign's history is gone")
+        states = [*filter(None, [past.origin]), *self._histories.states_of(earlier, old, watermark)]
+        history = History(campaign.history.segments[: runs.index(job.run) + 1], states)
+        first_step = _begins_at(pipeline, analysis, job.due_from)
+        resumed = restore_sources.restore_source_of(pipeline.id, analysis, history, None, first_step)
+        if campaign.is_active:
+            kept = [*campaign.history.snapshots, *restart_points([resumed], job.run, job.due_from)]
+            self._registry.table.put_campaign(
+                replace(campaign, history=History(campaign.history.segments, kept))
+            )
+        return resumed
+
+    def _analysis(self, job: JobEntry, pipeline: Pipeline) -> AnalysisSpec:
+        spec = documents.unpack(self._registry.documents[job.outline], JobSpec)
+        return spec.analyses[pipeline.id - job.id]

@@ -1,0 +1,245 @@
+"""Whether a new job is taken on, and if not, the words in which it is refused."""
+
+from collections.abc import Iterable, Sequence
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from tailrace.protocol.control.jobs import JobSpec
+from tailrace.protocol.control.placement import (
+    PEEK_PRIORITY,
+    JobEntry,
+    Pipeline,
+    Placement,
+    Reserved,
+)
+from tailrace.protocol.state.captures import Room
+from tailrace.protocol.state_machine import Payload
+from tailrace.protocol.wire import documents
+from tailrace.protocol.wire.messages import Submit
+from tailrace.scheduler.jobs import validation
+from tailrace.scheduler.jobs.registry import JobRegistry
+from tailrace.scheduler.jobs.table import NAME_TAKEN, NUMBER_TAKEN
+from tailrace.scheduler.placement import assignment, memory_plan, quotas
+from tailrace.scheduler.placement.demand import Bytes, Claim, Demand
+
+RETAINED_PROGRAM_BYTES = 128 << 10
+"""A job that is over keeps programs of up to this size, which saves sending a second document."""
+
+
+class _Plan(NamedTuple):
+    """What taking a job on would come to."""
+
+    first_step: int
+    """The first step that it has a result for."""
+    rooms: dict[int, Room]
+    """By pipeline: the room for its captures."""
+    emptied: list[JobEntry]
+    """Jobs that are over, as they will be once their captures have made way."""
+    reserved: Reserved
+
+
+def submit(
+    registry: JobRegistry, request: Submit, packed: Payload, placement: Placement, campaign: int = 0
+) -> str:
+    """Takes a job on, or returns why not. `campaign` is the recipe that it was compiled from.
+
+    A job that has no room for the states of its earlier checkpoints keeps only the latest.
+    """
+    if isinstance(spec := _validate(registry, request, packed), str):
+        return spec
+    if isinstance(plan := _plan(registry, request, spec, placement, campaign), str):
+        if all(analysis.snapshots <= 1 for analysis in spec.analyses):
+            return plan
+        analyses = [replace(analysis, snapshots=min(1, analysis.snapshots)) for analysis in spec.analyses]
+        smaller = documents.pack(replace(spec, analyses=analyses))
+        # The first refusal is the one to give, since the limit that it names keeps all checkpoints.
+        return plan if submit(registry, request, smaller, placement, campaign) else ""
+    job = _entry(registry, request, spec, plan, placement.epoch, campaign)
+    for emptied in plan.emptied:
+        registry.table.put(emptied)
+    registry.add(job, spec, packed)
+    return ""
+
+
+def _validate(registry: JobRegistry, request: Submit, packed: Payload) -> JobSpec | str:
+    """The job, or why it cannot run beside the others however much room there is."""
+    if isinstance(spec := validation.open_job(packed, registry.open_run), str):
+        return spec
+    ids = range(request.job, request.job + len(spec.analyses))
+    pipelines = (pipeline for job in registry.jobs.values() for pipeline in job.pipelines)
+    if str(request.job) in registry.documents or any(pipeline.id in ids for pipeline in pipelines):
+        return NUMBER_TAKEN
+    if (registry.running(spec.name) or registry.table.active_campaign(spec.name)) and not request.replace:
+        return NAME_TAKEN
+    return (
+        registry.why_not_steer([analysis.steers for analysis in spec.analyses])
+        or validation.why_too_many_listed([*registry.specs.values(), spec])
+        or spec
+    )
+
+
+def _plan(
+    registry: JobRegistry, request: Submit, spec: JobSpec, placement: Placement, campaign: int
+) -> _Plan | str:
+    """Finds room and a first step for a job, or returns why there is none. It changes no job."""
+    assert registry.run
+    claims = [
+        Claim(pipeline, request.priority, analysis, request.job, spec.name)
+        for pipeline, analysis in enumerate(spec.analyses, request.job)
+    ]
+    rooms, plan, emptied = _make_room(registry, claims, placement)
+    demand = registry.demand(claims)
+    is_light = demand.is_light(request.job)
+    if plan.shortfall and not (plan.runs and _may_overdraw(registry, claims, placement, campaign)):
+        return _with_others(registry, plan.shortfall, request.priority, spec.name)
+    if not is_light and (refusal := _why_unfair(registry, request.priority, plan)):
+        return refusal
+    run_state = registry.admission.run_state
+    first = run_state.schedule.reached
+    if not is_light:  # Ranks have no buffers for the steps that an equal or higher job could not join.
+        earlier = (job.pipelines[0] for job in registry.own_jobs() if job.priority >= request.priority)
+        first = max([first, *(run_state.first_of(pipeline) or 0 for pipeline in earlier)])
+    past = [analysis.name for analysis in spec.analyses if not analysis.steps.between(first)]
+    if past and not campaign:
+        return f"it could start at step {first}, which is past all the steps that {past[0]!r} asks for."
+    if campaign:  # A recipe that came before the run's first put has a result for each step.
+        first = registry.run.first_step
+    return _Plan(first, rooms, emptied, _reserved_by(claims, demand))
+
+
+def _may_overdraw(
+    registry: JobRegistry, claims: Sequence[Claim], placement: Placement, campaign: int
+) -> bool:
+    """Whether a job is taken on although the reservations would then not fit after a loss.
+
+    A recipe keeps its reservation whatever has been lost since, and an alert needs none to speak of.
+    A replacement needs room beside the job that it replaces only for a moment.
+    """
+    assert registry.run
+    job, demand = claims[0].job, registry.demand(claims)
+    if registry.has_predecessor(job, campaign) and not _keeps_more_checkpoints(registry, claims):
+        return True
+    if not registry.admission.budget.is_covered:
+        return demand.is_light(job)
+    if not registry.running(claims[0].job_name):
+        return False
+    lasting = [claim for claim in demand.claims if claim.job == job or claim.job_name != claims[0].job_name]
+    alone = Demand(registry.run, lasting, demand).keeping(demand.kept_by_jobs, demand.kept_by_recipes)
+    return not memory_plan.plan(
+        assignment.arrange(placement, placement.members, alone, registry.barred), alone
+    ).shortfall
+
+
+def _keeps_more_checkpoints(registry: JobRegistry, claims: Sequence[Claim]) -> bool:
+    """Whether the job asks for several checkpoints, where the last one of its name had room for one."""
+    namesakes = (job for job in registry.jobs.values() if job.name == claims[0].job_name)
+    latest = max(namesakes, key=lambda job: job.revision, default=None)
+    pasts = [pipeline.past for pipeline in latest.pipelines if pipeline.past] if latest else []
+    had_one = any(past.checkpoints == 1 for past in pasts)
+    return had_one and any(claim.spec.snapshots > 1 for claim in claims)
+
+
+def _make_room(
+    registry: JobRegistry, claims: Sequence[Claim], placement: Placement
+) -> tuple[dict[int, Room], memory_plan.Budget, list[JobEntry]]:
+    """The new pipelines' room for captures, the budget, and the jobs whose captures have to go.
+
+    What draining jobs hold is left out. The new job waits for that, as for any other loan.
+    """
+    assert registry.run
+    run, demand, is_peek = registry.run, registry.demand(claims), claims[0].priority == PEEK_PRIORITY
+    # A peek moves no rank while other jobs run.
+    if not (is_peek and registry.admission.run_state.cursors):
+        placement = assignment.arrange(placement, placement.members, demand, registry.barred)
+
+    def grant(jobs: Iterable[JobEntry]) -> tuple[dict[int, Room], memory_plan.Budget]:
+        beside = registry.demand(claims, jobs)
+
+        def plan_with(more: Bytes) -> memory_plan.Budget:
+            return memory_plan.plan(placement, beside.keeping([(claims[0].job, more)]))
+
+        return quotas.grant(claims, run, plan_with)
+
+    granted, emptied = grant(registry.jobs.values()), {}
+    unrecorded = registry.table.unrecorded_jobs()
+    dispensable = [job for job in registry.jobs.values() if job.id not in unrecorded]
+    for job in [] if is_peek else quotas.emptied(dispensable):
+        if granted[1].shortfall and not grant(registry.unfinished())[1].shortfall:
+            emptied[job.id] = job
+            granted = grant({**registry.jobs, **emptied}.values())
+    return *granted, list(emptied.values())
+
+
+def _why_unfair(registry: JobRegistry, priority: int, plan: memory_plan.Budget) -> str:
+    """Why a new job of this priority would leave one of a higher priority too few of the ranks' slots."""
+    for job in sorted(registry.own_jobs(), key=lambda job: job.priority):
+        takes_slots = any(pipeline.id not in plan.summarised for pipeline in job.pipelines)
+        loses_slots = job.priority in plan.own_slots and plan.slots < documents.LEAST_SLOTS
+        if job.priority > priority and takes_slots and loses_slots:
+            return (
+                f"a rank's buffer_bytes would hold only {plan.slots} of the {documents.LEAST_SLOTS} "
+                "steps that keep a job of a higher priority from skipping. Raise that, or read less."
+            ) + _or_cancel(other for other in registry.own_jobs() if other.priority < job.priority)
+    return ""
+
+
+def _with_others(registry: JobRegistry, shortfall: str, priority: int, name: str) -> str:
+    """Adds to a shortfall which jobs to cancel: those below this priority, or else any that hold room."""
+    others = [job for job in (*registry.own_jobs(), *registry.idle_recipes()) if job.name != name]
+    if not others:
+        return shortfall
+    holding = [job for job in others if any(job.reserved)] or others
+    lower = [job for job in holding if job.priority < priority]
+    is_lower = any(job.priority > priority for job in others)
+    among = "which include a job of a higher priority, " if is_lower else ""
+    return f"together with the running jobs, {among}{shortfall}{_or_cancel(lower or holding)}"
+
+
+def _entry(
+    registry: JobRegistry, request: Submit, spec: JobSpec, plan: _Plan, epoch: int, campaign: int
+) -> JobEntry:
+    assert registry.run
+    pipelines = [
+        Pipeline(
+            pipeline,
+            analysis.name,
+            replace(analysis.steps, start=analysis.steps.between(plan.first_step).start),
+            analysis.depth,
+            [sharer.name for sharer in analysis.sharers],
+            fences=[(epoch, 0)],
+            stretch=analysis.stretch,
+            room=plan.rooms.get(pipeline),
+            lender=analysis.loan.pipeline if analysis.loan else None,
+            ranks=registry.run.size,
+        )
+        for pipeline, analysis in enumerate(spec.analyses, request.job)
+    ]
+    whole = sum(analysis.nbytes for analysis in registry.run.layouts.values())
+    return JobEntry(
+        request.job,
+        spec.name,
+        registry.run.id,
+        "running",
+        spec.read_bytes,
+        spec.read_bytes / max(1, whole),
+        pipelines,
+        request.priority,
+        order=spec.order,
+        campaign=campaign,
+        reserved=plan.reserved,
+        has_outline=sum(map(documents.inline_bytes, spec.analyses)) > RETAINED_PROGRAM_BYTES,
+    )
+
+
+def _reserved_by(claims: Sequence[Claim], demand: Demand) -> Reserved:
+    """Each analysis has its present state, the next one, and those that it retains for later runs."""
+    states = sum((2 + claim.spec.snapshots) * sum(claim.spec.state_bytes.values()) for claim in claims)
+    static_bytes = demand.static[claims[0].job].sum()
+    return Reserved(int(demand.size_of(demand.needs(claims)).sum()), int(states + static_bytes))
+
+
+def _or_cancel(jobs: Iterable[JobEntry]) -> str:
+    """Names these jobs, the largest first, as a further way out of a refusal."""
+    names = dict.fromkeys(repr(job.name) for job in sorted(jobs, key=lambda job: -sum(job.reserved)))
+    return f" Or cancel {', '.join(names)}." if names else ""
