@@ -9,6 +9,7 @@ import numpy as np
 import pytest
 from sklearn.decomposition import PCA
 
+from benchmarks.scale.__main__ import ROWS
 from benchmarks.workload import COMPONENTS, THRESHOLD, VARIANTS, Checker, Field, Reference, time_of
 from tests.system import ROOT
 
@@ -32,10 +33,18 @@ def test_live_checks_every_answer_through_a_kill():
     assert figures["stall_ms"]["median"] > 0
 
 
-def test_scale_stores_figures_and_draws_them(tmp_path):
+def test_scale_of_steps_stores_figures_and_draws_them(tmp_path):
     results, image = tmp_path / "scale.json", tmp_path / "scale.png"
-    benchmark(f"scale {TINY} --steps 4 --period 0.25 --results {results} --image {image}")
+    benchmark(f"scale.steps {TINY} --steps 4 --period 0.25 --results {results} --image {image}")
     assert json.loads(results.read_text())["4"]["scheduler"]["messages_a_step"] > 0
+    assert image.read_bytes().startswith(b"\x89PNG")
+
+
+def test_scale_measures_every_cost_and_draws_it(tmp_path):
+    results, image = tmp_path / "scale.json", tmp_path / "scale.png"
+    table = benchmark(f"scale --ranks 512 --jobs 2 --watch 0 --results {results} --image {image}")
+    assert all(f"| {title} |" in table for title in ROWS)
+    assert json.loads(results.read_text())["512"]["events"]["failover"]["placement_bytes"] > 0
     assert image.read_bytes().startswith(b"\x89PNG")
 
 

@@ -16,7 +16,7 @@ import psutil
 
 from benchmarks import live, rig
 
-ROOT = Path(__file__).parent.parent
+ROOT = Path(__file__).parents[2]
 SIZES = [64, 128, 256, 512, 1024, 2048, 4096]
 SMALL = ["--chunk", "8", "8", "16", "--processes", "16", "--steps", "30"]
 
@@ -77,8 +77,8 @@ def main() -> None:
     add = parser.add_argument
     add("--ranks", type=int, nargs="+", default=SIZES, help="the sizes to run")
     add("--plot", action="store_true", help="run nothing, and redraw the image from the results file")
-    add("--results", type=Path, default=ROOT / "build/scale.json")
-    add("--image", type=Path, default=ROOT / "build/scale.png")
+    add("--results", type=Path, default=ROOT / "build/steps.json")
+    add("--image", type=Path, default=ROOT / "build/steps.png")
     options, extra = parser.parse_known_args()
     if not options.plot:
         record(options.ranks, extra, options.results)

@@ -1,0 +1,27 @@
+"""All the measurements of one size."""
+
+import argparse
+import gc
+from typing import Any
+
+from threadpoolctl import threadpool_limits
+
+from benchmarks.scale import events, fan_in, status
+from benchmarks.scale.workload import RANKS_PER_WORKER
+from tailrace.net import loops
+
+PARTS = ("events", "status", "fan-in")
+
+
+def measure(ranks: int, options: argparse.Namespace) -> dict[str, Any]:
+    figures = {}
+    threadpool_limits(1)
+    loops.raise_file_limit()
+    if "events" in options.parts or "status" in options.parts:
+        figures["events"], cluster = events.measure(ranks, options)
+    if "status" in options.parts:
+        gc.freeze()  # An analyst's process would not hold a scheduler and a worker.
+        figures["status"] = status.measure(cluster, options.watch)
+    if "fan-in" in options.parts:
+        figures["fan-in"] = fan_in.measure(ranks // RANKS_PER_WORKER)
+    return figures
