@@ -2,6 +2,8 @@
 
 State: fixed. Harm: lost. Found by the core tester.
 
+The fix below was later withdrawn for that of [982](982-lower-job-benches-workers.md): a missing module now counts as an error of its analysis, and fails its steps.
+
 This entry has the design for [905](905-sigterm-beside-unfit-workers.md) and [980](980-unfit-worker-never-tried-again.md) too.
 
 ## How it showed

@@ -1,6 +1,6 @@
 # 982: A lower job's missing module keeps workers from the higher jobs
 
-State: open. Harm: promise. Found while fixing [901](901-unfit-joiners-fail-steps.md).
+State: fixed. Harm: promise. Found while fixing [901](901-unfit-joiners-fail-steps.md).
 
 ## How it showed
 
@@ -13,19 +13,20 @@ A rank has one primary for all jobs, and a worker either serves or does not.
 
 ## Fix
 
-None. The placement would have to keep just that pipeline's ranks and coordinators off the unfit workers. That was tried and dropped, as told below.
+A worker that cannot load a job serves like any other, and that job's steps fail with the worker's name and the error. It tries the program again every 5 s, so the job goes on once the module is installed.
+A job that has yet to start is refused, and so is a recipe's job for a run that begins meanwhile. `fitness.py`, its terms, the `Unfit` message and `Pipeline.error` are gone.
 
 ## Test
 
-`test_workers_that_cannot_load_a_lower_job_still_work_for_a_higher_one` in `tests/simulated/recovery/test_benching.py` is an expected failure.
+`tests/simulated/jobs/test_missing_modules.py`, and `test_a_worker_without_a_module_costs_the_other_jobs_no_step` on real processes.
+The earlier test on real processes had stopped testing anything: its module was the analyst's own, and so was copied to the worker.
 
 ## Cost
 
-The higher jobs have fewer workers meanwhile, and may skip steps.
+This undoes the fix of [901](901-unfit-joiners-fail-steps.md), on purpose. One joiner without the module fails that job's accepted steps until somebody installs it or retires the worker.
+A failed step leaves the state unchanged. The choice is between that job and all the others, since a rank has one primary.
 
 ## What did not work
-
-Failing the lower job's steps instead was bug 901.
 
 A prototype let the unfit workers serve, and kept the lower job's ranks and coordinator off them. It passed the test above, and ten other tests of unfit workers. In the simulator, with two fit and two unfit workers:
 

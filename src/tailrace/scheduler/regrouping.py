@@ -9,7 +9,7 @@ from tailrace.scheduler.broadcast import Broadcast
 from tailrace.scheduler.jobs.registry import JobRegistry
 from tailrace.scheduler.leadership.entries import Entry, stand_in_hosts
 from tailrace.scheduler.membership.absent_workers import AbsentWorkers, departed_workers
-from tailrace.scheduler.membership.workers import Membership, priorities_of
+from tailrace.scheduler.membership.workers import Membership
 from tailrace.scheduler.phases import Appending, Running
 
 
@@ -25,11 +25,9 @@ class Regrouping:
         membership, absences, registry = self._membership, self._absences, self._registry
         ticks = self._machine.ticks
         absences.regroup(before, reports.keys())
-        priorities = priorities_of(registry.jobs.values())
-        serving, benched = membership.select(ticks, priorities, absences.pairs)
+        serving, benched = membership.select(ticks, absences.pairs)
         for worker in [worker for worker in membership.workers.values() if worker.report is None]:
             self._machine.hangup(membership.workers.pop(worker.link).link)
-        registry.set_errors({} if absences.absent else membership.errors(serving))
         members = [worker.member for worker in serving], [worker.member for worker in benched]
         placement = registry.place(
             before,

@@ -210,8 +210,6 @@ class Scheduler(Machine):
                 witness = next((i for i, each in enumerate(self.placement.members) if each.id == name), None)
                 for machine in machines:
                     self.membership.blocklist.detour(self.placement, machine, primary, witness, self.ticks)
-            case m.Unfit(pipeline, error), Running():
-                self._handle_unfit(worker, pipeline, error)
             case m.Drained() as drained, _:
                 self.absences.drained(name)
                 self.send(worker.link, drained)
@@ -280,19 +278,6 @@ class Scheduler(Machine):
         elif self.phase.regroup_at is None:
             self.phase.regroup_at = self.ticks + TIMEOUTS.regroup
 
-    def _handle_unfit(self, worker: Worker, pipeline: int, error: str) -> None:
-        """Refuses a new job. A recipe that has run does without this worker, while another may load it."""
-        registry, membership = self.registry, self.membership
-        others = (membership.find(each.id) for each in self.placement.members if each.id != worker.member.id)
-        is_last = all(pipeline in membership.errors([each]) for each in others if each)
-        for job in self.placement.running():
-            if job.id in registry.jobs and any(each.id == pipeline for each in job.pipelines):
-                is_new = self._request_handler.is_pending(job.id) and not registry.has_started(job)
-                if is_new and (is_last or not registry.has_predecessor(job.id, job.campaign)):
-                    self._request_handler.refuse(job, error)
-                else:
-                    membership.disqualify(worker, pipeline, error)
-
     def _direct(self, link: Link, join: m.Join) -> None:
         """Answers a rank of the present run."""
         run, placement = self.registry.run, self.placement
@@ -322,7 +307,7 @@ class Scheduler(Machine):
             moving
             or self.registry.may_separate_copies()
             or (phase.regroup_at is not None and self.ticks >= phase.regroup_at)
-            or self.membership.would_change(self.placement, self.ticks, bool(self.absences.absent))
+            or self.membership.would_change(self.placement, self.ticks)
             or self.membership.blocklist.has_detour_ended(self.ticks)
         )
         at_boundary = self._boundaries.is_good_time(self.ticks)

@@ -90,7 +90,8 @@ class Pipelines:
 
     def load_fetched(self) -> None:
         for driver in self.drivers.values():
-            driver.load_if_fetched()
+            driver.load_if_due()
+        self._executors = {driver.link: driver for driver in self.drivers.values()}
 
     def report_losses(self) -> None:
         view = self._view
@@ -120,9 +121,6 @@ class Pipelines:
         for driver in self.drivers.values():
             driver.replicated()
 
-    def unfit(self) -> list[m.Unfit]:
-        return [m.Unfit(pipeline, each.error) for pipeline, each in self.drivers.items() if each.is_unfit]
-
     def replicate_programs(self) -> set[int]:
         """Copies the programs of the pipelines that have yet to start. Returns those still on one worker."""
         view, programs = self._view, self._services.programs
@@ -133,11 +131,12 @@ class Pipelines:
         """`uploading` has the pipelines whose programs are still on one worker."""
         coordinators, drivers = self.coordinators.items(), self.drivers.items()
         delays_start = self._services.helpers.delays_start
-        loading = {pipeline for pipeline, driver in drivers if not driver.loaded or delays_start(pipeline)}
-        stuck = {pipeline for pipeline, driver in drivers if driver.stuck or driver.is_unfit}
+        loading = {pipeline for pipeline, driver in drivers if driver.is_loading or delays_start(pipeline)}
+        stuck = {pipeline for pipeline, driver in drivers if driver.stuck}
         return PipelineSummary(
             watermarks={pipeline: each.committed for pipeline, each in coordinators if each.committed},
             loading=frozenset(loading | uploading),
+            load_errors={pipeline: driver.error for pipeline, driver in drivers if driver.error},
             stuck=frozenset(stuck | {pipeline for pipeline, each in coordinators if each.is_stuck}),
             stopped=frozenset(pipeline for pipeline, each in coordinators if each.has_stopped),
             settings={pipeline: each.setting for pipeline, each in coordinators if each.setting},

@@ -227,8 +227,6 @@ class Store(Machine):
             )
         elif self.leaving and self.suspects:
             self._scheduler_link.tell_once(m.Stalled(self.view.epoch))
-        for unfit in self.pipelines.unfit() if self.running else ():  # A sealing scheduler would ignore it.
-            self._scheduler_link.tell_once(unfit)
         if self.view.epoch and self.is_drained:
             self._scheduler_link.tell_once(m.Drained(self.view.epoch))
         if self.running and self._reconnection.is_cut_off:

@@ -135,22 +135,36 @@ def test_the_scheduler_outlives_the_cancelling_of_its_last_job_under_overload(cl
     company.finish()
 
 
-def test_a_worker_with_little_memory_or_without_a_module_costs_no_step(stack, tmp_path, monkeypatch):
-    (tmp_path / "site_library.py").write_text("def same(block):\n    return block\n")
-    monkeypatch.syspath_prepend(tmp_path)
+def test_a_worker_with_little_memory_costs_no_step(stack, tmp_path):
+    site = stack.enter_context(Site(tmp_path, ["a", "b"]))
+    company = stack.enter_context(Company(site.address, tmp_path / "run"))
+    company.submit_total("total")
+    company.step("total")
+    site.add_worker("small", memory_limit_bytes=200_000_000)
+    eventually(lambda: company.step("total") and len(company.client.status().workers) == 3, "it to join")
+    until = time.monotonic() + 3  # Long enough for a newcomer to be given ranks.
+    eventually(lambda: company.step("total") and time.monotonic() > until)
+    company.finish()
+    assert set(company.statuses("total")) == {"ok"}
+
+
+def test_a_worker_without_a_module_costs_the_other_jobs_no_step(stack, tmp_path, monkeypatch):
+    (installed := tmp_path / "site-packages").mkdir()
+    (installed / "site_library.py").write_text("def same(block):\n    return block\n")
+    monkeypatch.syspath_prepend(installed)
     stack.callback(sys.modules.pop, "site_library")
     import site_library
 
     site = stack.enter_context(Site(tmp_path, []))
     for machine in "ab":
-        site.add_worker(machine, cwd=tmp_path)
+        site.add_worker(machine, cwd=installed)
     company = stack.enter_context(Company(site.address, tmp_path / "run"))
-    company.submit_total("total", company.phi.map_blocks(site_library.same, dtype="float32"))
+    company.submit_total("total")
+    company.submit("needy", company.phi.map_blocks(site_library.same, dtype="float32").sum(axis=(1, 2)))
     company.step("total")
     site.add_worker("lacks-the-module")
-    site.add_worker("small", cwd=tmp_path, memory_limit_bytes=200_000_000)
-    eventually(lambda: company.step("total") and len(company.client.status().workers) == 4, "both to join")
-    until = time.monotonic() + 3  # Long enough for a newcomer to be given ranks.
-    eventually(lambda: company.step("total") and time.monotonic() > until)
+    eventually(lambda: company.step("total") and "failed" in company.statuses("needy"), "a step to fail")
+    assert "'site_library' is missing" in company.readings.pop("needy").results[-1].reason
+    assert [worker.state for worker in company.client.status().workers] == ["serving"] * 3
     company.finish()
     assert set(company.statuses("total")) == {"ok"}

@@ -148,28 +148,6 @@ def test_a_replacement_starts_at_the_step_where_the_old_job_ends():
     assert all(later == earlier + 1 for earlier, later in pairwise(used(story.reader) + used(new)))
 
 
-def test_a_worker_that_cannot_load_a_job_gets_no_work_until_that_job_is_over():
-    story = Story()
-    story.world.unfit.add(("worker2", 100))
-    story.cluster.add_worker()
-    story.world.run(10)
-    assert [member.id for member in story.scheduler.placement.benched] == ["worker2"]
-    assert statuses(story.reader) <= {"ok"}
-    assert sums_are_right(story.reader)
-    story.cancel(100)
-    assert story.world.run(3, lambda: len(story.scheduler.placement.members) == 3)
-
-
-def test_a_job_that_some_worker_cannot_load_is_refused_and_benches_nobody():
-    story = Story()
-    story.world.unfit.add(("worker0", 200))
-    submitter = story.cluster.submit(200, SIZE, ("total",))
-    assert story.world.run(5, lambda: submitter.done)
-    assert "halden" in submitter.refusal
-    assert not story.scheduler.placement.benched
-    assert story.finish() == []
-
-
 def test_ten_jobs_on_three_levels_cost_the_scheduler_16_messages_a_step_at_most():
     size, world = 64, World(random.Random(0), delay_s=0.0005, task_s=0.01)
     cluster, simulation = Cluster(world, 20), Simulation(world, size, period_s=1.0, spread=0.05)

@@ -69,28 +69,6 @@ def test_a_reset_control_link_and_a_planned_move_do_not_end_a_rank_that_holds_th
     assert not story.aborted
 
 
-def test_a_lower_job_that_most_workers_cannot_load_does_not_bench_them():
-    story = Story(workers=8)
-    story.submit(200, "corner", priority=-1)
-    story.world.unfit |= {
-        (n.name, 200) for n in story.cluster.workers if 200 not in n.machine.pipelines.drivers
-    }
-    story.world.kill(story.primary(0))
-    story.world.run(20)
-    assert len(story.scheduler.placement.members) >= 6, story.scheduler.epochs
-
-
-def test_a_job_whose_submit_has_returned_outlives_an_unfit_worker_that_joins():
-    story = Story(period_s=35, holds_gil=True)
-    story.world.run(3)
-    new = story.submit(200, "total")
-    story.world.unfit.add(("worker2", 200))
-    story.cluster.add_worker()
-    story.world.run(200)
-    assert 200 in story.scheduler.registry.jobs
-    assert used(new)
-
-
 def alert_story(buffer_bytes):
     story = Story(workers=3, analysis="corner", buffer_bytes=buffer_bytes, holds_gil=True, period_s=1.0)
     story.world.pipeline_task_s[100] = 0.1

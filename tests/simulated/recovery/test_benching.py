@@ -1,4 +1,4 @@
-"""Who serves when workers cannot load a job, or when a cut between them lasts."""
+"""Who serves when a cut between workers lasts."""
 
 import pytest
 
@@ -8,81 +8,8 @@ from tests.simulated.story import SIZE, Story
 from tests.simulated.world import World, both_ways
 
 
-def add_unfit(story, count, pipeline):
-    for _ in range(count):
-        story.cluster.add_worker()
-        story.world.unfit.add((story.cluster.workers[-1].name, pipeline))
-
-
-def statuses(reader):
-    return {got.status for got in reader.reading.results}
-
-
 def serving(story):
     return {member.id for member in story.scheduler.placement.members}
-
-
-@pytest.mark.parametrize("priority", [1, -1])
-@pytest.mark.parametrize("crashes", [False, True])
-def test_no_number_of_joiners_without_a_module_fails_a_step(crashes, priority):
-    story = Story()
-    reader = story.submit(200, "total", priority=priority)
-    add_unfit(story, 8, 200)
-    story.world.run(10)
-    if crashes:
-        story.world.kill(story.cluster.workers[0])
-    story.world.run(60)
-    assert story.finish() == []
-    assert "ok" in statuses(reader) <= {"ok", "skipped"}
-
-
-def test_workers_hand_over_to_those_that_cannot_load_one_of_the_jobs():
-    story = Story()
-    side = story.submit(200, "total", priority=-1)
-    old = list(story.cluster.workers)
-    add_unfit(story, 2, 200)
-    story.world.run(4)
-    for node in old:
-        story.cluster.retire(node)
-    assert story.world.run(10, lambda: not any(node.alive for node in old))
-    assert story.finish() == []
-    assert "failed" in statuses(side)
-
-
-def test_a_lower_job_that_is_failing_does_not_crowd_the_others_onto_a_joiner():
-    story = Story()
-    story.submit(200, "total", priority=-1)
-    add_unfit(story, 2, 200)
-    story.world.run(4)
-    for node in story.cluster.workers[:2]:
-        story.cluster.retire(node)
-    story.world.run(10)
-    story.cluster.add_worker()
-    story.world.run(5)
-    assert len(serving(story)) == 3
-
-
-def test_a_job_that_no_worker_can_load_fails_no_other():
-    story = Story()
-    story.submit(200, "total")
-    old = list(story.cluster.workers)
-    add_unfit(story, 3, 200)
-    story.world.unfit.add(("worker2", 100))
-    story.world.run(4)
-    for node in old:
-        story.cluster.retire(node)
-    story.world.run(30)
-    assert story.finish() == []
-
-
-def test_a_worker_serves_once_its_missing_module_is_installed():
-    story = Story()
-    add_unfit(story, 1, 100)
-    story.world.run(100)
-    story.world.unfit.clear()
-    story.world.run(50)
-    assert len(serving(story)) == 3
-    assert story.finish() == []
 
 
 def test_the_tries_of_a_benched_worker_grow_so_rare_that_a_step_of_any_length_can_end():
@@ -128,53 +55,6 @@ def test_the_status_asks_the_scheduler_what_an_incomplete_epoch_waits_for():
     stats = [story.world.nodes[member.address].machine._stats() for member in placement.members]
     assert not (placement.absent or stats[0].run_state.complete)
     assert not _tells_all(placement, stats)
-
-
-@pytest.mark.parametrize("workers", [5, 6, 7])
-def test_a_lower_job_fails_no_step_while_one_of_the_workers_that_it_started_beside_can_load_it(workers):
-    story = Story(workers=workers)
-    reader = story.submit(200, "corner", priority=-1)
-    idle = [node for node in story.cluster.workers if 200 not in node.machine.pipelines.drivers]
-    story.world.unfit |= {(node.name, 200) for node in idle}
-    story.world.kill(story.primary(0))
-    story.world.run(20)
-    assert "ok" in statuses(reader) <= {"ok", "skipped"}
-
-
-def test_a_worker_that_is_unfit_as_the_scheduler_is_replaced_tells_the_next():
-    story = Story()
-    add_unfit(story, 1, 100)
-    joiner = story.cluster.workers[-1].machine
-    assert story.world.run(5, joiner.pipelines.unfit)
-    story.world.kill(story.cluster.scheduler)
-    story.cluster.restart_scheduler()
-    story.world.run(10)
-    assert story.finish() == []
-
-
-def test_unfit_workers_are_tried_again_together():
-    story = Story()
-    for _ in range(8):
-        add_unfit(story, 1, 100)
-        story.world.run(5)
-    story.world.run(50)
-    returns, before = 0, 2
-    for _ in range(1800):
-        story.world.run(0.05)
-        returns += before == 2 < len(serving(story))
-        before = len(serving(story))
-    assert 1 <= returns <= 2
-
-
-@pytest.mark.xfail(strict=True, reason="bug 982")
-def test_workers_that_cannot_load_a_lower_job_still_work_for_a_higher_one():
-    story = Story()
-    story.submit(200, "corner", priority=-1)
-    add_unfit(story, 2, 200)
-    story.world.run(60)
-    story.world.kill(story.primary(0))
-    story.world.run(5)
-    assert not story.world.run(60, lambda: story.scheduler.placement.benched)
 
 
 @pytest.mark.parametrize("broken", [2, 3])

@@ -211,7 +211,7 @@ def test_a_refusal_comes_at_once_and_no_worker_hears_of_the_job(cluster, documen
 
 def test_a_job_that_a_worker_cannot_load_is_refused_with_the_error_and_forgotten(cluster):
     cluster.submit(2)
-    cluster.hear("worker b", m.Unfit(2, "no module"))
+    cluster.progress(load_errors={2: "no module"})
     assert cluster.take("analyst2", m.Answer) == [m.Answer("no module")]
     assert (cluster.placement.pipelines().keys(), phase(cluster)) == ({1}, Running)
 

@@ -5,7 +5,7 @@ import pytest
 from tailrace.protocol.control.jobs import Timestamp
 from tailrace.protocol.control.placement import Watermark
 from tailrace.protocol.control.run_state import Skip
-from tailrace.protocol.state_machine import EXECUTOR, SCHEDULER, Ending
+from tailrace.protocol.state_machine import EXECUTOR, Ending
 from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire import messages as m
 from tailrace.protocol.wire import tasks
@@ -107,13 +107,13 @@ def test_a_step_that_overran_its_deadline_gets_no_second_try():
     assert published(store) == [(0, 1, "failed")]
 
 
-def test_a_worker_that_cannot_load_the_program_says_so_and_fails_no_step():
+def test_a_worker_that_cannot_load_the_program_says_so_and_fails_its_steps():
     store = DrivenStore()
     store.follow([0], reached=1)
     store.put(0)
     store.hear(EXECUTOR, tasks.Loaded(1, "no module"))
-    assert store.take(SCHEDULER, m.Unfit) == [m.Unfit(1, "no module")]
-    assert (published(store), store.progress().pipelines.loading) == ([], {1})
+    assert store.progress().pipelines.load_errors[1].endswith("cannot load it: no module")
+    assert published(store) == [(0, 1, "failed")]
 
 
 def test_a_result_is_shown_and_committed_only_once_the_second_coordinator_has_it():

@@ -185,8 +185,6 @@ class Pipeline(Struct, frozen=True):
     """Recent epochs and the steps they resumed at. Work past a fence, done before it, is void."""
     forfeited: int = 0
     """Both coordinators were lost, and may have published up to this step. State restarts only past it."""
-    error: str = ""
-    """Why no worker can load its program any more, so that its steps fail."""
     ranks: int | None = None
     """The size of its run. None stands for that of the present run."""
 

@@ -106,6 +106,8 @@ class PipelineSummary(Struct, frozen=True, array_like=True):
     watermarks: dict[int, Watermark] = {}
     loading: frozenset[int] = frozenset()
     """The pipelines whose program some executor has yet to load."""
+    load_errors: dict[int, str] = {}
+    """By pipeline: why some worker cannot load its program."""
     stuck: frozenset[int] = frozenset()
     """The pipelines with a task that has gone on for so long that they may be suspended."""
     stopped: frozenset[int] = frozenset()
@@ -121,6 +123,7 @@ class PipelineSummary(Struct, frozen=True, array_like=True):
         return PipelineSummary(
             watermarks=self.watermarks | other.watermarks,
             loading=self.loading | other.loading,
+            load_errors=self.load_errors | other.load_errors,
             stuck=self.stuck | other.stuck,
             stopped=self.stopped | other.stopped,
             settings=self.settings | other.settings,
@@ -133,6 +136,7 @@ class PipelineSummary(Struct, frozen=True, array_like=True):
         return (
             self.watermarks.keys() != sent.watermarks.keys()
             or (self.loading, self.stuck, self.stopped) != (sent.loading, sent.stuck, sent.stopped)
+            or self.load_errors.keys() != sent.load_errors.keys()
             or (self.held_up, self.result_bytes) != (sent.held_up, sent.result_bytes)
             or any(sent.settings.get(pipeline) != setting for pipeline, setting in self.settings.items())
         )

@@ -299,11 +299,6 @@ class JobRegistry:
         )
         return budget
 
-    def set_errors(self, errors: Mapping[int, str]) -> None:
-        """By pipeline: why its steps are to fail."""
-        for job in self.unfinished():
-            self.table.put_pipelines(job.id, [replace(n, error=errors.get(n.id, "")) for n in job.pipelines])
-
     def _arrange(self, before: Placement, members: Sequence[Member]) -> Placement:
         """Spreads the ranks and the standbys, with room for the steps that are held."""
         if self.run is None:

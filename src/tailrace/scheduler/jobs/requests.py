@@ -70,11 +70,22 @@ class RequestHandler:
         self._registry.discard(job.id)
         self._campaigns.fail(job, reason)
 
+    def _unloadable_jobs(self) -> list[tuple[JobEntry, str]]:
+        """The jobs that have yet to start and that some worker cannot load, each with the error."""
+        progress = self._registry.admission.progress
+        errors = progress.pipelines.load_errors if progress else {}
+        return [
+            (job, errors[pipeline.id])
+            for job in (self._registry.unfinished() if errors else ())
+            for pipeline in job.pipelines
+            if pipeline.id in errors and not self._registry.has_started(job)
+        ]
+
     def serve(self, placement: Placement) -> None:
         """Acts on each open request, and answers those that have taken effect."""
         self._peeks.sweep()
-        for blocked, reason in self._registry.blocked_jobs():
-            if self.is_pending(blocked.id):
+        for blocked, reason in (*self._registry.blocked_jobs(), *self._unloadable_jobs()):
+            if blocked.id in self._registry.jobs and self.is_pending(blocked.id):
                 self.refuse(blocked, reason)
         for link, (request, packed) in list(self._requests.items()):
             answer: m.Answer | Pinned | None

@@ -1,22 +1,21 @@
 """Which workers there are, and which of them are fit to serve.
 
 One that does not answer a seal is left out. Of those that answer but cannot reach each other, the one to
-blame is benched, for longer on each occasion. So is one that cannot load a running job (`fitness.py`).
+blame is benched, for longer on each occasion.
 A term does not end while the worker finds the serving ones out of reach.
 """
 
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 
 from tailrace.protocol.control.failure_groups import groups_by_id, with_both_copies
-from tailrace.protocol.control.placement import JobEntry, Member, Placement
+from tailrace.protocol.control.placement import Member, Placement
 from tailrace.protocol.control.run_state import RunState
 from tailrace.protocol.state_machine import Link
 from tailrace.protocol.wire.messages import Report
 from tailrace.scheduler.membership.backlog_age import BacklogAge
 from tailrace.scheduler.membership.blocklist import Blocklist
 from tailrace.scheduler.membership.fault_attribution import Blame, Dispute
-from tailrace.scheduler.membership.fitness import Fitness
 from tailrace.scheduler.membership.timeout_factor import TimeoutFactor
 
 NAMED = 3
@@ -28,11 +27,6 @@ def name_workers(members: Sequence[Member]) -> str:
     names = sorted(member.name for member in members)
     more = f" and {len(names) - NAMED} more" if len(names) > NAMED else ""
     return f"worker{'s' * (len(names) != 1)} {', '.join(names[:NAMED])}{more}"
-
-
-def priorities_of(jobs: Iterable[JobEntry]) -> dict[int, int]:
-    """The priority of each running pipeline."""
-    return {each.id: job.priority for job in jobs if job.state == "running" for each in job.pipelines}
 
 
 @dataclass(slots=True)
@@ -55,7 +49,7 @@ class Membership:
         self.blocklist = Blocklist()
         self.news: list[str] = []
         """Evictions in words, for the shell to log and clear."""
-        self._fitness, self._backlog_age = Fitness(), BacklogAge()
+        self._backlog_age = BacklogAge()
         self._accusations: set[Dispute] = set()
         self.has_worked = False
         """Whether all copies have reached their places in this epoch, so that its links did work."""
@@ -82,10 +76,10 @@ class Membership:
         if not accuser or accuser in self._serving:
             self._accusations.update((accuser, suspect) for suspect in suspects)
 
-    def likely_to_serve(self, placement: Placement, ticks: int) -> list[Worker]:
+    def likely_to_serve(self, ticks: int) -> list[Worker]:
         """The workers that `select` would choose now, if they had no disputes."""
         reporters = [worker for worker in self.workers.values() if worker.report]
-        return self._fit(reporters, ticks, priorities_of(placement.jobs))
+        return self._fit(reporters, ticks)
 
     def note_healed(self, worker: Worker, placement: Placement, ticks: int) -> None:
         """Ends the terms in its failure group, if the cluster waits for it or another group serves alone."""
@@ -104,19 +98,7 @@ class Membership:
     def watch(self, run_state: RunState, awaited: Iterable[Member], ticks: int) -> None:
         self._awaited = {member.id for member in awaited}
         self.has_worked = run_state.complete
-        age_ticks = self._backlog_age.watch(run_state, ticks)
-        self.blocklist.backlog_age_ticks = self._fitness.terms.backlog_age_ticks = age_ticks
-
-    def disqualify(self, worker: Worker, pipeline: int, error: str) -> None:
-        if self._fitness.note_error(worker.member.id, pipeline, error):
-            self.news.append(f"worker {worker.member.name} cannot run a job, and gets no work: {error}")
-
-    def errors(self, serving: Iterable[Worker]) -> dict[int, str]:
-        """Returns, by pipeline, why one of the serving workers cannot load its program.
-
-        Such a worker still serves if the job is at fault, or if no other worker is fit.
-        """
-        return self._fitness.errors(worker.member.id for worker in serving)
+        self.blocklist.backlog_age_ticks = self._backlog_age.watch(run_state, ticks)
 
     def expects_reports(self, members: Iterable[Member], *, even_suspects: bool) -> bool:
         """Whether a report may still come.
@@ -133,25 +115,19 @@ class Membership:
             }
         return not expected <= reported
 
-    def would_change(self, placement: Placement, ticks: int, some_absent: bool) -> bool:
-        """Whether a new epoch would have other workers serve, other timeouts, or other pipelines fail."""
+    def would_change(self, placement: Placement, ticks: int) -> bool:
+        """Whether a new epoch would have other workers serve, or other timeouts."""
         if self.timeout_factor.factor(ticks) < placement.timeout_factor:
             return True
         placed = {member.id for member in placement.members + placement.benched}
         workers = [worker for worker in self.workers.values() if worker.member.id in placed]
-        pipelines = {pipeline.id: pipeline for job in placement.running() for pipeline in job.pipelines}
-        serving = self._fit(workers, ticks, priorities_of(placement.jobs))
-        failing = {pipeline.id for pipeline in pipelines.values() if pipeline.error}
-        if not some_absent and self.errors(serving).keys() & pipelines.keys() != failing:
-            return True
+        serving = self._fit(workers, ticks)
         return {worker.member.id for worker in serving} != {member.id for member in placement.members}
 
-    def select(
-        self, ticks: int, priorities: Mapping[int, int], pairs: Iterable[tuple[str, str]] = ()
-    ) -> tuple[list[Worker], list[Worker]]:
+    def select(self, ticks: int, pairs: Iterable[tuple[str, str]] = ()) -> tuple[list[Worker], list[Worker]]:
         """Splits the workers that reported into those that serve and those on the bench.
 
-        `priorities` has each running pipeline's priority, and `pairs` the two holders of any data.
+        `pairs` has the two holders of any data.
         """
         here = {worker.member.id: worker for worker in self.workers.values() if worker.report}
         self._history = {pair: at for pair, at in self._history.items() if ticks - at < DISPUTE_TICKS}
@@ -168,11 +144,11 @@ class Membership:
             if name not in here and name not in self.departed:
                 self._evict(name, ticks, "it did not answer the scheduler")
                 silenced.add(name)
-        serving = self._fit(list(here.values()), ticks, priorities)
+        serving = self._fit(list(here.values()), ticks)
         # A term that cost nothing when it began ends as soon as it would leave the data unsafe.
         for name in self._needed_for_copies(self._spare - silenced, serving):
             self.blocklist.release(name, ticks)
-        serving = self._fit(list(here.values()), ticks, priorities)
+        serving = self._fit(list(here.values()), ticks)
         benched = self.blocklist.avoided(ticks)
         self._on_trial = (silenced | self._spare) & benched
         self._spare = benched.difference(self._needed_for_copies(benched, serving))
@@ -181,7 +157,6 @@ class Membership:
             self.blocklist.shorten(name, ticks)
         names = [worker.member.id for worker in serving]
         chosen = set(names)
-        self._fitness.install(chosen, priorities.keys(), ticks)
         self._newcomers, self._serving = chosen - set(self._serving), names
         self.has_worked = False
         self.drop_charges()
@@ -206,8 +181,8 @@ class Membership:
             name for name in names if len(serving) < 2 or (len(used) < 2 and groups.get(name) not in used)
         )
 
-    def _fit(self, workers: list[Worker], ticks: int, priorities: Mapping[int, int]) -> list[Worker]:
-        """Returns the workers that are not leaving, can load the pipelines, and are not benched.
+    def _fit(self, workers: list[Worker], ticks: int) -> list[Worker]:
+        """Returns the workers that are not leaving, and are not benched.
 
         A condition that no remaining worker meets is ignored, so that some worker always serves. Leaving
         comes first, because a worker that still serves hands nothing over.
@@ -216,8 +191,6 @@ class Membership:
         cut_off = {worker.member.id for worker in workers if worker.is_cut_off} - self._awaited
         benched = self.blocklist.avoided(ticks) | cut_off
         workers = [worker for worker in workers if not worker.leaving] or workers
-        fit = set(self._fitness.fit([worker.member.id for worker in workers], priorities, ticks))
-        workers = [worker for worker in workers if worker.member.id in fit]
         return [worker for worker in workers if worker.member.id not in benched] or workers
 
     def _settle(

@@ -92,7 +92,7 @@ class Sealing:
             # The accusations date from the same trouble. Any that still holds will be made again.
             self._membership.drop_charges()
             self._probe_indirectly(self._silent(placement.members)[0])
-        side = self._membership.likely_to_serve(placement, self._machine.ticks)
+        side = self._membership.likely_to_serve(self._machine.ticks)
         if has_ranks and lacks_half([worker.member for worker in side], self._missing(placement.members)):
             for link in sorted({worker.link for worker in side} - self._pinged):
                 self._pinged.add(link)

@@ -26,6 +26,8 @@ from tailrace.worker.storage.replicas import Item, Replicas
 from tailrace.worker.view import Analysis, View
 
 TRIES = 2
+RELOAD_TICKS = 50
+"""A program that did not load is tried again after this long, since its module may have been installed."""
 
 
 class Services(NamedTuple):
@@ -61,7 +63,8 @@ class TaskDriver:
         self.link: Link = self._machine.dial(EXECUTOR)
         self.loaded = False
         self.error = ""
-        """Why this worker cannot load the program."""
+        """Why this worker cannot load the program. The steps fail meanwhile."""
+        self._reload_at = 0
         self.fetching = False
         """Whether it waits for fragments of the program."""
         self.stuck = False
@@ -72,20 +75,14 @@ class TaskDriver:
         self.install(view, analysis)
 
     @property
-    def is_unfit(self) -> bool:
-        """Whether this worker has never managed to load the program, so that it should get no work.
-
-        If it has loaded it before, a later failure fails the steps instead.
-        """
-        return bool(self.error) and not self.loaded
+    def is_loading(self) -> bool:
+        return not (self.loaded or self.error)
 
     @property
     def _run_state(self) -> RunState:
         return self._view.run_state.seen_by(self._pipeline)
 
     def install(self, view: View, analysis: Analysis) -> None:
-        if self.error and self.loaded:  # The new epoch may give it less to load.
-            self.link, self.error = self._machine.dial(EXECUTOR), ""
         self._view, self.analysis, pipeline = view, analysis, analysis.pipeline
         self._pipeline = pipeline
         reads = analysis.spec.reads
@@ -135,7 +132,7 @@ class TaskDriver:
         for place, step in enumerate(used[done : done + pipeline.at_once], done):
             if step < decided and step not in self._windows:
                 self._windows[step] = used[max(0, place - pipeline.depth) : place][::-1]
-                if self.error and self.loaded:
+                if self.error:
                     self._end(step, "failed", self.error)
                 elif step not in self._finished:
                     self._machine.send(self.link, tasks.Begin(step, self._windows[step]))
@@ -233,8 +230,12 @@ class TaskDriver:
         self.link, self.stuck = self._machine.dial(EXECUTOR), False
         self._load()
 
-    def load_if_fetched(self) -> None:
-        if self.fetching:
+    def load_if_due(self) -> None:
+        """Goes on with a program whose fragments were missing, or that failed to load. Runs on each tick."""
+        if self.error and self._machine.ticks >= self._reload_at:
+            self.error, self.loaded = "", False
+            self.restart()
+        elif self.fetching:
             self._load()
 
     def report_losses(self) -> None:
@@ -326,12 +327,13 @@ class TaskDriver:
         self.follow_run_state()
 
     def _break(self, error: str) -> None:
-        """Stops the executor for good after an error in loading, and fails the steps that have begun."""
+        """Stops the executor after an error in loading, and fails the steps that have begun."""
         if error and not self.error:
-            self.error = error
+            self.error = f"worker {self._view.workers[self._view.me].name} cannot load it: {error}"
+            self._reload_at = self._machine.ticks + RELOAD_TICKS
             self._machine.hangup(self.link)
-            for step in self._windows if self.loaded else ():
-                self._end(step, "failed", error)
+            for step in self._windows:
+                self._end(step, "failed", self.error)
 
     def _uses(self, step: int) -> bool:
         return self._first is not None and step in self._run_state.steps_of(self._pipeline.id)

@@ -48,7 +48,7 @@ class Coordinator:
         self.setting: Setting | None = None
         """Its latest committed steering value, until the run state has that."""
         self._steers, self._shards = analysis.spec.steers, analysis.spec.shards
-        self.error = analysis.pipeline.error
+        self.error = ""
         """Why every step fails, if the analysis can no longer run at all."""
         self._services, self._results, self._view = services, results, view
         self._pipeline = analysis.pipeline

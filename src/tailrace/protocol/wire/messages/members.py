@@ -118,13 +118,6 @@ class Unreachable(Message):
     machines: list[str]
 
 
-class Unfit(Message):
-    """The sender cannot load a pipeline's program."""
-
-    pipeline: int
-    error: str
-
-
 class Drained(Message):
     """Others hold everything that a benched worker held.
 
@@ -176,7 +169,6 @@ AboutMembers: TypeAlias = (
     | Accuse
     | LookFor
     | Unreachable
-    | Unfit
     | Drained
     | CutOff
     | Healed
