@@ -10,7 +10,7 @@ from dask.delayed import delayed
 from numpy.typing import NDArray
 
 from tailrace.analyses.arguments import require_numbers
-from tailrace.analyses.pca.moments import precise
+from tailrace.executor.kernels.moments import precise
 from tailrace.executor.failures import ClockError
 from tailrace.graph import VirtualArray, map_chunks, scan, without_copies
 from tailrace.protocol.control import clocks

@@ -64,5 +64,12 @@ def fold(values: _Array, scales: _Array, places: _Array, transposed: bool, out: 
     short or strided last axis is slow.
     """
 
+def histogram(arrays: tuple[_Array, ...], out: _Array, /) -> None:
+    """Add each sample's weight, or 1, to its bin in the float64 array `out`. The last bins include their ends.
+
+    The arrays are contiguous and flat: ascending float64 edges for each axis, then equally many float32 or
+    float64 samples for each axis, and then perhaps their weights.
+    """
+
 def limit_lanes(lanes: int, /) -> None:
     """Use the loops of a processor whose registers hold `lanes` floats at most, to test or time them."""

@@ -16,6 +16,7 @@
 #define INLINE static inline __attribute__((always_inline))
 
 #include "fold.h"
+#include "histogram.h"
 #include "samples.h"
 #include "stack.h"
 
@@ -357,6 +358,41 @@ static PyObject *fold(PyObject *module, PyObject *args) {
     return PyErr_Format(PyExc_ValueError, "fold takes aligned floats with two axes or more, and arrays that fit them");
 }
 
+/* The views are each axis' edges, then each axis' samples, and then perhaps the weights. */
+static int can_bin(const Py_buffer *views, int count, const Py_buffer *out) {
+    int axes = count / 2, fits = axes > 0;
+    double bins = 1;
+    for (int n = 0; fits && n < count; n++) {
+        fits = views[n].ndim == 1 && has_rows(views + n, n < axes ? "d" : "fd", *views[Py_MIN(n, axes)].shape);
+        if (fits && n < axes)
+            bins *= Py_MAX(0, *views[n].shape - 1);
+    }
+    return fits && bins > 0 && bins == doubles(out);
+}
+
+static PyObject *histogram(PyObject *module, PyObject *args) {
+    PyObject *arrays;
+    Py_buffer views[2 * HISTOGRAM_AXES + 1], out;
+    if (!PyArg_ParseTuple(args, "O!w*", &PyTuple_Type, &arrays, &out))
+        return NULL;
+    int held = 0;
+    while (held < Py_MIN(PyTuple_Size(arrays), 2 * HISTOGRAM_AXES + 1) &&
+           !PyObject_GetBuffer(PyTuple_GetItem(arrays, held), views + held, PyBUF_C_CONTIGUOUS | PyBUF_FORMAT))
+        held++;
+    int fits = held == PyTuple_Size(arrays) && can_bin(views, held, &out);
+    Histogram work = {views + held / 2, views, held / 2, held % 2 ? views + held - 1 : NULL, out.buf};
+    Py_BEGIN_ALLOW_THREADS
+    if (fits)
+        fill_histogram(&work);
+    Py_END_ALLOW_THREADS
+    while (held)
+        PyBuffer_Release(views + --held);
+    PyBuffer_Release(&out);
+    if (fits || PyErr_Occurred())
+        return fits ? Py_NewRef(Py_None) : NULL;
+    return PyErr_Format(PyExc_ValueError, "histogram takes up to 32 axes of aligned floats, and arrays that fit them");
+}
+
 static PyObject *limit_lanes(PyObject *module, PyObject *args) {
     long lanes;
     if (!PyArg_ParseTuple(args, "l", &lanes))
@@ -373,6 +409,7 @@ static PyMethodDef methods[] = {
     {"decode", decode, METH_VARARGS, NULL},
     {"encode", encode, METH_VARARGS, NULL},
     {"fold", fold, METH_VARARGS, NULL},
+    {"histogram", histogram, METH_VARARGS, NULL},
     {"limit_lanes", limit_lanes, METH_VARARGS, NULL},
     {NULL},
 };

@@ -10,7 +10,7 @@ from dask.delayed import delayed
 from numpy.typing import NDArray
 
 from tailrace.analyses.pca import lanczos
-from tailrace.analyses.pca.moments import Moments, group_moments, merge_moments, precise
+from tailrace.executor.kernels.moments import Moments, group_moments, merge_moments, precise
 from tailrace.analyses.pca.regroup import regroup
 from tailrace.analyses.pca.request import Counts, Request
 from tailrace.analyses.pca.spectrum import orientation, pivots

@@ -14,7 +14,7 @@ from numpy.typing import NDArray
 
 from tailrace.analyses.pca import basis, svd, weighting
 from tailrace.analyses.pca.basis import Stack
-from tailrace.analyses.pca.moments import precise
+from tailrace.executor.kernels.moments import precise
 from tailrace.analyses.pca.request import Request
 from tailrace.analyses.pca.spectrum import merge_pivots, orientation, pivots
 from tailrace.analyses.pca.svd import Bookkeeping

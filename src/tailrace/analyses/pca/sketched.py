@@ -22,7 +22,7 @@ from numpy.typing import NDArray
 
 from tailrace.analyses.pca import basis, folding, pod
 from tailrace.analyses.pca.basis import Stack
-from tailrace.analyses.pca.moments import precise
+from tailrace.executor.kernels.moments import precise
 from tailrace.analyses.pca.request import Counts, Request
 from tailrace.analyses.pca.svd import FEW_PROBES, Bookkeeping
 from tailrace.analyses.pca.weighting import Inputs

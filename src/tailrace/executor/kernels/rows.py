@@ -1,0 +1,157 @@
+"""What is done with one rank's particles: selecting rows, computing columns, and picking whole rows."""
+
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass
+from typing import Any, NamedTuple, TypeAlias
+
+import numpy as np
+
+from tailrace.executor.kernels.elementwise import Kernel
+from tailrace.executor.kernels.reducers import Array
+from tailrace.executor.kernels.statistics import Batches, Statistic
+from tailrace.executor.kernels.tiles import TILE_ELEMENTS, stretches
+
+FOUND = "found"
+Table: TypeAlias = Sequence[Array]
+"""Equally long columns."""
+
+
+class ColumnKernel(NamedTuple):
+    """Computes a column from some of a task's inputs."""
+
+    kernel: Kernel
+    inputs: tuple[int, ...]
+
+
+@dataclass(frozen=True)
+class RowPass:
+    """Starts a statistic on one rank's rows, a batch at a time, so that what it computes stays in the cache.
+
+    Its inputs are the rank's `columns`, then `numbers` that hold for the whole step, and then the statistic's
+    parameters. A mask is computed only on the rows that the masks before it have kept.
+    """
+
+    statistic: Statistic
+    columns: int
+    numbers: int
+    masks: tuple[ColumnKernel, ...]
+    variables: tuple[ColumnKernel, ...]
+
+    def __call__(self, *inputs: Any) -> Any:
+        kept: Array | None = None
+        for mask in self.masks:
+            chosen = np.concatenate([flags for (flags,) in self._batches([mask], inputs, kept)])
+            kept = np.flatnonzero(chosen) if kept is None else kept[chosen]
+        batches = self._batches(self.variables, inputs, kept)
+        return self.statistic.start(batches, *inputs[self.columns + self.numbers :])
+
+    def _batches(
+        self, wanted: Sequence[ColumnKernel], inputs: Sequence[Any], kept: Array | None
+    ) -> Iterator[Table]:
+        used = {n for column in wanted for n in column.inputs}
+        if not (count := len(inputs[0] if kept is None else kept)):
+            yield [np.empty(0, kernel.dtype) for kernel, _ in wanted]
+        for stretch in stretches(count, TILE_ELEMENTS):
+            rows = stretch if kept is None else kept[stretch]
+            batch = {n: inputs[n][rows] if n < self.columns else np.reshape(inputs[n], 1) for n in used}
+            yield [kernel.compute(*[batch[n] for n in own]) for kernel, own in wanted]
+
+
+def _joined(tables: Sequence[Table]) -> Table:
+    return [*map(np.concatenate, zip(*tables, strict=True))]
+
+
+def _taken(table: Table, rows: Array) -> Table:
+    return [column[rows] for column in table]
+
+
+def _order(table: Table) -> Array:
+    """Sorts by the columns in turn, so that the order does not depend on the ranks."""
+    return np.asarray(np.lexsort(table[::-1]))
+
+
+@dataclass(frozen=True)
+class Top(Statistic):
+    """The rows that are highest in the first variable. NaN comes last. The others are the named columns.
+
+    A partial result has in its first column a key that is lowest for the highest row.
+    """
+
+    names: tuple[str, ...]
+    count: int
+
+    def start(self, batches: Batches, *parameters: Any) -> Table:
+        best: list[Table] = []
+        for by, *columns in batches:
+            key = -by if by.dtype.kind == "f" else ~by
+            # Either of the two holds enough rows to beat those beyond the limit. Ties must stay.
+            known = best[0][0] if best and len(best[0][0]) == self.count else key
+            table: Table = [key, *columns]
+            if len(known) >= self.count:
+                limit = np.partition(known, self.count - 1)[self.count - 1]
+                table = _taken(table, np.flatnonzero(~(key > limit)))
+            best = [self.merge(*best, table)]
+        return best[0]
+
+    def merge(self, *partials: Table) -> Table:
+        table = _joined(partials)
+        return _taken(table, _order(table)[: self.count])
+
+    def finish(self, merged: Table, *parameters: Any) -> dict[str, Array]:
+        return dict(zip(self.names, merged[1:], strict=True))
+
+
+@dataclass(frozen=True)
+class AllRows(Statistic):
+    """A partial result is the number of its rows, and those rows unless they are too many."""
+
+    names: tuple[str, ...]
+    most: int
+
+    def start(self, batches: Batches, *parameters: Any) -> tuple[int, Table]:
+        return self.merge(*[(len(batch[0]), batch) for batch in batches])
+
+    def merge(self, *partials: tuple[int, Table]) -> tuple[int, Table]:
+        counts, tables = zip(*partials, strict=True)
+        return sum(counts), _joined(tables) if sum(counts) <= self.most else []
+
+    def finish(self, merged: tuple[int, Table], *parameters: Any) -> dict[str, Array]:
+        count, table = merged
+        if count > self.most:
+            raise ValueError(
+                f"the selection has {count:,} rows, and rows({self.most:_}) takes no more than that number: "
+                "select fewer, or use top"
+            )
+        return dict(zip(self.names, _taken(table, _order(table)), strict=True))
+
+
+@dataclass(frozen=True)
+class Tracked(Statistic):
+    """The rows whose first variable is among the ids, which are the parameter.
+
+    `missing` has, by name, what each of the other variables holds for an id that no row has.
+    """
+
+    missing: dict[str, np.generic]
+
+    def start(self, batches: Batches, *parameters: Array) -> Table:
+        ids = np.unique(parameters[0])
+        found = []
+        for batch in batches:
+            nearest = ids.take(np.searchsorted(ids, batch[0]), mode="clip")
+            found.append(_taken(batch, np.flatnonzero(nearest == batch[0])))
+        return _joined(found)
+
+    def merge(self, *partials: Table) -> Table:
+        return _joined(partials)
+
+    def finish(self, merged: Table, *parameters: Array) -> dict[str, Array]:
+        (ids,) = parameters
+        present, rows, counts = np.unique(merged[0], return_index=True, return_counts=True)
+        if (counts > 1).any():
+            raise ValueError(f"track needs unique ids, but {counts.max()} rows have {present[counts.argmax()]}")
+        found = np.isin(ids, present)
+        # The row after the last one stands for a missing particle.
+        rows = np.append(rows, len(rows))[np.where(found, np.searchsorted(present, ids), len(rows))]
+        columns = zip(self.missing.items(), merged[1:], strict=True)
+        return {name: np.append(column, filler)[rows] for (name, filler), column in columns} | {FOUND: found}

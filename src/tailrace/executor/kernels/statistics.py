@@ -1,0 +1,141 @@
+"""Statistics of samples that lie on many ranks, in no order: a step's particles, or the elements of a field."""
+
+from abc import ABC, abstractmethod
+from collections.abc import Iterable, Sequence
+from dataclasses import dataclass
+from functools import reduce
+from typing import Any, TypeAlias
+
+import numpy as np
+
+from tailrace.executor.kernels.moments import Moments, merge_moments, no_moments, piece_moments, precise
+from tailrace.executor.kernels.reducers import Array
+from tailrace.executor.kernels.tiles import TILE_ELEMENTS, tiles
+from tailrace.simd import _native
+
+Batches: TypeAlias = Iterable[Sequence[Array]]
+"""One batch of samples or more. Each has a flat array for every variable, and may be empty."""
+
+
+class Statistic(ABC):
+    """A reduction in three stages. Its `parameters` are small arrays of the same step, such as bins' edges."""
+
+    @abstractmethod
+    def start(self, batches: Batches, *parameters: Any) -> Any:
+        """The partial result of one rank's samples."""
+
+    @abstractmethod
+    def merge(self, *partials: Any) -> Any:
+        """The partial result of the samples behind all of these."""
+
+    def finish(self, merged: Any, *parameters: Any) -> Any:
+        return merged
+
+    def conclude(self, count: int, *inputs: Any) -> Any:
+        """The answer, from `count` parameters and then the last partial results."""
+        return self.finish(self.merge(*inputs[count:]), *inputs[:count])
+
+
+def start_on_chunks(statistic: Statistic, count: int, *inputs: Any) -> Any:
+    """The inputs are `count` matching chunks of fields, and then the parameters."""
+    chunks = np.broadcast_arrays(*map(np.atleast_1d, inputs[:count]))
+    # The order of the elements is free, so they are read in that of the memory.
+    chunks = [chunk.T for chunk in chunks] if chunks[0].strides[0] < chunks[0].strides[-1] else chunks
+    batches = ([chunk[tile].ravel() for chunk in chunks] for tile in tiles(chunks[0].shape, TILE_ELEMENTS))
+    return statistic.start(batches, *inputs[count:])
+
+
+@dataclass(frozen=True)
+class Count(Statistic):
+    def start(self, batches: Batches, *parameters: Any) -> Array:
+        return np.array(sum(len(values) for (values,) in batches), np.int64)
+
+    def merge(self, *partials: Array) -> Array:
+        return np.asarray(sum(partials))
+
+
+@dataclass(frozen=True)
+class Total(Statistic):
+    """A ufunc's reduction, which is `of_none` without samples. A partial result has one element or none."""
+
+    ufunc: np.ufunc
+    of_none: np.generic
+
+    def start(self, batches: Batches, *parameters: Any) -> Array:
+        return self.merge(*[self._reduced(values) for (values,) in batches])
+
+    def merge(self, *partials: Array) -> Array:
+        return self._reduced(np.concatenate(partials))
+
+    def finish(self, merged: Array, *parameters: Any) -> Array:
+        return np.asarray(merged[0] if len(merged) else self.of_none)
+
+    def _reduced(self, values: Array) -> Array:
+        dtype = self.of_none.dtype
+        return self.ufunc.reduce(values, dtype=dtype, keepdims=True) if len(values) else np.empty(0, dtype)
+
+
+@dataclass(frozen=True)
+class Scatter(Statistic):
+    """The `Moments` of the first variables. If there is one more, it holds the weights.
+
+    The answer is their table, below a row that repeats the number of the samples, or their weight.
+    """
+
+    variables: int
+
+    def start(self, batches: Batches, *parameters: Any) -> Moments:
+        return merge_moments(*map(self._of_batch, batches))
+
+    def merge(self, *partials: Moments) -> Moments:
+        return merge_moments(*partials)
+
+    def finish(self, merged: Moments, *parameters: Any) -> Array:
+        return np.vstack([np.full(self.variables, merged.samples), merged.table])
+
+    def _of_batch(self, batch: Sequence[Array]) -> Moments:
+        values = np.stack(batch[: self.variables], dtype=precise(np.result_type(*batch)))
+        if len(batch) == self.variables:
+            return piece_moments(values, (0,), None)
+        if ((weights := batch[-1].astype(float)) < 0).any():
+            raise ValueError("the weights of a covariance cannot be negative")
+        if not (total := weights.sum()):
+            return no_moments(self.variables, values.dtype)
+        values -= (mean := values @ weights / total)[:, None]
+        return Moments(total, np.vstack([mean, values.conj() * weights @ values.T]))
+
+
+@dataclass(frozen=True)
+class Histogram(Statistic):
+    """The parameters are the edges of each axis. If there is one more variable, it holds the weights."""
+
+    dtype: np.dtype[Any]
+
+    def start(self, batches: Batches, *parameters: Array) -> Array:
+        # Complex weights are added up as their two parts.
+        totals = np.zeros([1 + (self.dtype.kind == "c"), *(len(edges) - 1 for edges in parameters)])
+        for batch in batches:
+            edges, values = zip(*map(_as_floats, parameters, batch), strict=True)
+            for total, part in zip(totals, (np.real, np.imag), strict=False):
+                weights = [_floats(part(column)) for column in batch[len(edges) :]]
+                _native.histogram((*edges, *values, *weights), total)
+        return totals
+
+    def merge(self, *partials: Array) -> Array:
+        return reduce(np.add, partials)
+
+    def finish(self, merged: Array, *parameters: Any) -> Array:
+        parts = np.ascontiguousarray(np.moveaxis(merged, 0, -1))
+        return parts.view(precise(self.dtype))[..., 0].astype(self.dtype, copy=False)
+
+
+def _as_floats(edges: Array, values: Array) -> tuple[Array, Array]:
+    """Edges and values with the same bins. Floats would round 64-bit integers, so NumPy finds their bins."""
+    if edges.dtype.kind in "iu" and values.dtype.kind in "iu" and values.itemsize == 8:
+        values = np.searchsorted(edges, values, "right") - (values == edges[-1]) - 0.5
+        edges = np.arange(len(edges))
+    return np.require(edges, np.float64, "CA"), _floats(values)
+
+
+def _floats(values: Array) -> Array:
+    return np.require(values, np.float32 if values.dtype == np.float32 else np.float64, "CA")

@@ -1,0 +1,68 @@
+"""A statistic of samples that lie on many ranks: a kernel on each rank's share, and a tree that combines."""
+
+from collections.abc import Callable, Sequence
+from functools import partial
+from itertools import product
+from typing import Any, NamedTuple
+
+import numpy as np
+
+from tailrace.executor.kernels.statistics import Statistic, start_on_chunks
+from tailrace.executor.program import CALL
+from tailrace.graph.ir.expressions import Expression, Region, cells
+from tailrace.graph.ir.fields import Derived
+from tailrace.graph.ir.gather import whole
+from tailrace.graph.ir.lowering import gather
+from tailrace.graph.ir.tasks import Graph, Task
+
+
+class Answer(NamedTuple):
+    """What a statistic gives: an array, or with the type `object` any Python object."""
+
+    shape: tuple[int, ...]
+    dtype: np.dtype[Any]
+    partial_bytes: int = 0
+    """The size of a partial result, if that differs from the answer's."""
+
+
+class Combined(Derived):
+    """`start` gets the matching chunks of the `samples`, and then the whole `numbers` and `parameters`.
+
+    The statistic merges what that returns for each cell, and concludes with the parameters.
+    """
+
+    in_whole_cells = True
+
+    def __init__(
+        self,
+        statistic: Statistic,
+        answer: Answer,
+        samples: Sequence[Expression],
+        parameters: Sequence[Expression],
+        numbers: Sequence[Expression] = (),
+        start: Callable[..., Any] | None = None,
+    ) -> None:
+        super().__init__([*samples, *numbers, *parameters])
+        self._samples, self._numbers, self._parameters = samples, numbers, parameters
+        self._start = start or partial(start_on_chunks, statistic, len(samples))
+        self._merge, self._conclude = statistic.merge, partial(statistic.conclude, len(parameters))
+        self.edges, self.dtype = tuple((0, length) for length in answer.shape), answer.dtype
+        self.opaque, self._partial_bytes = answer.dtype.hasobject, answer.partial_bytes
+
+    @property
+    def form(self) -> tuple[Any, ...]:
+        return self.arguments, self._start
+
+    def build(self, graph: Graph, region: Region, lag: int) -> Task:
+        nbytes = self._partial_bytes or self.nbytes(region)
+        parameters = [whole(graph, x, lag) for x in self._parameters]
+        shared = [*(whole(graph, x, lag) for x in self._numbers), *parameters]
+        partials = []
+        for cell in product(*map(cells, self._samples[0].edges)):
+            chunks = [gather(graph, x, cell, lag) for x in self._samples]
+            # The size of a rank's particles is not known, so nothing else would keep the task beside them.
+            partials.append(
+                graph.add(CALL, (self._start,), [*chunks, *shared], nbytes, chunks[0].fixed_partition)
+            )
+        merged = graph.narrow(self._merge, partials, nbytes)
+        return graph.add(CALL, (self._conclude,), [*parameters, *merged], self.nbytes(region) or nbytes)
