@@ -10,9 +10,9 @@ import time
 import numpy as np
 from threadpoolctl import threadpool_limits
 
-from tailrace.executor.kernels.moments import piece_moments
 from tailrace.analyses.peaks import Levels
 from tailrace.executor.kernels.chains import Chain
+from tailrace.executor.kernels.moments import piece_moments
 from tailrace.executor.kernels.tiles import TILE_ELEMENTS, tiles
 from tailrace.simd import _native
 

@@ -10,8 +10,8 @@ from dask.delayed import delayed
 from numpy.typing import NDArray
 
 from tailrace.analyses.arguments import require_numbers
-from tailrace.executor.kernels.moments import precise
 from tailrace.executor.failures import ClockError
+from tailrace.executor.kernels.moments import precise
 from tailrace.graph import VirtualArray, map_chunks, scan, without_copies
 from tailrace.protocol.control import clocks
 from tailrace.protocol.state.public_calls import public_call

@@ -4,8 +4,9 @@ Each subpackage imports only those before it: `ir`, `rules`, `dask`, `api`, `fun
 """
 
 from tailrace.graph import functions
-from tailrace.graph.api.array import VirtualArray, scan, source
+from tailrace.graph.api.array import VirtualArray, scan
 from tailrace.graph.api.reactions import Analysis, capture, steer
+from tailrace.graph.api.sources import source
 from tailrace.graph.compile.compiler import compile_job
 from tailrace.graph.compile.contract import Contract
 from tailrace.graph.compile.turnover import with_turnover

@@ -6,9 +6,9 @@ import sys
 import numpy as np
 import pytest
 
-from tailrace.executor.kernels.moments import merge_moments, piece_moments
 from tailrace.analyses.peaks import Levels
 from tailrace.executor.kernels.chains import IDENTITY, Chain
+from tailrace.executor.kernels.moments import merge_moments, piece_moments
 from tailrace.executor.kernels.tiles import tiles
 from tailrace.simd import _native
 

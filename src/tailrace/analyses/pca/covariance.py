@@ -10,12 +10,12 @@ from dask.delayed import delayed
 from numpy.typing import NDArray
 
 from tailrace.analyses.pca import lanczos
-from tailrace.executor.kernels.moments import Moments, group_moments, merge_moments, precise
 from tailrace.analyses.pca.regroup import regroup
 from tailrace.analyses.pca.request import Counts, Request
 from tailrace.analyses.pca.spectrum import orientation, pivots
 from tailrace.analyses.pca.weighting import Inputs, checked
 from tailrace.analyses.values import PCA
+from tailrace.executor.kernels.moments import Moments, group_moments, merge_moments, precise
 from tailrace.graph import VirtualArray, map_chunks, reduce_groups, without_copies
 from tailrace.graph.dask import scans
 

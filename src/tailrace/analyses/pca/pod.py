@@ -14,11 +14,11 @@ from numpy.typing import NDArray
 
 from tailrace.analyses.pca import basis, svd, weighting
 from tailrace.analyses.pca.basis import Stack
-from tailrace.executor.kernels.moments import precise
 from tailrace.analyses.pca.request import Request
 from tailrace.analyses.pca.spectrum import merge_pivots, orientation, pivots
 from tailrace.analyses.pca.svd import Bookkeeping
 from tailrace.analyses.values import PCA
+from tailrace.executor.kernels.moments import precise
 from tailrace.graph import VirtualArray, map_chunks, reduce_chunks, with_turnover, without_copies
 from tailrace.protocol.control.jobs import MAX_RESULT_BYTES
 

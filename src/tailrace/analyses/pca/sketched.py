@@ -22,11 +22,11 @@ from numpy.typing import NDArray
 
 from tailrace.analyses.pca import basis, folding, pod
 from tailrace.analyses.pca.basis import Stack
-from tailrace.executor.kernels.moments import precise
 from tailrace.analyses.pca.request import Counts, Request
 from tailrace.analyses.pca.svd import FEW_PROBES, Bookkeeping
 from tailrace.analyses.pca.weighting import Inputs
 from tailrace.analyses.values import PCA
+from tailrace.executor.kernels.moments import precise
 from tailrace.graph import VirtualArray, map_chunks, scan, without_copies
 from tailrace.graph.api import tiling
 from tailrace.graph.dask import scans

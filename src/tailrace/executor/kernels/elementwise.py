@@ -219,18 +219,6 @@ def _is_even(coordinates: Array) -> bool:
     return bool((distances == distances[0]).all())
 
 
-def histogram(options: dict[str, Any], samples: int, *inputs: Any) -> Array:
-    """The inputs are `samples` chunks, of values and perhaps weights, and then perhaps the range's ends."""
-    values, *weights = inputs[:samples]
-    limits: Any = (
-        {"range": tuple(np.asarray(end)[()] for end in inputs[samples:])} if inputs[samples:] else {}
-    )
-    if weights:
-        return np.histogram(values, **options, **limits, weights=weights[0])[0]
-    # Counts do not depend on the elements' order, so a Fortran piece needs no copy.
-    return np.histogram(np.ravel(values, "K"), **options, **limits)[0]
-
-
 def pick(index: Index, chunk: Array) -> Array:
     return chunk[index]
 

@@ -149,7 +149,9 @@ class Tracked(Statistic):
         (ids,) = parameters
         present, rows, counts = np.unique(merged[0], return_index=True, return_counts=True)
         if (counts > 1).any():
-            raise ValueError(f"track needs unique ids, but {counts.max()} rows have {present[counts.argmax()]}")
+            raise ValueError(
+                f"track needs unique ids, but {counts.max()} rows have {present[counts.argmax()]}"
+            )
         found = np.isin(ids, present)
         # The row after the last one stands for a missing particle.
         rows = np.append(rows, len(rows))[np.where(found, np.searchsorted(present, ids), len(rows))]

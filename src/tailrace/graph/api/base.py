@@ -1,6 +1,6 @@
 """What a virtual array is made of: the expression of one step, the steps that it has, and its labels."""
 
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable, Sequence
 from copy import copy
 from math import inf
 from typing import Any, Self
@@ -115,13 +115,20 @@ class ArrayBase:
         vars(duplicate).update(attributes)
         return duplicate
 
+    def rewritten(self, change: Callable[[Expression], Expression]) -> Self:
+        """A copy whose elements are computed by what `change` makes of the expression for these."""
+        return self.altered(step=change(self.expression))
+
+    def on_rows(self, function: Callable[..., Any], operands: Sequence[Any]) -> Any:
+        """A column of particles applies the elementwise functions that it is an operand of. Others give None."""
+
     def with_wide_range(self) -> Self:
         """The same elements, except that the products behind them neither overflow nor underflow float32."""
-        return self.altered(step=precision.widen_range(self.expression))
+        return self.rewritten(precision.widen_range)
 
     def with_wide_products(self) -> Self:
         """The same elements, with the products behind them computed in float64, as a sum takes them."""
-        return self.altered(step=precision.widen_products(self.expression))
+        return self.rewritten(precision.widen_products)
 
     def place_on_cells_of(self, other: Self) -> None:
         """Says that each element of this new output of a scan belongs to the same cell as that of `other`."""

@@ -3,23 +3,27 @@
 from tailrace.graph.functions import (
     axes,
     calculus,
+    columns,
     elementwise,
     histograms,
     joins,
     lines,
     lists,
     products,
+    quantiles,
     reductions,
 )
 
 __all__ = [
     "axes",
     "calculus",
+    "columns",
     "elementwise",
     "histograms",
     "joins",
     "lines",
     "lists",
     "products",
+    "quantiles",
     "reductions",
 ]

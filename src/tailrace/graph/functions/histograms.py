@@ -1,14 +1,17 @@
-"""`np.histogram` of each step."""
+"""Histograms of each step: of a field's elements, or of particles."""
 
-from copy import deepcopy
+from collections.abc import Sequence
 from functools import partial
 from typing import Any
 
 import numpy as np
 
-from tailrace.graph.api.array import VirtualArray, common_timeline
+from tailrace.executor.kernels.statistics import Histogram
+from tailrace.graph.api.array import VirtualArray
+from tailrace.graph.api.particles import Column, statistic_of
+from tailrace.graph.functions.columns import variables_of
 from tailrace.graph.ir import precision
-from tailrace.graph.ir.gather import Histogram
+from tailrace.graph.ir.combined import Answer
 from tailrace.graph.rules.calls import implements, refuse_argument
 from tailrace.graph.rules.labelling import Axis
 
@@ -25,41 +28,111 @@ def _histogram(
     """The counts and the edges. The edges are a NumPy array, unless they follow each step's extremes."""
     if isinstance(bins, str):  # The number of bins would change from step to step.
         refuse_argument(function, "bins")
-    x, options = x.astype("uint8") if x.dtype == bool else x, deepcopy({"bins": bins, "range": range})
-    samples = [x]
-    if weights is not None:
-        wide = weights.with_wide_products() if isinstance(weights, VirtualArray) else weights
-        spread = np.ones_like(x, bool) * wide
-        if spread.shape != x.shape:
-            raise ValueError(f"weights of the shape {np.shape(weights)} do not fit the shape {x.shape}")
-        samples.append(spread.astype(precision.double(spread.dtype)) if spread.dtype.kind in "fc" else spread)
-    trial_weights = None if weights is None else np.ones(1, samples[1].dtype)
-    trial, edges = np.histogram(np.ones(1, x.dtype), **options, weights=trial_weights)
-    limits = []
-    if range is None and not np.ndim(bins):
-        del options["range"]
-        # The plus sign keeps the extremes of a product in the type that its elements have.
-        limits = [extreme(+x, _space(x)) for extreme in (np.min, np.max)]
-        edges = limits[0].apply(partial(_edges, bins), limits[1], shape=edges.shape, dtype=edges.dtype)
-        axis = Axis("bin")
-    else:
-        axis = Axis("bin", (edges[:-1].astype(float) + edges[1:]) / 2, x.units)
-    field = Histogram(
-        [each.expression for each in samples],
-        x.expression.edges,
-        [end.expression for end in limits],
-        options,
-        trial,
-    )
-    counts = VirtualArray(field.view(), common_timeline(samples), [axis])
+    x = x.astype("uint8") if x.dtype == bool else x
+    edges, weights = _edges(np.histogram_bin_edges, x, bins, range), weights_for(x, weights)
+    dtype = weights[0].dtype if weights else np.dtype(np.intp)
+    dtype = precision.double(dtype) if dtype.kind in "fc" else dtype
+    return _binned({"bin": x}, [edges], weights, dtype, density), edges
+
+
+@implements(np.histogram2d, virtual=None)
+def _histogram2d(function: Any, x: Any, y: Any, bins: Any = 10, **options: Any) -> tuple[Any, ...]:
+    are_edges = np.iterable(bins) and len(bins) != 2
+    counts, edges = _histogramdd(function, [x, y], [bins, bins] if are_edges else bins, **options)
+    return counts, *edges
+
+
+@implements(np.histogramdd, virtual=None)
+def _histogramdd(
+    _: Any, sample: Any, bins: Any = 10, range: Any = None, density: Any = None, weights: Any = None
+) -> tuple[Any, list[Any]]:
+    """`sample` is a list of arrays, some columns of particles, or an array with a row for each sample."""
+    if isinstance(sample, VirtualArray) and len(sample.axes) > 1:
+        sample = [sample[..., n] for n in np.arange(sample.shape[-1])]
+    variables = variables_of(sample)
+    bins = bins if np.iterable(bins) else [bins] * len(variables)
+    limits = [None] * len(variables) if range is None else range
+    if not all(isinstance(x, VirtualArray) for x in variables):
+        raise TypeError("all variables of a histogram must be virtual: write np.zeros_like(x) + constant")
+    if not len(bins) == len(limits) == len(variables):
+        raise ValueError(f"`bins` and `range` need an entry for each of the {len(variables)} variables")
+    edges = [*map(partial(_edges, _edges_among_several), variables, bins, limits)]
+    named = dict(zip(_axis_names(variables), variables, strict=True))
+    return _binned(named, edges, weights_for(variables[0], weights), np.dtype(float), density), edges
+
+
+def weights_for(x: VirtualArray, weights: Any) -> list[VirtualArray]:
+    """A list of the weights, with one for each element of `x`. It is empty if there are none."""
+    if weights is None:
+        return []
+    spread = weights.with_wide_products() if isinstance(weights, VirtualArray) else weights
+    if not (isinstance(x, Column) and isinstance(spread, Column)):
+        spread = np.ones_like(x, bool) * spread
+    if spread.shape != x.shape:
+        raise ValueError(f"weights of the shape {np.shape(weights)} do not fit the shape {x.shape}")
+    return [spread]
+
+
+def _binned(
+    variables: dict[str, VirtualArray],
+    edges: Sequence[Any],
+    weights: Sequence[VirtualArray],
+    dtype: np.dtype[Any],
+    density: Any,
+) -> Any:
+    """`variables` are by the names of their axes."""
+    shape = tuple(along.shape[-1] - 1 for along in edges)
+    if min(shape) < 1 or any(x.dtype.kind == "c" for x in variables.values()):
+        raise ValueError("a histogram takes real numbers, and has two edges or more on each axis")
+    counts = statistic_of(Histogram(dtype), Answer(shape, dtype), [*variables.values(), *weights], edges)
+    axes = [
+        Axis(name, (along[:-1].astype(float) + along[1:]) / 2, x.units)
+        if isinstance(along, np.ndarray)
+        else Axis(name)
+        for (name, x), along in zip(variables.items(), edges, strict=True)
+    ]
     if density:
-        counts = counts / np.diff(edges).astype(float) / counts.sum(-1, keepdims=True)
-    return counts, edges
+        total = counts.sum(_space(counts), keepdims=True)
+        for axis, along in enumerate(edges):
+            counts = counts / np.diff(along).astype(float)[..., *_only(axis, len(edges))]
+        counts = counts / total
+    return counts.derive(counts.step, axes)
+
+
+def _only(axis: int, ndim: int) -> list[slice | None]:
+    """The index that makes a line one of so many axes."""
+    return [slice(None) if n == axis else None for n in range(ndim)]
+
+
+def _axis_names(variables: Sequence[VirtualArray]) -> list[str]:
+    """A declared column gives its axis its own name."""
+    names = [x.name if isinstance(x, Column) else "" for x in variables]
+    return [
+        name if name not in ("", "time") and names.count(name) == 1 else f"bin_{n}"
+        for n, name in enumerate(names)
+    ]
+
+
+def _edges(find: Any, x: VirtualArray, bins: Any, limits: Any) -> Any:
+    """`find` takes samples, the bins and the range, and gives NumPy's edges."""
+    edges = np.array(find(np.ones(1, x.dtype), bins, limits))
+    if limits is not None or np.ndim(bins):
+        return edges
+    # The plus sign keeps the extremes of a product in the type that its elements have.
+    x = x if x.dtype == bool else +x
+    low, high = (extreme(x, _space(x)) for extreme in (np.min, np.max))
+    has_samples = np.ones_like(x, bool).any() if isinstance(x, Column) else True
+    return low.apply(partial(_between, find, bins), high, has_samples, shape=edges.shape, dtype=edges.dtype)
+
+
+def _between(find: Any, bins: Any, low: Any, high: Any, has_samples: Any) -> Any:
+    return find(np.array([low, high])[: 2 if has_samples else 0], bins, None)
+
+
+def _edges_among_several(samples: Any, bins: Any, limits: Any) -> Any:
+    """With several axes NumPy's edges are float64, while those of `np.histogram` have the samples' type."""
+    return np.histogramdd([samples], [bins], [limits])[1][0]
 
 
 def _space(x: VirtualArray) -> tuple[int, ...]:
     return tuple(range(not x.static, x.ndim))
-
-
-def _edges(bins: Any, low: Any, high: Any) -> Any:
-    return np.histogram_bin_edges([low, high], bins)

@@ -51,7 +51,6 @@ def _in_pencils(name: str, step: Expression, axes: Sequence[int], s: Any, norm: 
     return step
 
 
-@implements(np.median, np.nanmedian, np.percentile, np.nanpercentile, np.quantile, np.nanquantile)
 def reduce_lines(
     function: Any, x: VirtualArray, axis: Any = None, keepdims: bool = False, **options: Any
 ) -> Any:

@@ -7,7 +7,9 @@ import numpy as np
 
 from tailrace.graph.api.array import VirtualArray
 from tailrace.graph.api.dispatch import apply_elementwise
+from tailrace.graph.api.particles import Column
 from tailrace.graph.functions.axes import one_spatial_axis
+from tailrace.graph.functions.columns import reduce_rows
 from tailrace.graph.functions.lines import reduce_lines
 from tailrace.graph.ir import precision
 from tailrace.graph.ir.chunkwise import Accumulated, PlaceOfExtreme
@@ -19,8 +21,12 @@ _NEUTRAL = {"sum": 0, "prod": 1, "any": False, "all": True}
 """The value that leaves each reduction as it is."""
 
 
-def _reduce(x: VirtualArray, name: str, axis: Any, keepdims: bool, dtype: Any = None, ddof: Any = 0) -> Any:
+def _reduce(
+    x: Any, name: str, axis: Any, keepdims: bool, dtype: Any = None, ddof: Any = 0, initial: Any = None
+) -> Any:
     axes = x.spatial_axes(axis, name)
+    if isinstance(x, Column):
+        return reduce_rows(x, name, dtype, ddof, initial)[:, *[None] * keepdims]
     return x.without(operations.reduce(x.expression, name, axes, dtype, ddof), axes, keepdims)
 
 
@@ -56,7 +62,7 @@ def _fold(
         if name not in _NEUTRAL and initial is None:
             raise ValueError(f"{public_name(function)} with `where` needs an `initial`, as it does in NumPy")
         x = apply_elementwise(np.where, counted, x, np.array(_NEUTRAL.get(name, initial), x.dtype)[()])
-    result = _reduce(x, name, axis, keepdims, dtype)
+    result = _reduce(x, name, axis, keepdims, dtype, initial=initial)
     return result if initial is None else operations.FOLDS[name](result, np.array(initial, result.dtype)[()])
 
 
@@ -149,7 +155,9 @@ def _average(
     _: Any, x: Any, axis: Any = None, weights: Any = None, returned: bool = False, keepdims: bool = False
 ) -> Any:
     axes, units = x.spatial_axes(axis, "average"), x.units
-    count = prod(x.expression.shape[n] for n in axes)
+    count = (
+        np.ones_like(x, bool).sum() if isinstance(x, Column) else prod(x.expression.shape[n] for n in axes)
+    )
     if weights is None:
         average, total = x.mean(axis, keepdims=keepdims), count
     else:

@@ -7,6 +7,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
+from tailrace.executor import nested
 from tailrace.executor.kernels.statistics import Statistic, start_on_chunks
 from tailrace.executor.program import CALL
 from tailrace.graph.ir.expressions import Expression, Region, cells
@@ -66,3 +67,18 @@ class Combined(Derived):
             )
         merged = graph.narrow(self._merge, partials, nbytes)
         return graph.add(CALL, (self._conclude,), [*parameters, *merged], self.nbytes(region) or nbytes)
+
+
+class Item(Derived):
+    """One array of a statistic whose answer is a dict."""
+
+    in_whole_cells = True
+    replayable = False
+
+    def __init__(self, table: Expression, name: str, answer: Answer) -> None:
+        super().__init__([table])
+        self._details = (nested.item, name)
+        self.edges, self.dtype = tuple((0, length) for length in answer.shape), answer.dtype
+
+    def build(self, graph: Graph, region: Region, lag: int) -> Task:
+        return graph.add(CALL, self._details, [whole(graph, self.arguments[0], lag)], self.nbytes(region))

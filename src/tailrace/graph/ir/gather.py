@@ -6,11 +6,9 @@ from typing import Any
 
 import numpy as np
 
-from tailrace.executor.kernels import elementwise
 from tailrace.executor.kernels.groups import ByLabel
-from tailrace.executor.kernels.reducers import Fold
 from tailrace.executor.program import CALL
-from tailrace.graph.ir.expressions import Edges, Expression, Region, cells
+from tailrace.graph.ir.expressions import Expression, Region, cells
 from tailrace.graph.ir.fields import Derived
 from tailrace.graph.ir.lowering import gather
 from tailrace.graph.ir.tasks import Graph, Task
@@ -48,40 +46,6 @@ class Applied(Derived):
         inputs = [gather(graph, x, tuple(map(range, x.shape)), lag) for x in self.arguments]
         joined = tuple(any(len(edges) > 2 for edges in x.edges) for x in self.arguments)
         return graph.add(CALL, (self._function, joined), inputs, self.nbytes(region))
-
-
-class Histogram(Derived):
-    """Each cell of `grid` is counted where it lies, and the counts are added up.
-
-    `samples` are the values, and perhaps their weights. `limits` are the ends of the range, if they
-    come from the data.
-    """
-
-    in_whole_cells = True
-
-    def __init__(
-        self,
-        samples: Sequence[Expression],
-        grid: Edges,
-        limits: Sequence[Expression],
-        options: dict[str, Any],
-        counts: np.ndarray[Any, Any],
-    ) -> None:
-        super().__init__([*samples, *limits])
-        self._samples, self._grid, self._limits = samples, grid, limits
-        self._details = (elementwise.histogram, options, len(samples))
-        self.edges, self.dtype = ((0, len(counts)),), counts.dtype
-
-    def build(self, graph: Graph, region: Region, lag: int) -> Task:
-        nbytes, add = len(region[0]) * self.dtype.itemsize, Fold((), np.add, self.dtype).merge
-        limits = [whole(graph, limit, lag) for limit in self._limits]
-        partials = [
-            graph.add(
-                CALL, self._details, [*(gather(graph, x, cell, lag) for x in self._samples), *limits], nbytes
-            )
-            for cell in product(*map(cells, self._grid))
-        ]
-        return graph.add(CALL, (add,), graph.narrow(add, partials, nbytes), nbytes)
 
 
 class Grouped(Derived):

@@ -87,7 +87,9 @@ def over_rows(
         column.column = ColumnRead(read.name, read.dtype, where)
         return column.view()
 
-    start = RowPass(statistic, len(reads), len(numbers), (*map(compiled, masks),), (*map(compiled, variables),))
+    start = RowPass(
+        statistic, len(reads), len(numbers), (*map(compiled, masks),), (*map(compiled, variables),)
+    )
     step_numbers = [number.arguments[0] for number in numbers]
     field = Combined(statistic, answer, [*map(sent, reads)], parameters, step_numbers, start)
     # A lag carries the answer, since keeping the particles and passing over them again would cost far more.
@@ -116,6 +118,8 @@ def _comparison(condition: Expression) -> Comparison | None:
     if isinstance(column, Selection) and isinstance(column.field, DeclaredColumn) and np.isscalar(number):
         with suppress(OverflowError), np.errstate(over="ignore"):  # An integer may not fit the column's type.
             given: Any = number
-            scalar = given if isinstance(given, np.generic) else np.result_type(column.dtype, given).type(given)
+            scalar = (
+                given if isinstance(given, np.generic) else np.result_type(column.dtype, given).type(given)
+            )
             return Comparison.of(column.field.read.name, ufunc.__name__, scalar)
     return None

@@ -1,0 +1,53 @@
+"""Medians, percentiles and quantiles."""
+
+from typing import Any
+
+import numpy as np
+
+from tailrace.executor.kernels.quantiles import BINS, METHODS, Quantiles, Splitters
+from tailrace.executor.kernels.statistics import Histogram
+from tailrace.graph.api.array import VirtualArray
+from tailrace.graph.api.particles import Column, no_value, statistic_of
+from tailrace.graph.functions.histograms import weights_for
+from tailrace.graph.functions.lines import reduce_lines
+from tailrace.graph.ir.combined import Answer
+from tailrace.graph.ir.fields import JOIN_BYTES
+from tailrace.graph.rules.calls import constant, implements, refuse_argument
+from tailrace.graph.rules.labelling import Axis
+
+_FLOAT = np.dtype(float)
+
+
+@implements(np.median, np.percentile, np.quantile, virtual=("weights",))
+@implements(np.nanmedian, np.nanpercentile, np.nanquantile, virtual=("weights",))
+def _quantiles(function: Any, x: Any, axis: Any = None, keepdims: bool = False, **options: Any) -> Any:
+    """NumPy's own function serves where it can: along lines, and for one level of a small array."""
+    axes, method = x.spatial_axes(axis, function.__name__), options.get("method", "linear")
+    stays_apart = isinstance(x, Column) or isinstance(options.get("weights"), VirtualArray)
+    if len(axes) < len(x.axes) or method not in METHODS:
+        if stays_apart:
+            refuse_argument(function, "weights" if method in METHODS else "method")
+    elif stays_apart or np.ndim(options.get("q", 0)) or x.expression.nbytes > JOIN_BYTES:
+        result = _of_all_elements(function, x, **options)
+        return result[..., *[None] * len(axes)] if keepdims else result
+    return reduce_lines(function, x, axis, keepdims, **options)
+
+
+def _of_all_elements(function: Any, x: VirtualArray, weights: Any = None, **options: Any) -> VirtualArray:
+    """The elements stay where they are. The axes of the levels come after time."""
+    name, samples = function.__name__, [x, *weights_for(x, weights)]
+    weighting = {} if weights is None else {"weights": np.ones(2)}
+    trial = np.asarray(function(np.ones(2, x.dtype), **options, **weighting))
+    given = constant(options.get("q", 0.5))
+    levels = given.astype(float).ravel() / (100 if "percentile" in name else 1)
+    if x.dtype.kind == "c" or not levels.size:
+        raise TypeError(f"np.{name} takes real numbers, and one level or more")
+    method = "median" if "median" in name else options.get("method", "linear")
+    search = Quantiles(tuple(levels.tolist()), method, "nan" in name, no_value(trial.dtype))
+    edges = statistic_of(Splitters(), Answer((BINS + 1,), _FLOAT), [x])
+    totals = statistic_of(Histogram(_FLOAT), Answer((BINS,), _FLOAT), samples, [edges])
+    found = statistic_of(search, Answer(levels.shape, trial.dtype), samples, [edges, totals])
+    if given.ndim == 1:
+        return found.derive(found.step, [Axis(name.removeprefix("nan"), given.astype(float))])
+    shaped: VirtualArray = found.reshape(*found.shape[:-1], *given.shape)
+    return shaped
