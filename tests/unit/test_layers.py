@@ -100,7 +100,8 @@ def test_the_built_in_analyses_use_only_the_public_names_of_the_graph():
         used = (name for name in imports_of("analyses", leaving_out) if name.startswith("tailrace.graph"))
         return {name.removeprefix("tailrace.graph.") for name in used} - set(tailrace.__all__)
 
-    assert private_names() <= {"api.tiling", "api.fallbacks", "dask.scans"}
+    of_particles = {"functions.columns.moments_of", "functions.columns.variables_of"}
+    assert private_names() <= {"api.tiling", "api.fallbacks", "dask.scans", *of_particles}
     assert not private_names(leaving_out="pca")
 
 

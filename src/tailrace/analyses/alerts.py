@@ -44,7 +44,26 @@ def alert(x: VirtualArray, above: float | None = None, below: float | None = Non
     watched = x.with_wide_range()
     if watched.dtype != x.dtype:  # The levels are still rounded as in `x > above`, where they can be.
         above, below = (level and _in_range(level, x.dtype) for level in (above, below))
-    return watched.map(partial(_watch_step, Levels.over(watched.dtype, above, below), _Locator(x)))
+    levels = Levels.over(watched.dtype, above, below)
+    if x.ragged:
+        return _watch_rows(levels, watched)
+    return watched.map(partial(_watch_step, levels, _Locator(x)))
+
+
+def _watch_rows(watch: Levels, column: VirtualArray) -> VirtualArray:
+    real = column.astype(watch.dtype)
+    compared = real if column.dtype.kind == "f" else column
+    count = (~((compared >= watch.low) & (compared <= watch.high))).sum()
+    announce = delayed(without_copies(partial(_announce_rows, watch)))
+    return real.min(initial=math.inf).map(announce, real.max(initial=-math.inf), count)
+
+
+def _announce_rows(watch: Levels, lowest: float, highest: float, count: int) -> Alert:
+    """Particles have no index. A step without any is quiet, and has no peak."""
+    if lowest > highest:
+        return Alert(False, 0, math.nan, (), (), -math.inf)
+    peak = watch.search(np.array([lowest, highest]), (0,)).peak
+    return Alert(bool(count), int(count), float(peak), (), (), watch.excess(peak))
 
 
 def _in_range(level: float, dtype: np.dtype[Any]) -> float:

@@ -65,7 +65,7 @@ def fold(values: _Array, scales: _Array, places: _Array, transposed: bool, out: 
     """
 
 def histogram(arrays: tuple[_Array, ...], out: _Array, /) -> None:
-    """Add each sample's weight, or 1, to its bin in the float64 array `out`. The last bins include their ends.
+    """Add each sample's weight, or 1, to its bin in the float64 array `out`. A last bin includes its end.
 
     The arrays are contiguous and flat: ascending float64 edges for each axis, then equally many float32 or
     float64 samples for each axis, and then perhaps their weights.

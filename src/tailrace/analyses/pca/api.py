@@ -18,6 +18,7 @@ from tailrace.analyses.pca.request import Request
 from tailrace.analyses.pca.sketched import POINT_FIELDS, sketched_pod
 from tailrace.graph import VirtualArray
 from tailrace.graph.api import fallbacks
+from tailrace.graph.functions.columns import moments_of, variables_of
 from tailrace.protocol.arrays.labels import Labels
 from tailrace.protocol.control.jobs import MAX_RESULT_BYTES
 from tailrace.protocol.state.public_calls import check_version, public_call
@@ -51,6 +52,7 @@ def incremental_pca(
 
     The feature axes are flattened into features, and time and the other axes are samples. By default
     every spatial axis is a feature axis, which makes this a proper orthogonal decomposition.
+    Of particles, or of a list of their columns, the columns are the features and the rows are the samples.
 
     With few features the result is exact. With many, `spare` directions are kept beyond the components,
     spread over the workers as `x` is, and the result's `error` estimates what that costs the variances.
@@ -70,6 +72,10 @@ def incremental_pca(
     `version` is as in `scan`.
     """
     check_version(version)
+    if is_of_rows := all(getattr(column, "ragged", False) for column in variables_of(x) or [None]):
+        if feature_axes is not None or method == "sketch":
+            raise ValueError("the features of particles are their columns: leave out feature_axes and method")
+        x, feature_axes = moments_of(variables_of(x)), -1
     require_numbers("incremental_pca", x)
     if x.static:
         raise TypeError("incremental_pca adds up steps, and a static array has none: use x.map(f)")
@@ -93,7 +99,9 @@ def incremental_pca(
             "ask for fewer, or add feature axes"
         )
     is_large_pod = samples == 1 and features * x.dtype.itemsize >= SKETCHED_BYTES
-    if method == "sketch" or (method == "auto" and is_large_pod):
+    if is_of_rows:
+        pca = covariance_pca(inputs, request, has_moments=True)
+    elif method == "sketch" or (method == "auto" and is_large_pod):
         pca = _sketched(inputs, request, spare, may_fall_back=method == "auto")
     else:
         pca = _full(inputs, request, spare)

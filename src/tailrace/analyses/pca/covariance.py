@@ -31,25 +31,33 @@ class _Directions(NamedTuple):
     scores: NDArray[Any]
 
 
-def covariance_pca(inputs: Inputs, request: Request) -> VirtualArray:
+def covariance_pca(inputs: Inputs, request: Request, has_moments: bool = False) -> VirtualArray:
+    """If the input `has_moments`, each of its steps is what `Scatter` has made of the samples."""
     table, rows = (
         da.zeros((count, request.features), dtype=precise(inputs.x.dtype), chunks=-1)
         for count in (request.features + 1, request.n_components)
     )
-    pca = inputs.scan(partial(_advance, request), lambda step: (np.array(Counts(), float), table, rows))
+    pca = inputs.scan(
+        partial(_advance, request, has_moments), lambda step: (np.array(Counts(), float), table, rows)
+    )
     scans.mark_optional(pca.step, "signs", first=2)
     return pca
 
 
-def _advance(request: Request, state: State, step: da.Array, weights: Any) -> tuple[State, PCA]:
-    # Weights can bring any feature to the front, however small it is beside the others.
-    rank = request.n_components if weights is None else None
-    moments = reduce_groups(
-        without_copies(partial(group_moments, request.feature_axes, rank)),
-        without_copies(merge_moments),
-        regroup(step, request.feature_axes),
-        nbytes=state[1].size * state[1].dtype.itemsize,
-    )
+def _advance(
+    request: Request, has_moments: bool, state: State, step: da.Array, weights: Any
+) -> tuple[State, PCA]:
+    if has_moments:
+        moments = delayed(without_copies(_as_moments))(step)
+    else:
+        # Weights can bring any feature to the front, however small it is beside the others.
+        rank = request.n_components if weights is None else None
+        moments = reduce_groups(
+            without_copies(partial(group_moments, request.feature_axes, rank)),
+            without_copies(merge_moments),
+            regroup(step, request.feature_axes),
+            nbytes=state[1].size * state[1].dtype.itemsize,
+        )
     updated = delayed(without_copies(partial(_absorb, request.forget)))(*state[:2], moments)
     found = delayed(without_copies(partial(_directions, request.feature_shape)))(updated, weights, state[2])
     counts, table, rows = (
@@ -58,6 +66,10 @@ def _advance(request: Request, state: State, step: da.Array, weights: Any) -> tu
     )
     answer = delayed(without_copies(partial(_describe, request)))(updated, found)
     return (counts, table, rows), request.by_field(answer, table.dtype, table.dtype)
+
+
+def _as_moments(scatter: NDArray[Any]) -> Moments:
+    return Moments(scatter[0, 0].real, scatter[1:])
 
 
 def _absorb(
@@ -69,7 +81,8 @@ def _absorb(
     merged = merge_moments(Moments(forget * counts.weight, faded), step).table
     if not np.isfinite(merged).all():
         return np.array(counts.with_step_left_out()), table, np.full_like(table[0], np.nan)
-    return np.array(counts.with_step(step.samples, forget)), merged, step.table[0] - merged[0]
+    offset = (step.table[0] if step.samples else np.nan) - merged[0]
+    return np.array(counts.with_step(step.samples, forget)), merged, offset
 
 
 def _directions(

@@ -102,10 +102,14 @@ class Definitions:
         return self._made[id(x)][1] if id(x) in self._made else self._unknown
 
     def add_source(self, x: VirtualArray, layout: Layout) -> str:
+        """Returns a digest of all that a recipe can see of the array.
+
+        Particles are defined without their columns, so that a state outlives a change of the unread ones.
+        """
         facts = layout.name, layout.shape, x.dtype, layout.static, layout.every, layout.labels
-        own = Digests({}).of(facts)
+        own = Digests({}).of((layout.name, layout.every) if layout.columns else facts)
         self._made[id(x)] = x, Definition(own, own)
-        return own
+        return digest(own, repr(layout.columns)) if layout.columns else own
 
     def __call__(self, name: str, arguments: BoundArguments, call: Callable[[], Any]) -> Any:
         given = _given(name, arguments)

@@ -1,4 +1,4 @@
-"""Statistics of samples that lie on many ranks, in no order: a step's particles, or the elements of a field."""
+"""Statistics of samples that lie on many ranks, in no order: a step's particles, or a field's elements."""
 
 from abc import ABC, abstractmethod
 from collections.abc import Iterable, Sequence
@@ -18,7 +18,7 @@ Batches: TypeAlias = Iterable[Sequence[Array]]
 
 
 class Statistic(ABC):
-    """A reduction in three stages. Its `parameters` are small arrays of the same step, such as bins' edges."""
+    """A reduction in three stages. Its `parameters` are small arrays, such as the edges of bins."""
 
     @abstractmethod
     def start(self, batches: Batches, *parameters: Any) -> Any:

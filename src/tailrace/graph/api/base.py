@@ -1,6 +1,6 @@
 """What a virtual array is made of: the expression of one step, the steps that it has, and its labels."""
 
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable
 from copy import copy
 from math import inf
 from typing import Any, Self
@@ -26,6 +26,8 @@ class ArrayBase:
     """Whether it was taken by key out of a Python object. It may be numbers, of unknown shape."""
     picked_axes: tuple[Axis, ...] = ()
     """If it is picked: the labels of its last axes, as far as the arrays that went into it tell."""
+    ragged = False
+    """Whether it stands for particles or a column of theirs, whose length changes from step to step."""
 
     def __init__(
         self, step: Any, timeline: Timeline, axes: Iterable[Axis] | None = None, units: str | None = None
@@ -118,9 +120,6 @@ class ArrayBase:
     def rewritten(self, change: Callable[[Expression], Expression]) -> Self:
         """A copy whose elements are computed by what `change` makes of the expression for these."""
         return self.altered(step=change(self.expression))
-
-    def on_rows(self, function: Callable[..., Any], operands: Sequence[Any]) -> Any:
-        """A column of particles applies the elementwise functions that it is an operand of. Others give None."""
 
     def with_wide_range(self) -> Self:
         """The same elements, except that the products behind them neither overflow nor underflow float32."""

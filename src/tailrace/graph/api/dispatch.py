@@ -18,6 +18,7 @@ from tailrace.graph.rules.timeline import combine
 
 if TYPE_CHECKING:
     from tailrace.graph.api.array import VirtualArray
+    from tailrace.graph.api.particles import Ragged
 
 _UFUNC_METHODS: dict[tuple[np.ufunc, str], Callable[..., Any]] = {
     (np.add, "reduce"): np.sum,
@@ -109,9 +110,8 @@ def _with_units(function: Any, operands: Sequence[ArrayBase], result: Any) -> An
 def apply_elementwise(function: Callable[..., Any], *operands: Any) -> "VirtualArray":
     """Broadcasts as NumPy does, once the axes are aligned. One number a step goes with any shape."""
     arrays = cast("list[VirtualArray]", [x for x in operands if isinstance(x, ArrayBase)])
-    for array in arrays:
-        if (column := array.on_rows(function, operands)) is not None:
-            return cast("VirtualArray", column)
+    if columns := [x for x in operands if isinstance(x, ArrayBase) and x.ragged]:
+        return cast("Ragged", columns[0]).on_rows(function, operands)
     if any(x.picked for x in arrays):
         return _on_whole_values(function, operands)
     timeline = combine([x.timeline for x in arrays])

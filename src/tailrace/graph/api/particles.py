@@ -46,6 +46,8 @@ class _Rows:
 class Ragged(VirtualArray):
     """What particles and their columns have in common. Whatever needs a fixed shape asks for `step`."""
 
+    ragged = True
+
     def __init__(self, selection: _Rows, timeline: Timeline, units: str | None = None) -> None:
         self.selection, self.timeline, self.axes, self.units = selection, timeline, (Axis(ROW_DIM),), units
 
@@ -60,6 +62,14 @@ class Ragged(VirtualArray):
 
     def derive(self, step: Any, axes: Any = None) -> Any:
         return VirtualArray(step, self.timeline, axes)
+
+    def on_rows(self, function: Callable[..., Any], operands: Sequence[Any]) -> "Column":
+        """Applies an elementwise function to columns of these rows, and to single numbers."""
+        _require_same_rows([x for x in operands if isinstance(x, Column)])
+        formula = operations.elementwise(function, [*map(_for_each_row, operands)])
+        precision.require_portable(formula.dtype)
+        timeline = common_timeline([x for x in operands if isinstance(x, VirtualArray)])
+        return Column(formula, self.selection, timeline)
 
     def _chosen_by(self, key: Any) -> Self:
         """The steps of a slice, or the rows of a mask."""
@@ -122,13 +132,6 @@ class Column(Ragged):
             raise ValueError(f"{action} of a column runs over each step's rows, so leave `axis` out")
         return (0,)
 
-    def on_rows(self, function: Callable[..., Any], operands: Sequence[Any]) -> "Column":
-        _require_same_rows([x for x in operands if isinstance(x, Column)])
-        formula = operations.elementwise(function, [*map(_for_each_row, operands)])
-        precision.require_portable(formula.dtype)
-        timeline = common_timeline([x for x in operands if isinstance(x, VirtualArray)])
-        return Column(formula, self.selection, timeline)
-
     def _facts(self) -> dict[str, str]:
         facts = {"column of": repr(self.selection.species.layout.name), "dtype": str(self.dtype)}
         return facts | {"steps": str(self.timeline)} | ({"units": self.units} if self.units else {})
@@ -161,8 +164,8 @@ class VirtualParticles(Ragged):
     def _column(self, name: str) -> Column:
         if name not in self._declared:
             raise KeyError(f"the particles have no column {name!r}; they have {list(self._declared)}")
-        _, dtype, unit = self._declared[name]
-        return Column(DeclaredColumn(name, dtype).view(), self.selection, self.timeline, unit)
+        column = self._declared[name]
+        return Column(DeclaredColumn(name, column.dtype).view(), self.selection, self.timeline, column.unit)
 
     @public_call
     def count(self) -> VirtualArray:
@@ -172,7 +175,7 @@ class VirtualParticles(Ragged):
 
     @public_call
     def top(self, k: int, by: "str | VirtualArray") -> VirtualArray:
-        """A dict of columns for each step: the `k` rows that are highest in `by`, or all if there are fewer."""
+        """A dict of columns for each step: the `k` rows that are highest in `by`, or as many as exist."""
         return self._table(kernels.Top(self.columns, _positive("k", k)), k, [self._key(by)])
 
     @public_call
@@ -255,6 +258,8 @@ def _require_same_rows(columns: Sequence[Column]) -> None:
 def _for_each_row(operand: Any) -> Any:
     if isinstance(operand, Column):
         return operand.formula
+    if isinstance(operand, VirtualParticles):
+        raise TypeError(f"maths takes one column at a time, such as e[{operand.columns[0]!r}]")
     if operand is None or np.isscalar(operand):
         return operand
     given = operand.expression if isinstance(operand, VirtualArray) else calls.constant(operand)
@@ -273,7 +278,7 @@ def _positive(name: str, number: int) -> int:
 
 
 def _exactly(ids: Any, dtype: np.dtype[Any]) -> np.ndarray[Any, Any]:
-    """The ids in their column's type. NumPy by itself would make floats of a list with large and small ones."""
+    """The ids in their column's type. NumPy would make floats of a list with large and small ones."""
     given = np.array(ids, object)
     if given.ndim != 1 or not given.size:
         raise ValueError("track takes a flat list of one id or more")

@@ -58,7 +58,9 @@ def with_blocks(states: StateMap, expressions: Sequence[Expression]) -> StateMap
     """Notes the blocks that a state was made on, in case it cannot fill those of a later run."""
     if not states.slots:
         return states
-    sources = [field for field in fields_behind(expressions) if isinstance(field, Source)]
+    sources = [
+        field for field in fields_behind(expressions) if isinstance(field, Source) and not field.column
+    ]
     return replace(states, blocks={source.layout.name: [*map(list, source.edges)] for source in sources})
 
 

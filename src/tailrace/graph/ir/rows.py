@@ -72,7 +72,7 @@ def over_rows(
     The ranks apply the masks that compare a column with a number, and the workers apply the others.
     """
     conditions = {term: _comparison(term) for mask in masks for term in _terms(mask)}
-    where = tuple(dict.fromkeys(filter(None, conditions.values())))
+    where = tuple(sorted({*filter(None, conditions.values())}))
     masks = [term for term, comparison in conditions.items() if comparison is None]
     leaves = dict.fromkeys(view.field for x in (*masks, *variables) for view in x.views)
     reads = list(dict.fromkeys(leaf.read for leaf in leaves if isinstance(leaf, DeclaredColumn)))
