@@ -8,19 +8,22 @@ results = sim.run(sim["phi"].max(axis=(1, 2)), workers=3, skipped={2}, seed=0)
 import pickle
 import random
 from itertools import pairwise, product
+from math import prod
 from typing import Any, NamedTuple
 
 import numpy as np
 from hypothesis import strategies as st
 from msgspec.structs import replace
 
-from tailrace import offline
+from tailrace import Particles, offline
 from tailrace.executor.packing import PackedState
 from tailrace.executor.runner import Runner
 from tailrace.graph import compile_job, source
 from tailrace.protocol.arrays import boxes, index_lists
 from tailrace.protocol.arrays.declaration import Layout
 from tailrace.protocol.arrays.decomposition import Decomposition
+from tailrace.protocol.arrays.assembly import assemble
+from tailrace.protocol.arrays.particles import passing
 from tailrace.protocol.control.jobs import AnalysisSpec, Part, Timestamp
 from tailrace.protocol.wire import pushdown, tasks
 
@@ -56,16 +59,29 @@ def tilings(draw, shape):
     return dict(enumerate(blocks))
 
 
+def _share_of(table, column, rank, ranks, step):
+    """What a rank sends of a column. A few ranks have most rows, and those ranks change with the step."""
+    values = table[column.name or min(table)]
+    cuts = np.random.default_rng(step).dirichlet([0.3] * ranks).cumsum()[:-1] * len(values)
+    rows = np.split(np.arange(len(values)), cuts.round().astype(int))[rank]
+    return values[rows][passing(column.where, lambda name: table[name][rows]) if column.where else ...]
+
+
 class Simulation:
     """`splits` is as in `grid`, or a dict by array of such splits or of {rank: box}.
 
     Arrays named in `static` have no time axis. `every` maps names to their periods.
+    Particles are a list with a dict of columns for each step. The ranks get uneven shares of each.
     """
 
     def __init__(self, arrays, splits=(2,), *, times=None, static=(), every=None, order="C"):
         self.arrays, self.times, self.order = arrays, times, order
         self.layouts = {}
         for name, values in arrays.items():
+            if isinstance(values, list):
+                species = Particles({column: rows.dtype for column, rows in values[0].items()})
+                self.layouts |= assemble([{name: species.cell(n, prod(splits))} for n in range(prod(splits))])
+                continue
             shape = values.shape if name in static else values.shape[1:]
             split = splits[name] if isinstance(splits, dict) else splits
             blocks = split if isinstance(split, dict) else grid(shape, split)
@@ -101,6 +117,12 @@ class Simulation:
             if static != (step == STATIC_STEP):
                 continue
             whole = self.arrays[read.array] if static else self.arrays[read.array][step]
+            if column := read.column:
+                values = _share_of(whole, column, read.box[0][0], self.ranks, step)
+                payload += bytes(-len(payload) % 64)
+                parts.append(Part(read.array, read.box, len(payload), "C", column=column, rows=len(values)))
+                payload += values.tobytes()
+                continue
             if read.lists:  # The elements are pushed together, to where the read's box lies.
                 picked = whole[
                     index_lists.locate(

@@ -337,7 +337,8 @@ def submit(
     "arrays",
     multiple=True,
     metavar="NAME=TYPE:SHAPE",
-    help="Such as phi=float32:800x600, then perhaps :static, :every=10 or :dims=x,y. It may be repeated.",
+    help="Such as phi=float32:800x600 or e=particles:x=f8,id=u8, "
+    "then perhaps :static, :every=10 or :dims=x,y. It may be repeated.",
 )
 @click.option("--ranks", metavar="GRID", help="How many ranks lie along each axis, such as 16x16.")
 @options.workers(default=4, help="How many workers the cluster has.")

@@ -18,10 +18,12 @@ import numpy as np
 from numpy.typing import NDArray
 
 from tailrace.bridge import Bridge
+from tailrace.bridge.particles.declaration import Particles
 from tailrace.cli.text import note
 from tailrace.datasets import time_axes
 from tailrace.datasets.arrays import SavedArray, SavedRun
 from tailrace.datasets.files import open_arrays
+from tailrace.datasets.particles import SavedParticles, are_particles
 from tailrace.errors import ClusterError
 from tailrace.net.loops import raise_file_limit
 from tailrace.protocol.arrays.declaration import Block
@@ -47,19 +49,23 @@ def replay(address: str, path: Path, ranks: int, choice: Choice) -> None:
     raise_file_limit()
     with open_arrays(path) as stored, ExitStack() as stack:
         try:
-            arrays, times = _chosen(stored, choice)
+            arrays, particles, times = _chosen(stored, choice)
         except (KeyError, ValueError) as error:  # The reader names the arguments of `evaluate`.
             reason = error.args[0].replace("`time_dim`", "--time-dim").replace("in `static`", "with --static")
             raise ValueError(reason.replace("`static`", "--static").replace("`time`", "--time")) from None
         blocks = {array.name: _blocks(array, ranks) for array in arrays}
         owned = [{name: cut[rank] for name, cut in blocks.items() if cut[rank:]} for rank in range(ranks)]
-        if not owned[-1]:
+        declared = {species.name: Particles(species.dtypes, species.units) for species in particles}
+        if not (owned[-1] or declared):
             raise ValueError(f"the arrays are too small for {ranks} ranks: give fewer with --ranks")
         bridges = [
-            stack.enter_context(Bridge(address, rank=rank, size=ranks, arrays=own, put_timeout=PUT_TIMEOUT_S))
+            stack.enter_context(
+                Bridge(address, rank=rank, size=ranks, arrays=own | declared, put_timeout=PUT_TIMEOUT_S)
+            )
             for rank, own in enumerate(owned)
         ]
-        note(f"Replaying {len(times)} steps of {', '.join(blocks)}, from time {times[0]:g} to {times[-1]:g}")
+        names = ", ".join([*blocks, *declared])
+        note(f"Replaying {len(times)} steps of {names}, from time {times[0]:g} to {times[-1]:g}")
         noted_at = time.monotonic()
         for step, now in enumerate(times):
             for bridge in bridges:
@@ -68,6 +74,7 @@ def replay(address: str, path: Path, ranks: int, choice: Choice) -> None:
                 step,
                 now,
                 [array for array in arrays if step == 0 or array.time_axis is not None],
+                particles,
                 bridges,
                 owned,
             )
@@ -79,9 +86,13 @@ def replay(address: str, path: Path, ranks: int, choice: Choice) -> None:
         note(f"Replayed {len(times)} steps")
 
 
-def _chosen(stored: Any, choice: Choice) -> tuple[list[SavedArray], NDArray[np.float64]]:
+def _chosen(
+    stored: Any, choice: Choice
+) -> tuple[list[SavedArray], list[SavedParticles], NDArray[np.float64]]:
     numbered = Counter(
-        re.sub(r"[0-9]+", "N", str(name)) for name in stored if not time_axes.axis_names(stored[name])
+        re.sub(r"[0-9]+", "N", str(name))
+        for name in stored
+        if not (time_axes.axis_names(stored[name]) or are_particles(stored[name]))
     )
     if choice.time_dim is None and (
         series := [name for name, count in numbered.items() if count > MOST_NUMBERED]
@@ -103,10 +114,11 @@ def _chosen(stored: Any, choice: Choice) -> tuple[list[SavedArray], NDArray[np.f
     fields = [
         name for name in run.names if name != clock and not time_axes.could_be_times(name, stored[name])
     ]
-    arrays = [run.open(name) for name in choice.names or fields]
+    particles = {name: run.particles(name) for name in choice.names or fields}
+    arrays = [run.open(name) for name, species in particles.items() if not species]
     if not len(times := run.times(clock_values)):
         raise ValueError("the file has no steps")
-    return arrays, times
+    return arrays, [*filter(None, particles.values())], times
 
 
 def _blocks(array: SavedArray, ranks: int) -> list[Block]:
@@ -146,14 +158,26 @@ def _wait_for_room(bridge: Bridge, step: int) -> None:
 
 
 def _put(
-    step: int, now: float, arrays: list[SavedArray], bridges: list[Bridge], owned: list[dict[str, Block]]
+    step: int,
+    now: float,
+    arrays: list[SavedArray],
+    particles: list[SavedParticles],
+    bridges: list[Bridge],
+    owned: list[dict[str, Block]],
 ) -> None:
     """Reads only the arrays that some job wants."""
     ranks = list(zip(bridges, owned, strict=True))
     wanted = {name for bridge, own in ranks for name in own if bridge.wants(name)}
     values = {array.name: _read(array, step) for array in arrays if array.name in wanted}
+    tables = {
+        species.name: species.read(step, species.dtypes)
+        for species in particles
+        if any(bridge.wants(species.name) for bridge in bridges)
+    }
     for bridge, own in ranks:
-        pieces = {name: values[name][_slices(block)] for name, block in own.items() if name in values}
+        pieces: dict[str, Any] = {name: values[name][_slices(own[name])] for name in own if name in values}
+        for name, table in tables.items():
+            pieces[name] = {key: np.array_split(table[key], bridge.size)[bridge.rank] for key in table}
         if bridge.put(pieces, time=now, wait=False).status == "skipped":
             raise ClusterError(f"step {step} was skipped, so the replay ends there")
 

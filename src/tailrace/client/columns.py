@@ -9,6 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from tailrace.protocol.arrays.labels import Coordinates, Labels
+from tailrace.protocol.arrays.row_tables import RowTable
 
 if TYPE_CHECKING:
     from tailrace.client.job import Result
@@ -103,7 +104,7 @@ def _leaves(
         for field in dataclasses.fields(value):
             yield from _leaves(getattr(value, field.name), (*path, field.name), field.metadata.get("dims"))
     elif isinstance(value, Mapping):
-        for key, part in value.items():
+        for key, part in (value.padded() if isinstance(value, RowTable) else value).items():
             yield from _leaves(part, (*path, key), None)
     elif isinstance(value, tuple | list) and (any(map(_has_parts, value)) or _would_round(value)):
         for key, part in zip(getattr(value, "_fields", range(len(value))), value, strict=True):

@@ -9,6 +9,7 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from tailrace.datasets import netcdf, time_axes
+from tailrace.datasets.particles import SavedParticles, are_particles
 from tailrace.graph.rules import labelling
 from tailrace.protocol.arrays import dlpack
 from tailrace.protocol.arrays.boxes import Span
@@ -101,6 +102,7 @@ class SavedRun:
         self._given = {str(name): array for name, array in arrays.items()}
         self._static, self._time_dim = {static} if isinstance(static, str) else set(static), time_dim
         self.opened: dict[str, SavedArray] = {}
+        self._particles: dict[str, SavedParticles] = {}
         self._lengths: dict[str, int] = {}
         if unknown := self._static - self._given.keys():
             raise KeyError(f"`static` names {sorted(unknown)}, but the arrays are {list(self._given)}")
@@ -128,14 +130,24 @@ class SavedRun:
                 stored = np.ma.asarray(stored)  # The steps of a list may have masks.
             netcdf.require_whole(stored)
             if (axis := self._time_axis(name, stored)) is not None:
-                self._lengths[name] = stored.shape[axis]
-            if len(set(self._lengths.values())) > 1:
-                raise ValueError(
-                    f"the arrays must have one number of steps on their time axes, but have {self._lengths}: "
-                    "name those that have no time axis in `static`"
-                )
+                self._count_steps(name, stored.shape[axis])
             self.opened[name] = SavedArray(name, stored, axis)
         return self.opened[name]
+
+    def particles(self, name: str) -> SavedParticles | None:
+        """Opens the particles of this name. It returns None if the name is that of anything else."""
+        if name not in self._particles and are_particles(steps := self._given.get(name, ())):
+            self._count_steps(name, len(steps))
+            self._particles[name] = SavedParticles(name, steps)
+        return self._particles.get(name)
+
+    def _count_steps(self, name: str, steps: int) -> None:
+        self._lengths[name] = steps
+        if len(set(self._lengths.values())) > 1:
+            raise ValueError(
+                f"the arrays must have one number of steps on their time axes, but have {self._lengths}: "
+                "name those that have no time axis in `static`"
+            )
 
     def _time_axis(self, name: str, stored: Any) -> int | None:
         if name in self._static or not stored.shape:
@@ -150,7 +162,7 @@ class SavedRun:
     def times(self, given: ArrayLike | None) -> NDArray[np.float64]:
         """Those that are given, or else the opened arrays' coordinate, or else the file's array of times."""
         changing = [(array, array.time_axis) for array in self.opened.values() if array.time_axis is not None]
-        if not changing:
+        if not self._lengths:
             raise ValueError(
                 f"none of the arrays {list(self.opened)} has a time axis: name it with `time_dim`"
             )
@@ -164,4 +176,6 @@ class SavedRun:
         only_counts_steps = own is None or (own.dtype.kind in "iu" and own.name != "time")
         if given is None and only_counts_steps and (name := time_axes.find_times_among(self._given)):
             own = self._given[name]
+        for species in self._particles.values():
+            own = species.times if own is None else own
         return time_axes.as_numbers(own if given is None else given, max(self._lengths.values()))

@@ -62,7 +62,7 @@ def _has_netcdf_axes(datasets: Collection[Any]) -> bool:
 def _open_series(path: Path, stack: ExitStack) -> Mapping[Any, Any]:
     from tailrace.datasets import openpmd
 
-    return stack.enter_context(openpmd.open_meshes(path))
+    return stack.enter_context(openpmd.open_series(path))
 
 
 def _open_zarr(path: Path) -> Mapping[Any, Any]:

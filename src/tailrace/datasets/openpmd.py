@@ -1,7 +1,7 @@
-"""The meshes of an openPMD series as xarray arrays, in SI units, with a step for each iteration."""
+"""The meshes and particles of an openPMD series, in SI units, with a step for each iteration."""
 
 from collections import defaultdict
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
@@ -13,6 +13,7 @@ from xarray.backends import BackendArray
 from xarray.core import indexing
 
 _BASE_UNITS = ("m", "kg", "s", "A", "K", "mol", "cd")
+_OFFSET = "positionOffset"
 
 
 class _Series:
@@ -31,13 +32,21 @@ class _Series:
         self._open = step
         return self.series.iterations[self.numbers[step]].open()
 
+    def load(self, component: Any, key: Any = ...) -> Any:
+        """Some values of a component of the open iteration, in SI units."""
+        values = (
+            component.load_chunk() if all(component.shape) else np.empty(component.shape, component.dtype)
+        )
+        self.series.flush()
+        return values[key] if component.unit_SI == 1 else values[key] * component.unit_SI
+
 
 class _Component(BackendArray):
     def __init__(self, series: _Series, mesh: str, component: str) -> None:
         self._series, self._mesh, self._component = series, mesh, component
         first = series.iteration(0).meshes[mesh][component]
         self.shape = (len(series.numbers), *first.shape)
-        self.dtype = np.dtype(first.dtype) if first.unit_SI == 1 else np.result_type(first.dtype, 1.0)
+        self.dtype = _dtype(first)
 
     def __getitem__(self, key: indexing.ExplicitIndexer) -> Any:
         return indexing.explicit_indexing_adapter(key, self.shape, indexing.IndexingSupport.BASIC, self._read)
@@ -48,14 +57,68 @@ class _Component(BackendArray):
         meshes, number = self._series.iteration(key[0]).meshes, self._series.numbers[key[0]]
         if self._mesh not in meshes or tuple(meshes[self._mesh][self._component].shape) != self.shape[1:]:
             raise ValueError(f"iteration {number} has no mesh {self._mesh!r} of the shape {self.shape[1:]}")
-        component = meshes[self._mesh][self._component]
-        values = component.load_chunk()
-        self._series.series.flush()
-        return values[key[1:]] if component.unit_SI == 1 else values[key[1:]] * component.unit_SI
+        return self._series.load(meshes[self._mesh][self._component], key[1:])
+
+
+class _Species(Sequence["_Table"]):
+    """Each iteration's particles of one kind. Their columns are those of the first iteration that has any."""
+
+    def __init__(self, series: _Series, name: str, first_step: int, times: list[float]) -> None:
+        self._series, self._name, self.times = series, name, times
+        self.columns: dict[str, tuple[str, str, np.dtype[Any]]] = {}
+        """By name: the record, its component and its type."""
+        self.units: dict[str, str] = {}
+        for key, record in series.iteration(first_step).particles[name].items():
+            for part, component in record.items() if key != _OFFSET else ():
+                column = key if record.scalar else f"{key}/{part}"
+                self.columns[column] = key, part, np.dtype(float) if key == "position" else _dtype(component)
+                if unit := _units(record.unit_dimension):
+                    self.units[column] = unit
+
+    def __len__(self) -> int:
+        return len(self.times)
+
+    def __getitem__(self, step: Any) -> Any:
+        return _Table(self, range(len(self))[step])
+
+    def load(self, step: int, column: str) -> Any:
+        key, part, dtype = self.columns[column]
+        if self._name not in _species_in(iteration := self._series.iteration(step)):
+            return np.empty(0, dtype)
+        records = iteration.particles[self._name]
+        values = self._series.load(records[key][part]).astype(dtype, copy=False)
+        has_offset = key == "position" and _OFFSET in records
+        return values + self._series.load(records[_OFFSET][part]) if has_offset else values
+
+
+class _Table(Mapping[str, Any]):
+    """One iteration's columns. Each is read when it is looked up."""
+
+    def __init__(self, species: _Species, step: int) -> None:
+        self._species, self._step = species, step
+
+    def __getitem__(self, column: str) -> Any:
+        return self._species.load(self._step, column)
+
+    def __iter__(self) -> Iterator[str]:
+        return iter(self._species.columns)
+
+    def __len__(self) -> int:
+        return len(self._species.columns)
+
+
+def _species_in(iteration: Any) -> list[str]:
+    """A code may leave a species out of an iteration where it has no particles, or write it without records."""
+    return [name for name, records in iteration.particles.items() if len(records)]
+
+
+def _dtype(component: Any) -> np.dtype[Any]:
+    dtype: np.dtype[Any] = np.dtype(component.dtype)
+    return dtype if component.unit_SI == 1 else np.result_type(dtype, 1.0)
 
 
 @contextmanager
-def open_meshes(path: Path) -> Iterator[dict[str, xr.DataArray]]:
+def open_series(path: Path) -> Iterator[dict[str, Any]]:
     """A component of a vector is named as in `E/x`. The meshes are the first iteration's.
 
     An axis whose grid changes, as under a moving window, has no coordinates.
@@ -65,13 +128,17 @@ def open_meshes(path: Path) -> Iterator[dict[str, xr.DataArray]]:
         if not series.numbers:
             raise ValueError("the series has no iterations")
         times, grids = [], defaultdict[tuple[str, str], set[tuple[float, float]]](set)
+        first_steps: dict[str, int] = {}
         for step in range(len(series.numbers)):
             iteration = series.iteration(step)
+            first_steps = dict.fromkeys(_species_in(iteration), step) | first_steps
             times.append(iteration.time * iteration.time_unit_SI)
             for name, mesh in iteration.meshes.items():
                 for axis, label in enumerate(mesh.axis_labels):
                     grids[name, label].add((mesh.grid_global_offset[axis], mesh.grid_spacing[axis]))
-        arrays = {}
+        arrays: dict[str, Any] = {
+            name: _Species(series, name, step, times) for name, step in first_steps.items()
+        }
         for name, mesh in series.iteration(0).meshes.items():
             moving = [label for label in mesh.axis_labels if len(grids[name, label]) > 1]
             for part, _ in mesh.items():

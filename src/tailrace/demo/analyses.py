@@ -18,6 +18,7 @@ WINDOW_STEPS = 40
 PADDED_STEPS = 256
 """Padding a window with zeros gives its spectrum finer steps in frequency."""
 FREQUENCIES = 64
+FASTEST_ION = 12.0
 
 
 def submit(client: tailrace.Client) -> tailrace.Job:
@@ -31,12 +32,19 @@ def submit(client: tailrace.Client) -> tailrace.Job:
         "spectrum": spectrum(edge),
         "spectrogram": spectrogram(tailrace.derivative(phi[:, EDGE, ::16])),
         "modes": tailrace.incremental_pca(edge, n_components=6, feature_axes="y"),
+        "phase_space": phase_space(client.array("ions")),
     }
     job = client.submit(analyses, name="edge")
     wall = tailrace.alert(density[:, WALL:], above=WALL_DENSITY)
     impacts = tailrace.capture(density[:, WALL:], when=wall["fired"], before=4, after=4)
     client.submit({"wall": wall, "impacts": impacts}, name="safety", priority=1)
     return job
+
+
+def phase_space(ions: VirtualArray) -> VirtualArray:
+    """The number of ions by their radial position and velocity. Only those two columns leave the ranks."""
+    limits = (0, POINTS * SPACING), (-FASTEST_ION, FASTEST_ION)
+    return cast(VirtualArray, np.histogram2d(ions["x"], ions["vx"], bins=96, range=limits)[0])
 
 
 def spectrum(field: VirtualArray) -> VirtualArray:

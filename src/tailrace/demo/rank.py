@@ -13,6 +13,7 @@ import msgspec
 import numpy as np
 
 import tailrace
+from tailrace.demo.ions import Ions
 from tailrace.demo.simulation import Orders, RankReport
 from tailrace.demo.solver import LENGTH_UNIT, POINTS, SHARED_BYTES, SPACING, STEP_TIME, Slab, ripples
 
@@ -51,17 +52,21 @@ def simulate(orders: Orders) -> RankReport:
         )
         for name, field in slab.arrays().items()
     }
+    ions = Ions(orders.rank, orders.size)
+    particles = tailrace.Particles(dict.fromkeys(ions.columns(), float), {"x": LENGTH_UNIT, "y": LENGTH_UNIT})
+    arrays = blocks | {"ions": particles}
     stalls_s: deque[float] = deque(maxlen=10_000)
     worst_stall_s = 0.0
-    with tailrace.Bridge(orders.address, rank=orders.rank, size=orders.size, arrays=blocks) as bridge:
+    with tailrace.Bridge(orders.address, rank=orders.rank, size=orders.size, arrays=arrays) as bridge:
         os.read(sys.stdin.fileno(), 1)  # The demo sends one byte once all its jobs are submitted.
         while not bridge.wait_for_analysis(timeout=0.2) and not _told_to_stop(0):
             pass
         for _ in range(orders.steps) if orders.steps else count():
             started = time.monotonic()
-            bridge.put(slab.arrays(), time=slab.time)
+            bridge.put(slab.arrays() | {"ions": ions.columns()}, time=slab.time)
             stalls_s.append(time.monotonic() - started)
             worst_stall_s = max(worst_stall_s, stalls_s[-1])
+            ions.advance(slab.whole_potential(), STEP_TIME)
             slab.advance(STEP_TIME)
             if meet(_STOP if _told_to_stop(started + STEP_S - time.monotonic()) else _GO) == _STOP:
                 break

@@ -113,6 +113,9 @@ class Slab:
         fields = {"vorticity": self._fields[0], "density": self._fields[1], "phi": self._phi}
         return {name: field[GHOSTS:-GHOSTS, GHOSTS:-GHOSTS] for name, field in fields.items()}
 
+    def whole_potential(self) -> Field:
+        return np.fft.irfft(self._shared["solution"])
+
     def advance(self, interval: float) -> None:
         drift = (abs(_along_x(self._phi)) + abs(_along_y(self._phi))) / (2 * SPACING)
         self._shared["speeds"][self.rows] = drift.max()

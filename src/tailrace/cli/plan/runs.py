@@ -10,6 +10,7 @@ from pathlib import Path
 from click import BadParameter, UsageError
 from msgspec.structs import replace
 
+from tailrace.bridge.particles.declaration import Particles
 from tailrace.campaign import files
 from tailrace.protocol.arrays.assembly import assemble
 from tailrace.protocol.arrays.declaration import Block, Layout
@@ -25,6 +26,7 @@ _ARRAY = re.compile(
     rf"(?P<name>[^=]+)=(?P<dtype>\w+):(?P<shape>{_LENGTHS}|)"
     r"(?::(?P<static>static)|:every=(?P<every>\d+)|:dims=(?P<dims>[^:]+))*"
 )
+_PARTICLES = re.compile(r"([^=]+)=particles:([^:=,]+=\w+(?:,[^:=,]+=\w+)*)(?::every=(\d+))?")
 
 
 def imagined_run(
@@ -66,15 +68,25 @@ def _lengths(text: str) -> tuple[int, ...]:
 
 def _parse_array(text: str) -> Layout:
     """The array as a single rank would declare it."""
-    if not (match := _ARRAY.fullmatch(text)):
-        raise BadParameter(f"{text!r} is not like phi=float32:800x600", param_hint="'--array'")
-    name, dtype, lengths, static, every, dims = match.groups()
-    shape, names = _lengths(lengths), dims and dims.split(",")
     try:
-        block = Block(shape, (0,) * len(shape), shape, dtype, int(every or 1), bool(static), names)
+        name, block = _parse_block(text)
         return assemble([{name: block}])[name]
     except (TypeError, ValueError) as error:
         raise BadParameter(f"{text!r}: {error}", param_hint="'--array'") from None
+
+
+def _parse_block(text: str) -> tuple[str, Block]:
+    if match := _PARTICLES.fullmatch(text):
+        name, columns, every = match.groups()
+        dtypes = dict(column.split("=") for column in columns.split(","))
+        return name, Particles(dtypes, every=int(every or 1)).cell(0, 1)
+    if not (match := _ARRAY.fullmatch(text)):
+        raise BadParameter(
+            f"{text!r} is not like phi=float32:800x600 or e=particles:x=f8,id=u8", param_hint="'--array'"
+        )
+    name, dtype, lengths, static, every, dims = match.groups()
+    shape, names = _lengths(lengths), dims and dims.split(",")
+    return name, Block(shape, (0,) * len(shape), shape, dtype, int(every or 1), bool(static), names)
 
 
 def _divided(layouts: dict[str, Layout], ranks: str) -> tuple[dict[str, Layout], int]:
@@ -93,6 +105,9 @@ def _divided(layouts: dict[str, Layout], ranks: str) -> tuple[dict[str, Layout],
 
 def _on_grid(layout: Layout, grid: tuple[int, ...]) -> Layout:
     """The grid's axes are the array's first. If one is too short or missing, some ranks hold nothing."""
+    if layout.columns:  # Particles have one cell for each rank.
+        grid = (prod(grid),)
+        layout = replace(layout, shape=grid)
     spans = []
     for length, parts in zip_longest(layout.shape, grid, fillvalue=1):
         edges = ((length * part + parts - 1) // parts for part in range(parts + 1))

@@ -10,8 +10,8 @@ from tailrace.executor.kernels.elementwise import Kernel
 from tailrace.executor.kernels.reducers import Array
 from tailrace.executor.kernels.statistics import Batches, Statistic
 from tailrace.executor.kernels.tiles import TILE_ELEMENTS, stretches
+from tailrace.protocol.arrays.row_tables import FOUND, RowTable, no_value
 
-FOUND = "found"
 Table: TypeAlias = Sequence[Array]
 """Equally long columns."""
 
@@ -98,7 +98,7 @@ class Top(Statistic):
         return _taken(table, _order(table)[: self.count])
 
     def finish(self, merged: Table, *parameters: Any) -> dict[str, Array]:
-        return dict(zip(self.names, merged[1:], strict=True))
+        return RowTable(zip(self.names, merged[1:], strict=True), self.count)
 
 
 @dataclass(frozen=True)
@@ -122,17 +122,14 @@ class AllRows(Statistic):
                 f"the selection has {count:,} rows, and rows({self.most:_}) takes no more than that number: "
                 "select fewer, or use top"
             )
-        return dict(zip(self.names, _taken(table, _order(table)), strict=True))
+        return RowTable(zip(self.names, _taken(table, _order(table)), strict=True), self.most)
 
 
 @dataclass(frozen=True)
 class Tracked(Statistic):
-    """The rows whose first variable is among the ids, which are the parameter.
+    """The rows whose first variable is among the ids, which are the parameter."""
 
-    `missing` has, by name, what each of the other variables holds for an id that no row has.
-    """
-
-    missing: dict[str, np.generic]
+    names: tuple[str, ...]
 
     def start(self, batches: Batches, *parameters: Array) -> Table:
         ids = np.unique(parameters[0])
@@ -155,5 +152,5 @@ class Tracked(Statistic):
         found = np.isin(ids, present)
         # The row after the last one stands for a missing particle.
         rows = np.append(rows, len(rows))[np.where(found, np.searchsorted(present, ids), len(rows))]
-        columns = zip(self.missing.items(), merged[1:], strict=True)
-        return {name: np.append(column, filler)[rows] for (name, filler), column in columns} | {FOUND: found}
+        columns = [np.append(column, no_value(column.dtype))[rows] for column in merged[1:]]
+        return dict(zip((*self.names, FOUND), (*columns, found), strict=True))

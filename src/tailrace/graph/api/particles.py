@@ -20,6 +20,7 @@ from tailrace.graph.ir.subexpressions import CommonSubexpressions
 from tailrace.graph.rules import calls, operations
 from tailrace.graph.rules.labelling import Axis, to_plain
 from tailrace.graph.rules.timeline import Timeline
+from tailrace.protocol.arrays.row_tables import FOUND
 from tailrace.protocol.state.public_calls import public_call
 
 ROW_DIM = "particle"
@@ -186,16 +187,13 @@ class VirtualParticles(Ragged):
     @public_call
     def track(self, ids: Any, by: "str | VirtualArray" = "id") -> VirtualArray:
         """A dict of arrays with an entry for each id. Where `found` is false, the others hold NaN or 0."""
-        if kernels.FOUND in self.columns:
-            raise ValueError(
-                f"track adds a column {kernels.FOUND!r}: choose the others, as in e[[...]].track"
-            )
+        if FOUND in self.columns:
+            raise ValueError(f"track adds a column {FOUND!r}: choose the others, as in e[[...]].track")
         wanted = _exactly(ids, (key := self._key(by)).dtype)
-        missing = {name: no_value(self.dtype[name]) for name in self.columns}
-        table = self._table(kernels.Tracked(missing), len(wanted), [key], [wanted])
-        types = {name: filler.dtype for name, filler in missing.items()} | {kernels.FOUND: np.dtype(bool)}
+        table = self._table(kernels.Tracked(self.columns), len(wanted), [key], [wanted])
+        types = {name: self.dtype[name] for name in self.columns} | {FOUND: np.dtype(bool)}
         items = {name: Item(table.step, name, Answer(wanted.shape, types[name])).view() for name in types}
-        return table.altered(step=items).labelled(to_plain(self.axes, None), kernels.FOUND)
+        return table.altered(step=items).labelled(to_plain(self.axes, None), FOUND)
 
     def _key(self, by: "str | VirtualArray") -> Column:
         key = self._column(by) if isinstance(by, str) else by
@@ -238,12 +236,6 @@ def statistic_of(
         field = Combined(statistic, answer, [x.expression for x in variables], given)
     timeline = common_timeline([x for x in (*variables, *parameters) if isinstance(x, VirtualArray)])
     return VirtualArray(field.view(), timeline)
-
-
-def no_value(dtype: np.dtype[Any]) -> np.generic:
-    """What stands for a particle that is not there. An integer has no NaN, and a float would round it."""
-    value: np.generic = dtype.type(nan if dtype.kind in "fc" else 0)
-    return value
 
 
 def _require_same_rows(columns: Sequence[Column]) -> None:

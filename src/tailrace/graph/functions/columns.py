@@ -5,11 +5,12 @@ from typing import Any
 import numpy as np
 
 from tailrace.executor.kernels.statistics import Count, Scatter, Total
-from tailrace.graph.api.particles import Column, VirtualParticles, no_value, statistic_of
+from tailrace.graph.api.particles import Column, VirtualParticles, statistic_of
 from tailrace.graph.ir.combined import Answer
 from tailrace.graph.ir.precision import double
 from tailrace.graph.rules.calls import USE_APPLY, implements
 from tailrace.graph.rules.operations import FOLDS
+from tailrace.protocol.arrays.row_tables import no_value
 
 
 def reduce_rows(x: Any, name: str, dtype: Any, ddof: float, initial: Any) -> Any:

@@ -7,13 +7,14 @@ import numpy as np
 from tailrace.executor.kernels.quantiles import BINS, METHODS, Quantiles, Splitters
 from tailrace.executor.kernels.statistics import Histogram
 from tailrace.graph.api.array import VirtualArray
-from tailrace.graph.api.particles import Column, no_value, statistic_of
+from tailrace.graph.api.particles import Column, statistic_of
 from tailrace.graph.functions.histograms import weights_for
 from tailrace.graph.functions.lines import reduce_lines
 from tailrace.graph.ir.combined import Answer
 from tailrace.graph.ir.fields import JOIN_BYTES
 from tailrace.graph.rules.calls import constant, implements, refuse_argument
 from tailrace.graph.rules.labelling import Axis
+from tailrace.protocol.arrays.row_tables import no_value
 
 _FLOAT = np.dtype(float)
 

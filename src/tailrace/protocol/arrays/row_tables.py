@@ -1,0 +1,34 @@
+"""Rows of particles as an analysis publishes them."""
+
+from math import nan
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+FOUND = "found"
+"""The name of the column that tells real rows from those that only fill a fixed shape."""
+
+
+def no_value(dtype: np.dtype[Any]) -> np.generic:
+    """What stands for a particle that is not there. An integer has no NaN, and a float would round it."""
+    value: np.generic = dtype.type(nan if dtype.kind in "fc" else 0)
+    return value
+
+
+class RowTable(dict[str, NDArray[Any]]):
+    """A dict of equally long columns, whose length may differ from step to step."""
+
+    def __init__(self, columns: Any = (), most: int = 0) -> None:
+        super().__init__(columns)
+        self.most = most
+        """No step's table has more rows than this."""
+
+    def padded(self) -> dict[str, NDArray[Any]]:
+        """The columns in the one shape that xarray and recordings need, and a column `found`."""
+        length = max(self.most, rows := max(map(len, self.values()), default=0))
+        columns = {
+            name: np.append(values, np.full(length - len(values), no_value(values.dtype)))
+            for name, values in self.items()
+        }
+        return columns | {FOUND: columns.get(FOUND, np.arange(length) < rows)}

@@ -1,0 +1,283 @@
+"""Analyses of particles against NumPy on each step's whole table, however the ranks share its rows."""
+
+import inspect
+
+import numpy as np
+import pytest
+from numpy.testing import assert_allclose, assert_array_equal
+
+import tailrace
+from tailrace.executor.kernels.quantiles import METHODS
+from tailrace.graph import compile_job
+from tailrace.graph.rules.calls import FUNCTIONS
+from tests.unit.harness import Simulation
+
+pytestmark = pytest.mark.filterwarnings("ignore::RuntimeWarning")
+FIRST_ID = 2**63 + 1
+COUNTS = (300, 1, 2, 3000, 40)
+
+
+def table(rows, seed=0):
+    random = np.random.default_rng([rows, seed])
+    return {
+        "id": FIRST_ID + random.permutation(rows).astype("u8"),
+        "x": 1e6 + random.normal(size=rows),
+        "u": random.normal(size=rows).astype("f4"),
+        "w": random.uniform(size=rows),
+        "kind": random.integers(0, 4, rows, "i2"),
+        "alive": random.uniform(size=rows) < 0.7,
+    }
+
+
+def simulation(counts=COUNTS, ranks=5):
+    return Simulation({"e": [table(rows) for rows in counts]}, (ranks,))
+
+
+def records(columns):
+    return np.rec.fromarrays(list(columns.values()), names=list(columns)).view(np.ndarray)
+
+
+def sent(analysis):
+    """The columns that a rank sends, each with its filter."""
+    reads = compile_job("job", {"a": analysis}, None).analyses[0].reads[0]
+    return {
+        (read.column.name, *(f"{test.column} {test.relation} {test.number}" for test in read.column.where))
+        for read in reads
+    }
+
+
+SPAN = (1e6 - 2, 1e6 + 2)
+FORMULAS = [
+    lambda e: e["x"].sum(),
+    lambda e: e["kind"].sum(),
+    lambda e: e["id"].max(),
+    lambda e: np.ptp(e["u"]),
+    lambda e: np.hypot(e["u"], e["w"]).mean(),
+    lambda e: (e["x"] - e["x"].mean()).max(),
+    lambda e: (e["w"].max() - 2 * e["w"] * e["w"] + 1).min(),
+    lambda e: e["x"].var(),
+    lambda e: e["x"].std(ddof=1),
+    lambda e: np.nanmean(np.where(e["alive"], e["x"], np.nan)),
+    lambda e: np.nanstd(np.where(e["alive"], e["x"], np.nan)),
+    lambda e: e["w"].sum(where=e["u"] > 0),
+    lambda e: np.count_nonzero(e["kind"]),
+    lambda e: (e["u"] > 2).any(),
+    lambda e: np.clip(e["w"], 0.2, e["w"].max()).sum(keepdims=True),
+    lambda e: np.interp(e["w"], [0, 1], [3, 5]).sum(),
+    lambda e: e[e["u"] > 0.5]["w"].sum(),
+    lambda e: e[e["alive"]]["w"].sum(),
+    lambda e: e["u"][e["u"] > 3].max(initial=-1),
+    lambda e: e[(np.float64(0.1) < e["u"]) & (e["kind"] != 2) & (abs(e["w"] - 0.5) < 0.3)]["x"].mean(),
+    lambda e: e[(e["kind"] < 1.5) & (e["kind"] < 10**6) & (e["id"] >= FIRST_ID + 1)]["w"].sum(),
+    lambda e: e[(e["u"] < -1) | (e["x"] > e["x"].mean())]["w"].sum(),
+    lambda e: (e["w"][e["u"] > 0] * e["x"][e["u"] > 0]).sum(),
+    lambda e: (fast := e[e["u"] ** 2 > 1])[fast["w"] > fast["w"].mean()]["kind"].sum(),
+    lambda e: np.average(e["x"], weights=e["w"]),
+    lambda e: np.average(e["x"], returned=True)[1],
+    lambda e: np.cov(e["x"], e["u"], bias=True),
+    lambda e: np.cov(e["x"] + 1j * e["w"], e["u"] * 1j, ddof=0, aweights=e["w"]),
+    lambda e: np.cov(e["x"], e["u"], aweights=e["kind"] + 1),
+    lambda e: np.histogram(e["u"], 7, (-1, 1))[0],
+    lambda e: np.histogram(e["u"], 7)[0],
+    lambda e: np.histogram(e["u"], 7)[1],
+    lambda e: np.histogram(e["u"][e["u"] > 2.5], 3)[1],
+    lambda e: np.histogram(e["w"], np.geomspace(1e-3, 1, 9), weights=e["x"], density=True)[0],
+    lambda e: np.histogram(e["id"], FIRST_ID + np.array([1, 2, 5, 9], "u8"), weights=e["kind"])[0],
+    lambda e: np.histogram2d(e["x"], e["u"], (4, 6), (SPAN, (-1, 1)), weights=e["w"])[0],
+    lambda e: np.histogram2d(e["w"], e["u"], [0, 0.1, 0.5, 1])[0],
+    lambda e: np.histogram2d(e["kind"], e["u"], 3, density=True)[0],
+    lambda e: np.histogramdd([e["x"], e["u"], e["w"]], (2, 3, 4), (SPAN, None, (0, 1)))[0],
+    lambda e: np.median(e["u"]),
+    lambda e: np.percentile(e["x"], [0, 10, 50, 99.9, 100]),
+    lambda e: np.quantile(e["id"], [0.3, 0.9], method="lower"),
+    lambda e: np.quantile(e["x"], [0, 0.3, 1], weights=e["w"], method="inverted_cdf"),
+    lambda e: np.nanquantile(np.where(e["alive"], e["w"], np.nan), 0.4),
+    lambda e: np.quantile(np.where(e["u"] < 3, e["w"], np.nan), 0.4),
+]
+
+
+@pytest.mark.parametrize("formula", FORMULAS, ids=lambda f: inspect.getsource(f).strip()[10:-1])
+@pytest.mark.parametrize("ranks", [1, 19])
+def test_a_formula_gives_what_numpy_does(formula, ranks):
+    sim = simulation(ranks=ranks)
+    for value, step in zip(sim.values(formula(sim["e"]), seed=1), sim.arrays["e"], strict=True):
+        expected = formula(records(step))
+        if np.asarray(expected).dtype.kind in "fc":
+            assert_allclose(value, expected, rtol=1e-9, atol=1e-9, strict=True)
+        else:
+            assert_array_equal(value, expected, strict=True)
+
+
+def test_a_rank_with_several_batches_of_rows():
+    sim = simulation([200_000], ranks=1)
+    e, whole = sim["e"], records(sim.arrays["e"][0])
+    for formula in FORMULAS[5::4]:
+        assert_allclose(sim.values(formula(e))[0], formula(whole), rtol=1e-9)
+    (top,) = sim.values(e[["id"]].top(9, by="x"))
+    assert_array_equal(top["id"], whole["id"][np.argsort(-whole["x"])[:9]])
+
+
+@pytest.mark.parametrize("method", METHODS)
+@pytest.mark.parametrize("column", ["x", "kind"])
+def test_quantiles_are_exact(method, column):
+    sim, levels = simulation([30_001, 5000, 2], ranks=20), [0, 0.001, 0.25, 0.5, 0.7, 1]
+    expected = [np.quantile(step[column], levels, method=method) for step in sim.arrays["e"]]
+    assert_array_equal(sim.values(np.quantile(sim["e"][column], levels, method=method)), expected)
+
+
+def test_a_step_without_particles_has_an_answer():
+    sim = simulation([0])
+    e = sim["e"]
+    x, nan = e["x"], np.nan
+    answers = [
+        (e.count(), 0),
+        (x.sum(), 0),
+        (x.mean(), nan),
+        (x.max(), nan),
+        (e["id"].max(), 0),
+        ((x - x.mean()).std(), nan),
+        (np.average(x, weights=e["w"]), nan),
+        (np.cov(e[["x", "u"]], aweights=e["w"]), np.full((2, 2), nan)),
+        (np.histogram(x, 2)[0], [0, 0]),
+        (np.percentile(x, [1, 50]), [nan, nan]),
+        (e.top(3, by="x")["id"], []),
+        (e.rows(3)["x"], []),
+        (e.track([5])["found"], [False]),
+    ]
+    for analysis, expected in answers:
+        assert_array_equal(sim.values(analysis), [expected])
+    (alert,) = sim.values(tailrace.alert(x, above=0))
+    assert (alert.fired, alert.count, np.isnan(alert.peak)) == (False, 0, True)
+
+
+def test_only_the_columns_and_rows_that_are_read_are_sent():
+    e = simulation()["e"]
+    assert sent(e.count()) == {("",)}
+    assert sent(e[e["u"] > 3].count()) == {("", "u greater 3.0")}
+    assert sent(e[np.less(3, e["u"]) & (e["x"] > e["w"])]["kind"].sum()) == {
+        (name, "u greater 3.0") for name in ("x", "w", "kind")
+    }
+    assert sent(e[(e["u"] > 3) | (e["u"] < -3)]["x"].sum()) == {("u",), ("x",)}
+    assert sent(e[["id"]].top(3, by=e["u"] * e["w"])) == {("id",), ("u",), ("w",)}
+
+
+@pytest.mark.parametrize("ranks", [1, 19])
+def test_top_sorts_ties_by_the_columns_and_puts_nan_last(ranks):
+    sim = simulation(ranks=ranks)
+    e = sim["e"]
+    by_kind = sim.values(e[["id", "x"]].top(50, by="kind"))
+    by_root = sim.values(e[e["alive"]][["id"]].top(30, by=np.sqrt(e["u"])))
+    for first, second, step in zip(by_kind, by_root, map(records, sim.arrays["e"]), strict=True):
+        expected = sorted(step, key=lambda row: (-row["kind"], row["id"]))[:50]
+        assert {name: list(first[name]) for name in first} == {
+            name: [row[name] for row in expected] for name in ("id", "x")
+        }
+        expected = sorted(step[step["alive"]], key=lambda row: (-max(row["u"], 0), row["id"]))[:30]
+        assert list(second["id"]) == [row["id"] for row in expected]
+
+
+def test_rows_are_sorted_and_too_many_fail_their_step_alone():
+    sim = simulation()
+    e = sim["e"]
+    results = sim.run(e[e["u"] > 1][["kind", "id"]].rows(100))
+    assert [result.status for result in results] == ["ok", "ok", "ok", "failed", "ok"]
+    assert f"has {(sim.arrays['e'][3]['u'] > 1).sum()} rows" in results[3].reason
+    step = records(sim.arrays["e"][0])
+    assert_array_equal(results[0].value["id"], np.sort(step[step["u"] > 1], order=["kind", "id"])["id"])
+
+
+def test_track_follows_ids_that_floats_cannot_tell_apart():
+    sim = simulation()
+    ids = [FIRST_ID + 39, 7, FIRST_ID, FIRST_ID + 1]
+    tracked = sim["e"][["id", "x"]].track(ids)
+    expected = []
+    for value, step in zip(sim.values(tracked), sim.arrays["e"], strict=True):
+        x = dict(zip(step["id"].tolist(), step["x"], strict=True))
+        expected.append([x.get(n, np.nan) for n in ids])
+        assert value["found"].tolist() == [n in x for n in ids]
+        assert value["id"].tolist() == [n * (n in x) for n in ids]
+        assert_array_equal(value["x"], expected[-1])
+    assert_allclose(sim.values(tailrace.derivative(tracked["x"])), np.diff(expected, axis=0))
+    assert "unique ids" in sim.run(sim["e"].track([1], by="kind"))[0].reason
+
+
+def test_lags_carry_the_answer_and_keep_no_particles():
+    sim = simulation()
+    counts = np.histogram(sim["e"]["u"], 4, (-2, 2))[0]
+    expected = np.array(sim.values(counts))
+    assert_array_equal(sim.values(counts - counts.lag(1)), np.diff(expected, axis=0))
+    assert_allclose(sim.values(tailrace.time_average(counts))[-1], expected.mean(axis=0))
+    assert sim.compile(counts.lag(1)).state_bytes
+    assert sim.values(sim["e"][::2].count()) == list(COUNTS[::2])
+
+
+def test_a_column_meets_the_time_and_a_number_of_a_field():
+    sim = Simulation({"e": [table(9), table(20)], "phi": np.arange(8.0).reshape(2, 4)})
+    e = sim["e"]
+    scaled = e["u"] * e.time
+    assert scaled.dtype == "float32"
+    assert sim.values((scaled + sim["phi"].max(axis=1)).max())[1] == float(table(20)["u"].max()) + 7
+
+
+def test_an_alert_counts_the_rows_beyond_its_levels():
+    sim = simulation()
+    sim.arrays["e"][4]["u"][3] = np.nan
+    alerts = sim.values(tailrace.alert(sim["e"]["u"], above=2, below=-2))
+    for alert, step in zip(alerts, sim.arrays["e"], strict=True):
+        count = (~(abs(step["u"]) <= 2)).sum()
+        assert (alert.fired, alert.count) == (count > 0, count)
+        assert_array_equal(alert.peak, step["u"][abs(step["u"]).argmax()])
+
+
+def test_the_pca_of_columns_has_every_row_so_far_as_a_sample():
+    sim = simulation([0, 300, 0, 1, 2000])
+    e = sim["e"]
+    samples = np.concatenate([np.c_[step["x"], step["u"] * step["w"]] for step in sim.arrays["e"]])
+    pca = sim.values(tailrace.incremental_pca([e["x"], e["u"] * e["w"]], 2))[-1]
+    assert (pca.n_samples, pca.steps_left_out) == (2301, 0)
+    assert_allclose(pca.mean, samples.mean(axis=0))
+    assert_allclose(pca.explained_variance, np.linalg.eigvalsh(np.cov(samples.T))[::-1])
+    assert sim.values(tailrace.incremental_pca(e[["x", "u", "w"]], 1))[-1].components.shape == (1, 3)
+
+
+@pytest.mark.parametrize(
+    ("mistake", "advice"),
+    [
+        (lambda e: compile_job("job", {"a": e["x"]}, None), "reduce them first"),
+        (lambda e: compile_job("job", {"a": e}, None), "reduce them first"),
+        (lambda e: tailrace.derivative(e["x"]), "reduce them first"),
+        (lambda e: tailrace.time_average(e["x"]), "reduce them first"),
+        (lambda e: tailrace.capture(e["x"], when=e.count() > 0), "reduce them first"),
+        (lambda e: e["x"].apply(len, shape=(), dtype=int), "reduce them first"),
+        (lambda e: e["z"], "no column 'z'"),
+        (lambda e: e["x"][3], "no order"),
+        (lambda e: e * 2, "one column at a time"),
+        (lambda e: e["x"] * np.arange(3), "single numbers"),
+        (lambda e: e["x"].sum(axis=0), "each step's rows"),
+        (lambda e: e["x"][e["u"] > 0] * e["w"], "do not pair up"),
+        (lambda e: np.histogram(e["x"][e["u"] > 0], weights=e["w"][e["u"] > 1]), "do not pair up"),
+        (lambda e: e[e[e["u"] > 0]["x"] > 0], "other rows"),
+        (lambda e: e.track([1.5]), "whole numbers"),
+        (lambda e: e.track([-1]), "whole numbers"),
+        (lambda e: e.top(0, by="x"), "1 or more"),
+    ],
+)
+def test_a_mistake_is_refused_with_advice(mistake, advice):
+    with pytest.raises((TypeError, ValueError, LookupError), match=advice):
+        mistake(simulation()["e"])
+
+
+@pytest.mark.parametrize("arguments", [1, 2])
+def test_each_numpy_function_is_right_on_a_column_or_refuses_it(arguments):
+    sim = simulation([50])
+    for function in FUNCTIONS.keys() - {np.shape, np.ndim, np.result_type, np.iscomplexobj, np.isrealobj}:
+        try:
+            analysis = function(*[sim["e"]["w"]] * arguments)
+        except (TypeError, ValueError, IndexError):
+            continue
+        expected = function(*[sim.arrays["e"][0]["w"]] * arguments)
+        if isinstance(analysis, tuple):
+            analysis, expected = analysis[0], expected[0]
+        if analysis.ragged:
+            analysis, expected = (analysis * sim["e"]["u"]).sum(), (expected * sim.arrays["e"][0]["u"]).sum()
+        assert_allclose(sim.values(analysis)[0], expected, rtol=1e-6, err_msg=function.__name__)
