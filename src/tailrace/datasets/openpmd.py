@@ -108,7 +108,7 @@ class _Table(Mapping[str, Any]):
 
 
 def _species_in(iteration: Any) -> list[str]:
-    """A code may leave a species out of an iteration where it has no particles, or write it without records."""
+    """Where a species has no particles, a code may leave it out, or write it without records."""
     return [name for name, records in iteration.particles.items() if len(records)]
 
 

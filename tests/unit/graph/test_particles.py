@@ -206,7 +206,7 @@ def test_lags_carry_the_answer_and_keep_no_particles():
     counts = np.histogram(sim["e"]["u"], 4, (-2, 2))[0]
     expected = np.array(sim.values(counts))
     assert_array_equal(sim.values(counts - counts.lag(1)), np.diff(expected, axis=0))
-    assert_allclose(sim.values(tailrace.time_average(counts))[-1], expected.mean(axis=0))
+    assert_allclose(sim.values(tailrace.time_average(counts))[-1], np.trapezoid(expected, axis=0) / 4)
     assert sim.compile(counts.lag(1)).state_bytes
     assert sim.values(sim["e"][::2].count()) == list(COUNTS[::2])
 
@@ -272,10 +272,10 @@ def test_each_numpy_function_is_right_on_a_column_or_refuses_it(arguments):
     sim = simulation([50])
     for function in FUNCTIONS.keys() - {np.shape, np.ndim, np.result_type, np.iscomplexobj, np.isrealobj}:
         try:
+            expected = function(*[sim.arrays["e"][0]["w"].copy()] * arguments)
             analysis = function(*[sim["e"]["w"]] * arguments)
         except (TypeError, ValueError, IndexError):
             continue
-        expected = function(*[sim.arrays["e"][0]["w"]] * arguments)
         if isinstance(analysis, tuple):
             analysis, expected = analysis[0], expected[0]
         if analysis.ragged:

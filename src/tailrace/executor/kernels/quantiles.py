@@ -116,7 +116,7 @@ class Quantiles(Statistic):
             return np.array([self.levels] * 2)
         positions = np.multiply(self.levels, total - 1)
         rounding = {"lower": np.floor, "higher": np.ceil, "nearest": np.rint}.get(self.method)
-        return (np.array([(rounding or side)(positions) for side in (np.floor, np.ceil)]) + 1) / total
+        return np.array([((rounding or side)(positions) + 1) / total for side in (np.floor, np.ceil)])
 
     def _between(self, pair: Array, fraction: float) -> Any:
         if self.method == "median":

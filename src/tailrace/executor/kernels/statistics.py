@@ -38,7 +38,7 @@ class Statistic(ABC):
 
 def start_on_chunks(statistic: Statistic, count: int, *inputs: Any) -> Any:
     """The inputs are `count` matching chunks of fields, and then the parameters."""
-    chunks = np.broadcast_arrays(*map(np.atleast_1d, inputs[:count]))
+    chunks = list(np.broadcast_arrays(*map(np.atleast_1d, inputs[:count])))
     # The order of the elements is free, so they are read in that of the memory.
     chunks = [chunk.T for chunk in chunks] if chunks[0].strides[0] < chunks[0].strides[-1] else chunks
     batches = ([chunk[tile].ravel() for chunk in chunks] for tile in tiles(chunks[0].shape, TILE_ELEMENTS))
@@ -134,8 +134,8 @@ def _as_floats(edges: Array, values: Array) -> tuple[Array, Array]:
     if edges.dtype.kind in "iu" and values.dtype.kind in "iu" and values.itemsize == 8:
         values = np.searchsorted(edges, values, "right") - (values == edges[-1]) - 0.5
         edges = np.arange(len(edges))
-    return np.require(edges, np.float64, "CA"), _floats(values)
+    return np.require(edges, np.float64, ["C", "A"]), _floats(values)
 
 
 def _floats(values: Array) -> Array:
-    return np.require(values, np.float32 if values.dtype == np.float32 else np.float64, "CA")
+    return np.require(values, np.float32 if values.dtype == np.float32 else np.float64, ["C", "A"])

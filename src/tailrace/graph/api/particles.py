@@ -53,7 +53,7 @@ class Ragged(VirtualArray):
         self.selection, self.timeline, self.axes, self.units = selection, timeline, (Axis(ROW_DIM),), units
 
     @property
-    def step(self) -> NoReturn:  # type: ignore[override]
+    def step(self) -> NoReturn:
         raise TypeError(_REDUCE_FIRST)
 
     @property
@@ -66,8 +66,8 @@ class Ragged(VirtualArray):
 
     def on_rows(self, function: Callable[..., Any], operands: Sequence[Any]) -> "Column":
         """Applies an elementwise function to columns of these rows, and to single numbers."""
-        _require_same_rows([x for x in operands if isinstance(x, Column)])
         formula = operations.elementwise(function, [*map(_for_each_row, operands)])
+        _require_same_rows([x for x in operands if isinstance(x, Column)])
         precision.require_portable(formula.dtype)
         timeline = common_timeline([x for x in operands if isinstance(x, VirtualArray)])
         return Column(formula, self.selection, timeline)

@@ -4,6 +4,7 @@ from collections import defaultdict
 from collections.abc import Mapping, Sequence
 from html import escape
 
+import numpy as np
 from msgspec import Struct
 from rich.filesize import decimal
 
@@ -14,6 +15,7 @@ from tailrace.protocol.arrays.declaration import Layout
 from tailrace.protocol.control.jobs import JobSpec, Steps
 
 HEADINGS = ("array", "region", "steps", "sent", "ranks", "bytes", "share")
+_SIGNS = dict(less="<", less_equal="<=", greater=">", greater_equal=">=", equal="==", not_equal="!=")
 
 
 class Reading(Struct, frozen=True):
@@ -26,13 +28,16 @@ class Reading(Struct, frozen=True):
     steps: str
     sent: str
     """What leaves the ranks: elements, in a narrower type or their own, and summaries."""
+    row_bytes: int | None = None
+    """For particles, whose number is not known: the size of the columns that are sent. `nbytes` is then 0."""
 
     @property
     def share(self) -> float:
-        return self.nbytes / self.whole_bytes
+        return (self.row_bytes or self.nbytes) / self.whole_bytes
 
     def cells(self) -> tuple[str, ...]:
-        figures = f"{self.ranks:,}", decimal(self.nbytes), _percent(self.share)
+        size = decimal(self.nbytes) if self.row_bytes is None else f"{decimal(self.row_bytes)} a row"
+        figures = f"{self.ranks:,}", size, _percent(self.share)
         return self.region, self.steps, self.sent, *figures
 
 
@@ -45,13 +50,19 @@ class Contract:
         self.name = spec.name
         self.arrays = readings(Traffic(running or own, layouts), own)
         self.nbytes = sum(reading.nbytes for reading in self.arrays.values())
-        """The bytes that leave the ranks on a step that every analysis uses, static arrays included."""
-        self.share = self.nbytes / (sum(layout.nbytes for layout in layouts.values()) or 1)
+        """The bytes that leave the ranks on a step that every analysis uses, static arrays included.
+
+        Particles are not counted.
+        """
+        self.share = self.nbytes / (sum(layout.nbytes for layout in layouts.values() if not layout.columns) or 1)
         """`nbytes` as a fraction of all the arrays that the simulation declares."""
 
     def _title(self) -> str:
         share = _percent(self.share)
-        return f"Job {self.name!r} reads {decimal(self.nbytes)} a step, {share} of the output"
+        parts = [f"{decimal(self.nbytes)} a step, {share} of the output"]
+        if any(reading.row_bytes is not None for reading in self.arrays.values()):
+            parts = ["particles", *parts * bool(self.nbytes)]
+        return f"Job {self.name!r} reads {' and '.join(parts)}"
 
     def _rows(self) -> Sequence[Sequence[str]]:
         return [HEADINGS, *((name, *reading.cells()) for name, reading in self.arrays.items())]
@@ -93,6 +104,11 @@ def _percent(share: float) -> str:
 
 
 def _reading(layout: Layout, hull: boxes.Box, steps: list[Steps], sent: list[Sent]) -> Reading:
+    when = (
+        "once" if layout.static else "every step" if Steps() in steps else " and ".join(map(describe, steps))
+    )
+    if layout.columns:
+        return _reading_of_particles(layout, when, sent)
     count = sum(
         ranks * boxes.size(box)
         for ranks, reads in sent
@@ -100,14 +116,24 @@ def _reading(layout: Layout, hull: boxes.Box, steps: list[Steps], sent: list[Sen
     )
     axes = map(_as_index, hull, layout.shape)
     region = f"{'part of ' * (count < boxes.size(hull))}[{', '.join(axes)}]"
-    when = (
-        "once" if layout.static else "every step" if Steps() in steps else " and ".join(map(describe, steps))
-    )
     every_read = [read for _, reads in sent for read in reads]
     forms = sorted({read.narrowed or "elements" for read in every_read if not read.summary})
     forms += ["summaries"] * any(read.summary for read in every_read)
     senders = sum(ranks for ranks, _ in sent)
     return Reading(size_of(sent, layout), layout.nbytes, senders, region, when, " and ".join(forms))
+
+
+def _reading_of_particles(layout: Layout, when: str, sent: list[Sent]) -> Reading:
+    columns = {read.column for _, reads in sent for read in reads if read.column}
+    filters = (
+        " & ".join(f"{test.column} {_SIGNS[test.relation]} {test.number!s}" for test in where) or "all rows"
+        for where in sorted({column.where for column in columns})
+    )
+    names = ", ".join(sorted({column.name for column in columns} - {""})) or "their number"
+    row_bytes, whole_bytes = (
+        sum(np.dtype(column.dtype).itemsize for column in chosen) for chosen in (columns, layout.columns)
+    )
+    return Reading(0, whole_bytes, len(layout.blocks), "; ".join(filters), when, names, row_bytes)
 
 
 def _as_index(span: boxes.Span, length: int) -> str:

@@ -37,7 +37,7 @@ def _histogram(
 
 @implements(np.histogram2d, virtual=None)
 def _histogram2d(function: Any, x: Any, y: Any, bins: Any = 10, **options: Any) -> tuple[Any, ...]:
-    are_edges = np.iterable(bins) and len(bins) != 2
+    are_edges = np.iterable(bins) and len(list(bins)) != 2
     counts, edges = _histogramdd(function, [x, y], [bins, bins] if are_edges else bins, **options)
     return counts, *edges
 
@@ -56,7 +56,8 @@ def _histogramdd(
         raise TypeError("all variables of a histogram must be virtual: write np.zeros_like(x) + constant")
     if not len(bins) == len(limits) == len(variables):
         raise ValueError(f"`bins` and `range` need an entry for each of the {len(variables)} variables")
-    edges = [*map(partial(_edges, _edges_among_several), variables, bins, limits)]
+    find = partial(_edges_among_several, np.result_type(*variables))
+    edges = [*map(partial(_edges, find), variables, bins, limits)]
     named = dict(zip(_axis_names(variables), variables, strict=True))
     return _binned(named, edges, weights_for(variables[0], weights), np.dtype(float), density), edges
 
@@ -129,9 +130,9 @@ def _between(find: Any, bins: Any, low: Any, high: Any, has_samples: Any) -> Any
     return find(np.array([low, high])[: 2 if has_samples else 0], bins, None)
 
 
-def _edges_among_several(samples: Any, bins: Any, limits: Any) -> Any:
-    """With several axes NumPy's edges are float64, while those of `np.histogram` have the samples' type."""
-    return np.histogramdd([samples], [bins], [limits])[1][0]
+def _edges_among_several(dtype: np.dtype[Any], samples: Any, bins: Any, limits: Any) -> Any:
+    """NumPy first converts the variables of all axes to their common `dtype`."""
+    return np.histogramdd([samples.astype(dtype)], [bins], [limits])[1][0]
 
 
 def _space(x: VirtualArray) -> tuple[int, ...]:

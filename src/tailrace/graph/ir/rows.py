@@ -6,7 +6,6 @@ axis has a nominal length. Its leaves only name inputs of the pass, and never ha
 
 from collections.abc import Iterator, Sequence
 from contextlib import suppress
-from copy import copy
 from typing import Any, NoReturn
 
 import numpy as np
@@ -59,6 +58,18 @@ class StepNumber(_Input, Derived):
         self.dtype, self.weak = number.dtype, number.weak
 
 
+class SentColumn(Source):
+    """What the ranks send of one column. The chunk of a rank's cell has a value for each of its rows."""
+
+    def __init__(self, species: Source, column: ColumnRead) -> None:
+        vars(self).update(vars(species))  # The ranks' cells need not be worked out again for each column.
+        self.column = column
+
+    @property
+    def form(self) -> tuple[Any, ...]:
+        return *super().form, repr(self.column)
+
+
 def over_rows(
     source: Source,
     masks: Sequence[Expression],
@@ -82,16 +93,12 @@ def over_rows(
     def compiled(x: Expression) -> ColumnKernel:
         return ColumnKernel(kernel(x), tuple(places[getattr(v.field, "read", v.field)] for v in x.views))
 
-    def sent(read: ColumnRead) -> Expression:
-        column = copy(source)
-        column.column = ColumnRead(read.name, read.dtype, where)
-        return column.view()
-
     start = RowPass(
         statistic, len(reads), len(numbers), (*map(compiled, masks),), (*map(compiled, variables),)
     )
+    sent = [SentColumn(source, ColumnRead(read.name, read.dtype, where)).view() for read in reads]
     step_numbers = [number.arguments[0] for number in numbers]
-    field = Combined(statistic, answer, [*map(sent, reads)], parameters, step_numbers, start)
+    field = Combined(statistic, answer, sent, parameters, step_numbers, start)
     # A lag carries the answer, since keeping the particles and passing over them again would cost far more.
     field.replayable = field.repeats = False
     return field
@@ -99,10 +106,12 @@ def over_rows(
 
 def _terms(mask: Expression) -> Iterator[Expression]:
     """The conditions that `&` has joined into the mask."""
-    is_joined = isinstance(mask, Elementwise) and mask.function in (np.bitwise_and, np.logical_and)
-    operands = mask.operands if isinstance(mask, Elementwise) and is_joined else [None]
-    if all(isinstance(x, Expression) and (x.dtype, x.shape) == (mask.dtype, mask.shape) for x in operands):
-        for operand in operands:
+    if (
+        isinstance(mask, Elementwise)
+        and mask.function in (np.bitwise_and, np.logical_and)
+        and all(isinstance(x, Expression) and x.dtype == bool and x.shape == mask.shape for x in mask.operands)
+    ):
+        for operand in mask.operands:
             yield from _terms(operand)
     else:
         yield mask
@@ -112,7 +121,8 @@ def _comparison(condition: Expression) -> Comparison | None:
     """The condition as a rank can apply it, if it compares a declared column with a number."""
     if not isinstance(condition, Elementwise) or condition.function not in [*_MIRRORED]:
         return None
-    ufunc, (column, number) = condition.function, condition.operands
+    ufunc: Any = condition.function
+    column, number = condition.operands
     if isinstance(number, Expression):
         ufunc, column, number = _MIRRORED[ufunc], number, column
     if isinstance(column, Selection) and isinstance(column.field, DeclaredColumn) and np.isscalar(number):
