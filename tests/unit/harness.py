@@ -20,9 +20,9 @@ from tailrace.executor.packing import PackedState
 from tailrace.executor.runner import Runner
 from tailrace.graph import compile_job, source
 from tailrace.protocol.arrays import boxes, index_lists
+from tailrace.protocol.arrays.assembly import assemble
 from tailrace.protocol.arrays.declaration import Layout
 from tailrace.protocol.arrays.decomposition import Decomposition
-from tailrace.protocol.arrays.assembly import assemble
 from tailrace.protocol.arrays.particles import passing
 from tailrace.protocol.control.jobs import AnalysisSpec, Part, Timestamp
 from tailrace.protocol.wire import pushdown, tasks

@@ -26,7 +26,8 @@ PLACES = ("timed", "static", "in map")
 WIDER = re.compile("sum|prod|mean|var|std|min|max|ptp|norm|average|trapezoid|dot|matmul|histogram")
 """The functions whose type the manual lets be wider than NumPy's."""
 IN_64_BITS = (np.dot, np.matmul, np.vecdot, np.einsum, np.tensordot)
-OF_EACH_STEP = (np.ravel, np.histogram)
+HISTOGRAMS = (np.histogram, np.histogram2d, np.histogramdd)
+OF_EACH_STEP = (np.ravel, *HISTOGRAMS)
 PRIVATE_NAME = re.compile(r"(?<![\w.])_[a-z]\w*\(|<lambda>|<locals>")
 
 
@@ -98,7 +99,8 @@ def compare(seed, function, place, wanted=None):
         return "invalid"
     if place == "in map" and isinstance(function, np.ufunc):
         return "invalid"  # Dask answers a ufunc by itself.
-    if function is np.histogram and draw.arrays["x"].dtype.kind == "c":
+    binned = "x" if function is np.histogram else "xy" * (function in HISTOGRAMS)
+    if any(draw.arrays[name].dtype.kind == "c" for name in binned):
         return "invalid"  # NumPy warns that it drops the imaginary parts.
     as_method = draw.name in METHODS and draw.name not in (
         "sort",
@@ -113,7 +115,9 @@ def compare(seed, function, place, wanted=None):
     def call(x, y):
         def fill(leaf):
             if isinstance(leaf, Array):
-                return leaf.change({"x": x, "y": y}[leaf.name])
+                values = leaf.change({"x": x, "y": y}[leaf.name])
+                # A histogram of several variables takes all elements, which NumPy needs flattened.
+                return values.ravel() if binned == "xy" and not isinstance(x, VirtualArray) else values
             if isinstance(leaf, np.ndarray):
                 return leaf.copy()
             return (
@@ -123,6 +127,9 @@ def compare(seed, function, place, wanted=None):
         filled, named = nested.apply(fill, (args, options))
         if place == "in map" or isinstance(x, np.ndarray):
             named.pop("optimize", None)  # NumPy would then add before it multiplies, and lose NaN.
+        if function is np.histogramdd:
+            counts, edges = function(*filled, **named)
+            return counts, *edges
         return (
             getattr(filled[0], draw.name)(*filled[1:], **named) if as_method else function(*filled, **named)
         )
@@ -131,6 +138,8 @@ def compare(seed, function, place, wanted=None):
     with warnings.catch_warnings(action="ignore"), np.errstate(all="ignore"):
         try:
             expected = reference(draw, call)
+            if draw.timed and draw.name.endswith("ntile") and np.ndim(options.get("q", [*args, 0, 0][1])):
+                expected = np.swapaxes(expected, 0, 1)  # The axis of the levels comes after time.
         except Exception:
             return "invalid"
         try:
@@ -188,7 +197,7 @@ def check(draw, call, expected):
                 or draw.place == "in map"
             )
             assert_like_numpy(draw, values if draw.timed else values[0, ...], np.asarray(want))
-        elif draw.function is np.histogram:
+        elif draw.function in HISTOGRAMS:
             np.testing.assert_array_equal(got, want[0] if draw.timed else want)
         else:
             assert got == ((inf, *want[1:]) if draw.timed and draw.function is np.shape else want)

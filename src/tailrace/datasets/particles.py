@@ -16,7 +16,9 @@ def are_particles(stored: Any) -> bool:
 
 def _names_in(table: Any) -> Sequence[str]:
     return (
-        list(table) if isinstance(table, Mapping) else getattr(getattr(table, "dtype", None), "names", ()) or ()
+        list(table)
+        if isinstance(table, Mapping)
+        else getattr(getattr(table, "dtype", None), "names", ()) or ()
     )
 
 

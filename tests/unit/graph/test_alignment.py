@@ -37,8 +37,8 @@ PAIR_NO_AXES = (
     np.angle,
     np.round,
 )
-PAIR_NO_AXES += (np.around, np.sinc, np.i0, np.isposinf, np.isneginf, np.zeros_like, np.ones_like)
-"""These take a virtual array in any place, but only one array of elements."""
+PAIR_NO_AXES += (np.cov, np.around, np.sinc, np.i0, np.isposinf, np.isneginf, np.zeros_like, np.ones_like)
+"""These take a virtual array in any place, but only one array of elements, or only particles."""
 NEVER_DRAWN = {
     np.where: ([Array("x", lambda x: x > 1.5), Array("y"), 0], {}),
     np.full_like: ([Array("x"), Array("y")], {}),

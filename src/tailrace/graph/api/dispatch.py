@@ -48,7 +48,8 @@ def call_function(function: Any, args: Sequence[Any], options: dict[str, Any]) -
     named = calls.honoured(function, named)
     if implementation.virtual is not None:
         fixed = {name: value for name, value in named.items() if name not in implementation.virtual}
-        if not isinstance(positional[0], ArrayBase) or virtual_among(fixed):
+        # A column of particles has no constant form, so it may stand wherever a constant does.
+        if not isinstance(positional[0], ArrayBase) or not all(x.ragged for x in virtual_among(fixed)):
             allowed = "".join(f" and `{name}`" for name in implementation.virtual)
             raise TypeError(
                 f"only the first argument{allowed} of {public_name(function)} can be virtual: "

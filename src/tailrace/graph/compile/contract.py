@@ -15,7 +15,7 @@ from tailrace.protocol.arrays.declaration import Layout
 from tailrace.protocol.control.jobs import JobSpec, Steps
 
 HEADINGS = ("array", "region", "steps", "sent", "ranks", "bytes", "share")
-_SIGNS = dict(less="<", less_equal="<=", greater=">", greater_equal=">=", equal="==", not_equal="!=")
+_SIGNS = {'less': '<', 'less_equal': '<=', 'greater': '>', 'greater_equal': '>=', 'equal': '==', 'not_equal': '!='}
 
 
 class Reading(Struct, frozen=True):
@@ -54,7 +54,9 @@ class Contract:
 
         Particles are not counted.
         """
-        self.share = self.nbytes / (sum(layout.nbytes for layout in layouts.values() if not layout.columns) or 1)
+        self.share = self.nbytes / (
+            sum(layout.nbytes for layout in layouts.values() if not layout.columns) or 1
+        )
         """`nbytes` as a fraction of all the arrays that the simulation declares."""
 
     def _title(self) -> str:

@@ -7,11 +7,12 @@ from typing import Any
 import numpy as np
 
 from tailrace.executor.kernels.statistics import Histogram
+from tailrace.graph.api import alignment
 from tailrace.graph.api.array import VirtualArray
 from tailrace.graph.api.particles import Column, statistic_of
 from tailrace.graph.functions.columns import variables_of
 from tailrace.graph.ir import precision
-from tailrace.graph.ir.combined import Answer
+from tailrace.graph.ir.samples.combined import Answer
 from tailrace.graph.rules.calls import implements, refuse_argument
 from tailrace.graph.rules.labelling import Axis
 
@@ -54,6 +55,8 @@ def _histogramdd(
     limits = [None] * len(variables) if range is None else range
     if not all(isinstance(x, VirtualArray) for x in variables):
         raise TypeError("all variables of a histogram must be virtual: write np.zeros_like(x) + constant")
+    if not any(x.ragged for x in variables):
+        variables = alignment.broadcast(variables)
     if not len(bins) == len(limits) == len(variables):
         raise ValueError(f"`bins` and `range` need an entry for each of the {len(variables)} variables")
     find = partial(_edges_among_several, np.result_type(*variables))

@@ -10,28 +10,31 @@ from tailrace.graph.api.array import VirtualArray
 from tailrace.graph.api.particles import Column, statistic_of
 from tailrace.graph.functions.histograms import weights_for
 from tailrace.graph.functions.lines import reduce_lines
-from tailrace.graph.ir.combined import Answer
+from tailrace.graph.ir.samples.combined import Answer
 from tailrace.graph.ir.fields import JOIN_BYTES
-from tailrace.graph.rules.calls import constant, implements, refuse_argument
+from tailrace.graph.rules.calls import constant, implements
 from tailrace.graph.rules.labelling import Axis
 from tailrace.protocol.arrays.row_tables import no_value
 
 _FLOAT = np.dtype(float)
 
 
-@implements(np.median, np.percentile, np.quantile, virtual=("weights",))
-@implements(np.nanmedian, np.nanpercentile, np.nanquantile, virtual=("weights",))
+@implements(np.median, np.nanmedian, np.percentile, np.nanpercentile, np.quantile, np.nanquantile)
 def _quantiles(function: Any, x: Any, axis: Any = None, keepdims: bool = False, **options: Any) -> Any:
     """NumPy's own function serves where it can: along lines, and for one level of a small array."""
     axes, method = x.spatial_axes(axis, function.__name__), options.get("method", "linear")
-    stays_apart = isinstance(x, Column) or isinstance(options.get("weights"), VirtualArray)
-    if len(axes) < len(x.axes) or method not in METHODS:
-        if stays_apart:
-            refuse_argument(function, "weights" if method in METHODS else "method")
-    elif stays_apart or np.ndim(options.get("q", 0)) or x.expression.nbytes > JOIN_BYTES:
-        result = _of_all_elements(function, x, **options)
-        return result[..., *[None] * len(axes)] if keepdims else result
-    return reduce_lines(function, x, axis, keepdims, **options)
+    if isinstance(x, Column):
+        if method not in METHODS:
+            raise ValueError(f"the quantiles of particles take one of the methods {METHODS}, not {method!r}")
+    elif (
+        axes != tuple(range(len(x.axes)))
+        or method not in METHODS
+        or not (np.ndim(options.get("q", 0)) or x.expression.nbytes > JOIN_BYTES)
+        or x.dtype.kind == "c"
+    ):
+        return reduce_lines(function, x, axis, keepdims, **options)
+    result = _of_all_elements(function, x, **options)
+    return result[..., *[None] * len(axes)] if keepdims else result
 
 
 def _of_all_elements(function: Any, x: VirtualArray, weights: Any = None, **options: Any) -> VirtualArray:

@@ -12,7 +12,7 @@ import numpy as np
 
 from tailrace.executor.kernels.rows import ColumnKernel, RowPass
 from tailrace.executor.kernels.statistics import Statistic
-from tailrace.graph.ir.combined import Answer, Combined
+from tailrace.graph.ir.samples.combined import Answer, Combined
 from tailrace.graph.ir.expressions import Elementwise, Expression, Field, Selection
 from tailrace.graph.ir.fields import Derived, Source
 from tailrace.graph.ir.fusing import kernel
@@ -109,7 +109,9 @@ def _terms(mask: Expression) -> Iterator[Expression]:
     if (
         isinstance(mask, Elementwise)
         and mask.function in (np.bitwise_and, np.logical_and)
-        and all(isinstance(x, Expression) and x.dtype == bool and x.shape == mask.shape for x in mask.operands)
+        and all(
+            isinstance(x, Expression) and x.dtype == bool and x.shape == mask.shape for x in mask.operands
+        )
     ):
         for operand in mask.operands:
             yield from _terms(operand)
