@@ -81,7 +81,9 @@ def with_labels(x: Any, other: ArrayBase) -> Any:
         return x
     if not (own := _operand(x)).axes:
         return own.values
-    return other.derive(Constant(own.values).view(), own.axes).altered(timeline=Timeline(other.timeline.run, None))
+    return other.derive(Constant(own.values).view(), own.axes).altered(
+        timeline=Timeline(other.timeline.run, None)
+    )
 
 
 def broadcast(given: Sequence[Any], joined: int | None = None) -> list[Any]:

@@ -12,9 +12,9 @@ from tailrace.executor.kernels import rows as kernels
 from tailrace.executor.kernels.statistics import Count, Statistic
 from tailrace.graph.api.array import Axes, VirtualArray, common_timeline
 from tailrace.graph.ir import precision
-from tailrace.graph.ir.samples.combined import Answer, Combined, Item
 from tailrace.graph.ir.expressions import Elementwise, Expression
 from tailrace.graph.ir.fields import Constant, Drawn, Source
+from tailrace.graph.ir.samples.combined import Answer, Combined, Item
 from tailrace.graph.ir.samples.rows import DeclaredColumn, StepNumber, over_rows
 from tailrace.graph.ir.subexpressions import CommonSubexpressions
 from tailrace.graph.rules import calls, operations

@@ -6,8 +6,8 @@ import numpy as np
 
 from tailrace.executor.kernels.statistics import Count, Scatter, Total
 from tailrace.graph.api.particles import Column, VirtualParticles, statistic_of
-from tailrace.graph.ir.samples.combined import Answer
 from tailrace.graph.ir.precision import double
+from tailrace.graph.ir.samples.combined import Answer
 from tailrace.graph.rules.calls import USE_APPLY, implements
 from tailrace.graph.rules.operations import FOLDS
 from tailrace.protocol.arrays.row_tables import no_value

@@ -10,8 +10,8 @@ from tailrace.graph.api.array import VirtualArray
 from tailrace.graph.api.particles import Column, statistic_of
 from tailrace.graph.functions.histograms import weights_for
 from tailrace.graph.functions.lines import reduce_lines
-from tailrace.graph.ir.samples.combined import Answer
 from tailrace.graph.ir.fields import JOIN_BYTES
+from tailrace.graph.ir.samples.combined import Answer
 from tailrace.graph.rules.calls import constant, implements
 from tailrace.graph.rules.labelling import Axis
 from tailrace.protocol.arrays.row_tables import no_value
@@ -47,6 +47,8 @@ def _of_all_elements(function: Any, x: VirtualArray, weights: Any = None, **opti
     if x.dtype.kind == "c" or not levels.size:
         raise TypeError(f"np.{name} takes real numbers, and one level or more")
     method = "median" if "median" in name else options.get("method", "linear")
+    if "quantile" in name and given.dtype.kind != "f":
+        method = "lower"  # NumPy takes the extremes as they are, where interpolating would spoil infinity.
     search = Quantiles(tuple(levels.tolist()), method, "nan" in name, no_value(trial.dtype))
     edges = statistic_of(Splitters(), Answer((BINS + 1,), _FLOAT), [x])
     totals = statistic_of(Histogram(_FLOAT), Answer((BINS,), _FLOAT), samples, [edges])

@@ -12,10 +12,10 @@ import numpy as np
 
 from tailrace.executor.kernels.rows import ColumnKernel, RowPass
 from tailrace.executor.kernels.statistics import Statistic
-from tailrace.graph.ir.samples.combined import Answer, Combined
 from tailrace.graph.ir.expressions import Elementwise, Expression, Field, Selection
 from tailrace.graph.ir.fields import Derived, Source
 from tailrace.graph.ir.fusing import kernel
+from tailrace.graph.ir.samples.combined import Answer, Combined
 from tailrace.protocol.arrays.particles import ColumnRead, Comparison
 
 NOMINAL_ROWS = 4
