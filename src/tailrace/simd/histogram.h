@@ -2,6 +2,17 @@
 
 #define HISTOGRAM_AXES 32
 #define HISTOGRAM_BATCH 512
+#define MOST_BINS (1 << 29) /* In all axes together. Places then fit an int. */
+#define EVEN_MARGIN 0.25
+
+typedef struct {
+    const double *edges;
+    int bins;
+    double scale;  /* The bins in one unit of the values. */
+    double margin; /* No edge is further than this share of a bin from where even spacing would put it. */
+} Bins;
+
+typedef void PlaceOnAxis(const Bins *, const double *, int, int *);
 
 typedef struct {
     const Py_buffer *values, *edges; /* For each axis: float32 or float64 samples, and ascending float64 edges. */
@@ -19,41 +30,28 @@ static const double *as_doubles(const Py_buffer *view, Py_ssize_t first, int cou
     return room;
 }
 
-/* Returns the last bin whose lower edge is not above the value. It has no branch that could be mispredicted. */
-INLINE Py_ssize_t search_bins(const double *edges, Py_ssize_t bins, double value) {
-    Py_ssize_t bin = 0;
-    for (Py_ssize_t half; (half = bins / 2); bins -= half)
-        bin = edges[bin + half] <= value ? bin + half : bin;
-    return bin;
-}
-
-/* Takes one more axis into each sample's place among the totals. A sample outside the edges gets a negative place.
-
-   The bin is guessed as if the edges were evenly spaced. The edges themselves then decide, as they do in NumPy. */
-static void place_on_axis(const double *values, int count, const double *edges, Py_ssize_t bins, Py_ssize_t *places) {
-    double low = edges[0], high = edges[bins], scale = bins / (high - low), last = bins - 1;
-    for (int n = 0; n < count; n++) {
-        double value = values[n], guess = (value - low) * scale;
-        if (!(value >= low && value <= high)) {
-            places[n] = -1;
-            continue;
-        }
-        Py_ssize_t bin = guess < last ? guess : last;
-        if (value < edges[bin] || value >= edges[bin + 1])
-            bin = search_bins(edges, bins, value);
-        places[n] = places[n] * bins + bin;
+static Bins bins_between(const Py_buffer *view) {
+    const double *edges = view->buf;
+    int bins = *view->shape - 1;
+    double scale = bins / (edges[bins] - *edges), furthest = 0;
+    for (int n = 0; n <= bins && furthest < EVEN_MARGIN; n++) {
+        double distance = fabs((edges[n] - *edges) * scale - n);
+        furthest = distance <= furthest ? furthest : distance; /* An infinite edge makes this NaN. */
     }
+    return (Bins){edges, bins, scale, furthest + 8 * DBL_EPSILON * bins};
 }
 
-static void fill_histogram(const Histogram *work) {
+static void fill_histogram(PlaceOnAxis *place_on_axis, const Histogram *work) {
+    Bins axes[HISTOGRAM_AXES];
+    for (int axis = 0; axis < work->axes; axis++)
+        axes[axis] = bins_between(work->edges + axis);
     double room[HISTOGRAM_BATCH];
     Py_ssize_t samples = *work->values->shape;
     for (Py_ssize_t first = 0; first < samples; first += HISTOGRAM_BATCH) {
         int count = Py_MIN(HISTOGRAM_BATCH, samples - first);
-        Py_ssize_t places[HISTOGRAM_BATCH] = {0};
+        int places[HISTOGRAM_BATCH] = {0};
         for (int axis = 0; axis < work->axes; axis++)
-            place_on_axis(as_doubles(work->values + axis, first, count, room), count, work->edges[axis].buf,
-                          *work->edges[axis].shape - 1, places);
+            place_on_axis(axes + axis, as_doubles(work->values + axis, first, count, room), count, places);
         const double *weights = work->weights ? as_doubles(work->weights, first, count, room) : NULL;
         for (int n = 0; n < count; n++)
             if (places[n] >= 0)

@@ -33,6 +33,7 @@ typedef struct {
     Narrow *to_half32, *to_half64, *to_single;
     void (*fold32)(const Fold *);
     void (*fold64)(const Fold *);
+    PlaceOnAxis *place_on_axis;
 } Loops;
 
 #include "gather.h"
@@ -367,7 +368,7 @@ static int can_bin(const Py_buffer *views, int count, const Py_buffer *out) {
         if (fits && n < axes)
             bins *= Py_MAX(0, *views[n].shape - 1);
     }
-    return fits && bins > 0 && bins == doubles(out);
+    return fits && bins > 0 && bins <= MOST_BINS && bins == doubles(out);
 }
 
 static PyObject *histogram(PyObject *module, PyObject *args) {
@@ -383,7 +384,7 @@ static PyObject *histogram(PyObject *module, PyObject *args) {
     Histogram work = {views + held / 2, views, held / 2, held % 2 ? views + held - 1 : NULL, out.buf};
     Py_BEGIN_ALLOW_THREADS
     if (fits)
-        fill_histogram(&work);
+        fill_histogram(loops->place_on_axis, &work);
     Py_END_ALLOW_THREADS
     while (held)
         PyBuffer_Release(views + --held);

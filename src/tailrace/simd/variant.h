@@ -31,6 +31,7 @@
 #undef KEY_MAX
 
 #include "basis.h"
+#include "bins.h"
 
 TARGET static void VARIANT(to_single)(char *to, const char *stretch, Py_ssize_t size) {
     typedef double __attribute__((may_alias, aligned(1))) Unaligned;
@@ -42,7 +43,7 @@ static const Loops VARIANT(loops) = {
     VARIANT(chain32),   VARIANT(chain64),   VARIANT(survey32), VARIANT(survey64),
     VARIANT(moments32), VARIANT(moments64), VARIANT(project),  VARIANT(decode),
     VARIANT(encode),    VARIANT(to_half32), VARIANT(to_half64), VARIANT(to_single),
-    VARIANT(fold32),    VARIANT(fold64),
+    VARIANT(fold32),    VARIANT(fold64),    VARIANT(place_on_axis),
 };
 
 #undef VARIANT

@@ -9,6 +9,7 @@ import pytest
 from tailrace.analyses.peaks import Levels
 from tailrace.executor.kernels.chains import IDENTITY, Chain
 from tailrace.executor.kernels.moments import merge_moments, piece_moments
+from tailrace.executor.kernels.statistics import Histogram
 from tailrace.executor.kernels.tiles import tiles
 from tailrace.simd import _native
 
@@ -248,3 +249,30 @@ def test_tiles_cover_a_shape_in_order(limit):
     parts = [array[tile].ravel() for tile in tiles(array.shape, limit)]
     assert max(map(len, parts)) <= limit
     np.testing.assert_array_equal(np.concatenate(parts), array.ravel())
+
+
+@pytest.mark.parametrize("dtype", ["f4", "f8"])
+@pytest.mark.parametrize(
+    "edges",
+    [
+        np.linspace(-0.7, 0.3, 1001),
+        np.linspace(1e3, 1e3 + 1, 301, dtype="f4"),
+        np.arange(9) + np.sin(np.arange(9)) / 9,
+        np.geomspace(1e-3, 7, 40),
+        np.array([0.1, 0.2]),
+        np.array([1.0, 1.0]),
+        np.array([-np.inf, 0, 0, 1, np.inf, np.inf]),
+    ],
+)
+@np.errstate(invalid="ignore")
+def test_a_histogram_puts_the_values_beside_each_edge_where_numpy_does(dtype, edges):
+    on = edges.astype(dtype)
+    between = np.random.default_rng(0).uniform(*np.clip(edges[[0, -1]], -9, 9e3) + np.array([-2, 2]), 2000)
+    near = [on, np.nextafter(on, np.inf), np.nextafter(on, -np.inf), [np.nan, np.inf, -np.inf, 1e30, -1e30]]
+    statistic = Histogram(np.dtype(float))
+    for values in np.concatenate([between, *near]).astype(dtype), *np.array_split(on, 5), *near[1:3]:
+        variables, weights = [values, values[::-1]], np.arange(len(values), dtype=dtype)
+        totals = statistic.finish(statistic.start([[*variables, weights]], edges, edges))
+        np.testing.assert_array_equal(totals, np.histogramdd(variables, [edges] * 2, weights=weights)[0])
+        counts = statistic.finish(statistic.start([[values]], edges))
+        np.testing.assert_array_equal(counts, np.histogram(values, edges)[0])

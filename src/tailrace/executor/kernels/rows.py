@@ -12,6 +12,8 @@ from tailrace.executor.kernels.statistics import Batches, Statistic
 from tailrace.executor.kernels.tiles import TILE_ELEMENTS, stretches
 from tailrace.protocol.arrays.row_tables import FOUND, RowTable, no_value
 
+HASH_BITS = 18
+"""A table of this size rules out most rows that `track` does not want, and stays in the cache."""
 Table: TypeAlias = Sequence[Array]
 """Equally long columns."""
 
@@ -125,6 +127,12 @@ class AllRows(Statistic):
         return RowTable(zip(self.names, _taken(table, _order(table)), strict=True), self.most)
 
 
+def _hashed(ids: Array) -> Array:
+    """Fibonacci hashing of their bits. Adding 0 gives both zeros of a float the same ones."""
+    bits = (ids := ids + 0).view(f"u{ids.itemsize}") * np.uint64(0x9E3779B97F4A7C15)
+    return np.asarray(bits >> (64 - HASH_BITS)).view(np.int64)
+
+
 @dataclass(frozen=True)
 class Tracked(Statistic):
     """The rows whose first variable is among the ids, which are the parameter."""
@@ -132,12 +140,11 @@ class Tracked(Statistic):
     names: tuple[str, ...]
 
     def start(self, batches: Batches, *parameters: Array) -> Table:
-        ids = np.unique(parameters[0])
-        found = []
-        for batch in batches:
-            nearest = ids.take(np.searchsorted(ids, batch[0]), mode="clip")
-            found.append(_taken(batch, np.flatnonzero(nearest == batch[0])))
-        return _joined(found)
+        (ids,) = parameters
+        is_wanted = np.zeros(1 << HASH_BITS, bool)
+        is_wanted[_hashed(ids)] = True
+        likely = _joined([_taken(batch, np.flatnonzero(is_wanted[_hashed(batch[0])])) for batch in batches])
+        return _taken(likely, np.isin(likely[0], ids))
 
     def merge(self, *partials: Table) -> Table:
         return _joined(partials)
