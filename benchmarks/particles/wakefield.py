@@ -18,6 +18,8 @@ from scipy.constants import c, m_e
 import tailrace
 from examples.analyses.beam import GAMMA_EDGES, analyses
 
+SETTINGS = {"FBPIC_DISABLE_THREADING": "1", "OPENPMD_VERIFY_HOMOGENEOUS_EXTENTS": "0"}
+"""The second lets openPMD read the checkpoints of FBPIC."""
 RANKS = 3
 CRASH_STEP = 30
 LAST_ITERATIONS = 470, 700
@@ -30,7 +32,7 @@ def launch(address, folder, last_iteration):
         Path(sys.executable).with_name("mpiexec"),
     )
     command = [launcher, "-n", str(RANKS), sys.executable, script, address, str(last_iteration)]
-    return subprocess.Popen(command, cwd=folder, env=os.environ | {"FBPIC_DISABLE_THREADING": "1"})
+    return subprocess.Popen(command, cwd=folder, env=os.environ | SETTINGS)
 
 
 def by_numpy(folder, step):
