@@ -27,7 +27,7 @@ WIDER = re.compile("sum|prod|mean|var|std|min|max|ptp|norm|average|trapezoid|dot
 """The functions whose type the manual lets be wider than NumPy's."""
 IN_64_BITS = (np.dot, np.matmul, np.vecdot, np.einsum, np.tensordot)
 HISTOGRAMS = (np.histogram, np.histogram2d, np.histogramdd)
-OF_EACH_STEP = (np.ravel, *HISTOGRAMS)
+OF_EACH_STEP = (np.ravel, np.bincount, *HISTOGRAMS)
 PRIVATE_NAME = re.compile(r"(?<![\w.])_[a-z]\w*\(|<lambda>|<locals>")
 
 

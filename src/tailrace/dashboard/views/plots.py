@@ -10,7 +10,8 @@ from numpy.typing import NDArray
 from tailrace.analyses.values import PCA, Alert
 from tailrace.dashboard.views import thinning
 from tailrace.dashboard.views.axes import Legend, PlotAxis
-from tailrace.dashboard.views.values import coordinate, counted, describe, members, summary
+from tailrace.dashboard.views.values import coordinate, counted, describe, members, summary, tabulated
+from tailrace.protocol.arrays.row_tables import RowTable
 
 CURVE_POINTS = 2048
 IMAGE_CELLS = 256 * 256
@@ -139,6 +140,9 @@ def draw(value: object, legend: Legend = NO_LEGEND, whole: bool = True) -> Drawi
         return Drawing(summary(value) if whole else "", {"peak": float(value.peak)}, [])
     if isinstance(value, PCA):
         return _pca(value, legend) if whole else Drawing("", {}, [])
+    if isinstance(value, RowTable):
+        table = [Words("", tabulated(value))] if whole else []
+        return Drawing(summary(value), {"particles": value.rows}, table)
     numbers: dict[str, float] = {}
     others: list[tuple[str, object]] = []
     for name, part in members(value):

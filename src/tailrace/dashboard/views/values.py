@@ -9,10 +9,12 @@ import numpy as np
 
 from tailrace.analyses.values import PCA, Alert
 from tailrace.client.columns import unmasked
+from tailrace.protocol.arrays.row_tables import RowTable
 
 SUMMARY_MEMBERS = 8
 """How many members of a container a one-line summary names."""
 TEXT_CHARACTERS = 200
+TABLE_ROWS = 16
 
 
 def number(value: complex) -> str:
@@ -56,7 +58,8 @@ def coordinates(alert: Alert) -> str:
 @np.errstate(all="ignore")
 def summary(value: object) -> str:
     if isinstance(value, Alert):
-        state = f"FIRED in {value.count} cell{'s' * (value.count != 1)}" if value.fired else "quiet"
+        noun = "cell" if value.index else "value"  # Particles and single numbers have no index.
+        state = f"FIRED in {value.count} {noun}{'s' * (value.count != 1)}" if value.fired else "quiet"
         where = ", ".join(filter(None, [indices(value), coordinates(value)]))
         return f"{state}, {peak_at(number(value.peak), where)}"
     if isinstance(value, PCA):
@@ -106,6 +109,17 @@ def describe(part: object) -> str:
     if not values.size:
         return described.rstrip(",")
     return f"{described} from {number(values.min().item())} to {number(values.max().item())}"
+
+
+def tabulated(table: RowTable) -> str:
+    """The first rows and columns of some particles. Unlike a plot, this shows every digit of an id."""
+    columns = [
+        [_text(name), *map(describe, values[:TABLE_ROWS, None])]
+        for name, values in islice(table.items(), SUMMARY_MEMBERS)
+    ]
+    widths = [max(map(len, column)) for column in columns]
+    lines = ["  ".join(map(str.rjust, row, widths)) for row in zip(*columns, strict=True)]
+    return "\n".join([*lines, f"{counted(table.rows, 'row')} of {counted(len(table), 'column')}"])
 
 
 def _text(text: str) -> str:

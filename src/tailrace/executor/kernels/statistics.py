@@ -24,9 +24,9 @@ class Statistic(ABC):
     def start(self, batches: Batches, *parameters: Any) -> Any:
         """The partial result of one rank's samples."""
 
-    @abstractmethod
     def merge(self, *partials: Any) -> Any:
-        """The partial result of the samples behind all of these."""
+        """The partial result of the samples behind all of these. For most statistics that is their sum."""
+        return reduce(np.add, partials)
 
     def finish(self, merged: Any, *parameters: Any) -> Any:
         return merged
@@ -49,9 +49,6 @@ def start_on_chunks(statistic: Statistic, count: int, *inputs: Any) -> Any:
 class Count(Statistic):
     def start(self, batches: Batches, *parameters: Any) -> Array:
         return np.array(sum(len(values) for (values,) in batches), np.int64)
-
-    def merge(self, *partials: Array) -> Array:
-        return np.asarray(sum(partials))
 
 
 @dataclass(frozen=True)
@@ -121,12 +118,24 @@ class Histogram(Statistic):
                 _native.histogram((*edges, *values, *weights), total)
         return totals
 
-    def merge(self, *partials: Array) -> Array:
-        return reduce(np.add, partials)
-
     def finish(self, merged: Array, *parameters: Any) -> Array:
         parts = np.ascontiguousarray(np.moveaxis(merged, 0, -1))
         return parts.view(precise(self.dtype))[..., 0].astype(self.dtype, copy=False)
+
+
+@dataclass(frozen=True)
+class BinCount(Statistic):
+    length: int
+
+    def start(self, batches: Batches, *parameters: Any) -> Array:
+        return reduce(np.add, (self._of_batch(*batch) for batch in batches))
+
+    def _of_batch(self, labels: Array, weights: Array | None = None) -> Array:
+        if (highest := labels.max(initial=0)) >= self.length:
+            raise ValueError(f"np.bincount met the label {highest}, so it needs a `minlength` above that")
+        # Without samples NumPy gives integers, even with weights.
+        totals = np.bincount(labels.astype(np.intp, copy=False), weights, self.length)
+        return totals if weights is None else totals.astype(float, copy=False)
 
 
 def _as_floats(edges: Array, values: Array) -> tuple[Array, Array]:

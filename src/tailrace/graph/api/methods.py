@@ -1,5 +1,6 @@
 """The methods and operators of a NumPy array, each written as a call of NumPy's function for it."""
 
+import sys
 from collections.abc import Callable
 from functools import partial
 from typing import TYPE_CHECKING, Any, NoReturn
@@ -94,7 +95,10 @@ class ArrayMethods(NDArrayOperatorsMixin):
     __iadd__ = __isub__ = __imul__ = __itruediv__ = __ifloordiv__ = __imod__ = __ipow__ = _rebind
     __iand__ = __ior__ = __ixor__ = __ilshift__ = __irshift__ = __imatmul__ = _rebind
 
-    def __array__(self, *_: Any, **__: Any) -> NoReturn:
+    def __array__(self, *_: Any, **__: Any) -> Any:
+        # In `matrix @ x`, SciPy's sparse matrices give way only to what converts into a lone Python object.
+        if sys._getframe(1).f_code.co_name == "_matmul_dispatch":
+            return np.array(None)
         raise TypeError(f"a virtual array holds no data to hand to this function: {USE_APPLY}; {_GET_DATA}")
 
     def _no_data(self) -> NoReturn:

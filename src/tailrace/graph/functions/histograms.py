@@ -6,14 +6,15 @@ from typing import Any
 
 import numpy as np
 
-from tailrace.executor.kernels.statistics import Histogram
+from tailrace.executor.kernels.statistics import BinCount, Histogram
 from tailrace.graph.api import alignment
 from tailrace.graph.api.array import VirtualArray
+from tailrace.graph.api.groups import GROUP_DIM
 from tailrace.graph.api.particles import Column, statistic_of
 from tailrace.graph.functions.columns import variables_of
 from tailrace.graph.ir import precision
 from tailrace.graph.ir.samples.combined import Answer
-from tailrace.graph.rules.calls import implements, refuse_argument
+from tailrace.graph.rules.calls import USE_APPLY, constant, implements, refuse_argument
 from tailrace.graph.rules.labelling import Axis
 
 
@@ -63,6 +64,21 @@ def _histogramdd(
     edges = [*map(partial(_edges, find), variables, bins, limits)]
     named = dict(zip(_axis_names(variables), variables, strict=True))
     return _binned(named, edges, weights_for(variables[0], weights), np.dtype(float), density), edges
+
+
+@implements(np.bincount, virtual=None)
+def _bincount(_: Any, x: Any, weights: Any = None, minlength: int = 0) -> Any:
+    """The result's length must be known now. So virtual labels must lie below `minlength`."""
+    if not isinstance(x, VirtualArray):
+        minlength = len(np.bincount(constant(x).ravel(), minlength=minlength))
+        x = np.zeros_like(weights, np.intp) + x
+    if x.dtype.kind not in "biu" or minlength < 1:
+        raise TypeError(
+            f"np.bincount of a virtual array needs integers, and a `minlength` above them all; or {USE_APPLY}"
+        )
+    dtype = np.dtype(np.intp if weights is None else float)
+    counts = statistic_of(BinCount(minlength), Answer((minlength,), dtype), [x, *weights_for(x, weights)])
+    return counts.derive(counts.step, [Axis(GROUP_DIM)])
 
 
 def weights_for(x: VirtualArray, weights: Any) -> list[VirtualArray]:

@@ -2,6 +2,7 @@
 
 from collections.abc import Sequence
 from functools import partial
+from types import EllipsisType
 from typing import Any
 
 import numpy as np
@@ -32,6 +33,14 @@ def _take(_: Any, x: VirtualArray, indices: Any, axis: Any = None, mode: Any = "
     if not chosen.ndim:
         return along(x, axis, int(chosen))
     return _unflattened(_along_one_axis(x, axis, chosen.ravel()), axis, chosen.shape)
+
+
+def _at_static_indices(x: VirtualArray, spatial: int, indices: VirtualArray) -> VirtualArray:
+    """Only the workers see these indices. So the whole array is read, and one worker picks from it."""
+    shape = x.expression.shape
+    shape = (*shape[:spatial], *indices.shape, *shape[spatial + 1 :])
+    taken = x.apply(partial(np.take, axis=spatial), indices, shape=shape, dtype=x.dtype)
+    return taken.derive(taken.step, [*x.axes[:spatial], *indices.axes, *x.axes[spatial + 1 :]])
 
 
 def _indices(given: Any) -> NDArray[Any]:
@@ -83,7 +92,9 @@ def _unflattened(x: VirtualArray, axis: int, shape: Sequence[int]) -> Any:
 @implements(np.ndarray.__getitem__)
 def _index(_: Any, x: VirtualArray, key: Any) -> VirtualArray:
     """Takes the slices first, which leaves each axis that a list or an integer indexes whole."""
-    items, masked = _with_masks_as_lists(indexing.items_of(key))
+    if any(map(indexing.is_static_list, given := indexing.items_of(key))):
+        return _index_by_static_list(x, given)
+    items, masked = _with_masks_as_lists(given)
     places = [n for n, item in enumerate(items) if isinstance(item, np.ndarray | int | np.integer)]
     wholes = {n: slice(None) for n in places}
     basic = tuple(wholes.get(n, item) for n, item in enumerate(items))
@@ -105,6 +116,17 @@ def _index(_: Any, x: VirtualArray, key: Any) -> VirtualArray:
         sliced, axes = np.moveaxis(sliced, axes, range(len(axes))), list(range(len(axes)))  # type: ignore
     lists = [_from_start(items[n], sliced.shape[axis]) for n, axis in zip(places, axes, strict=True)]
     return _at_points(sliced, axes[0], lists).altered(units=x.units)
+
+
+def _index_by_static_list(x: VirtualArray, items: Sequence[Any]) -> VirtualArray:
+    indices, *others = (item for item in items if not isinstance(item, slice | EllipsisType | None))
+    if others:
+        raise IndexError("a static array of indices goes only with slices: index the other axes first")
+    whole = slice(None)
+    basic = tuple(whole if item is indices else item for item in items)
+    axis = next(n for n, item in enumerate(indexing.spell_out(basic, x.ndim)) if item is whole)
+    (spatial,) = (sliced := x[basic]).spatial_axes(axis, "a list of indices")
+    return _at_static_indices(sliced, spatial, indices).altered(units=x.units)
 
 
 def _with_masks_as_lists(given: Sequence[Any]) -> tuple[list[Any], dict[int, int]]:

@@ -10,6 +10,7 @@ from numpy.lib.array_utils import normalize_axis_index
 
 from tailrace.graph.api import alignment
 from tailrace.graph.api.array import VirtualArray
+from tailrace.graph.functions.sparse import is_sparse, sparse_product
 from tailrace.graph.rules import labelling
 from tailrace.graph.rules.calls import USE_APPLY, constant, implements, public_name
 from tailrace.graph.rules.spellings import tensordot_terms
@@ -35,6 +36,8 @@ def _vectors(a: Any, b: Any, axis: Any) -> list[Any]:
 
 @implements(np.matmul, virtual=None)
 def _matmul(function: Any, a: Any, b: Any) -> Any:
+    if is_sparse(a) or is_sparse(b):
+        return sparse_product(a, b)
     a, b = _operand(a), _operand(b)
     if not a.ndim or not b.ndim:
         raise ValueError("np.matmul takes no single numbers: multiply with *")

@@ -27,6 +27,7 @@ WITHOUT_EFFECT = ("subok", "overwrite_input", "optimize")
 _COMPILED: dict[Any, Any] = {
     np.where: lambda condition, x=None, y=None, /: None,
     np.concatenate: lambda arrays, /, axis=0, out=None, *, dtype=None, casting="same_kind": None,
+    np.bincount: lambda x, /, weights=None, minlength=0: None,
     np.dot: lambda a, b, out=None: None,
     np.result_type: lambda *arrays_and_dtypes: None,
     np.matmul: lambda x1, x2, /, out=None, **kwargs: None,

@@ -21,7 +21,12 @@ def is_list(item: Any) -> bool:
 
 
 def has_lists(key: Any) -> bool:
-    return any(map(is_list, items_of(key)))
+    return any(is_list(item) or is_static_list(item) for item in items_of(key))
+
+
+def is_static_list(item: Any) -> bool:
+    """Whether it is a static virtual array of integers, such as the connectivity of a mesh."""
+    return getattr(item, "static", False) is True and item.dtype.kind in "iu"
 
 
 def spell_out(key: Any, ndim: int, opaque: bool = False) -> list[Any]:

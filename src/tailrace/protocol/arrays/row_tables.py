@@ -24,11 +24,15 @@ class RowTable(dict[str, NDArray[Any]]):
         self.most = most
         """No step's table has more rows than this."""
 
+    @property
+    def rows(self) -> int:
+        return max(map(len, self.values()), default=0)
+
     def padded(self) -> dict[str, NDArray[Any]]:
         """The columns in the one shape that xarray and recordings need, and a column `found`."""
-        length = max(self.most, rows := max(map(len, self.values()), default=0))
+        length = max(self.most, self.rows)
         columns = {
             name: np.append(values, np.full(length - len(values), no_value(values.dtype)))
             for name, values in self.items()
         }
-        return columns | {FOUND: columns.get(FOUND, np.arange(length) < rows)}
+        return columns | {FOUND: columns.get(FOUND, np.arange(length) < self.rows)}

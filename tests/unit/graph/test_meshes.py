@@ -1,0 +1,84 @@
+"""What unstructured meshes need: sparse matrices, connectivities, `np.bincount` and percentiles."""
+
+import numpy as np
+import pytest
+from numpy.testing import assert_allclose, assert_array_equal
+from scipy import sparse
+
+from examples.analyses.mesh import mesh_analyses
+from tailrace.campaign.identity.digests import Digests
+from tests.unit.harness import Simulation
+
+RNG = np.random.default_rng(0)
+NODES = RNG.normal(size=(2, 3000))
+VECTORS = RNG.normal(size=(2, 3000, 2)).astype("f4")
+TRIANGLES = RNG.integers(0, 3000, (5000, 3))
+SURFACES = RNG.integers(0, 7, 5000)
+
+
+@pytest.fixture
+def sim():
+    return Simulation(
+        {"temperature": NODES, "v": VECTORS, "triangles": TRIANGLES}, (4,), static={"triangles"}
+    )
+
+
+def matrix_with(rows, kind=sparse.csr_array):
+    return kind(sparse.random(rows, 3000, 0.002, random_state=0))
+
+
+@pytest.mark.parametrize("kind", [sparse.csr_array, sparse.coo_matrix, sparse.lil_matrix])
+@pytest.mark.parametrize("rows", [5, 4000])
+def test_a_sparse_matrix_multiplies_each_step_from_either_side(sim, kind, rows):
+    matrix, x, v = matrix_with(rows, kind), sim["temperature"], sim["v"]
+    dense = matrix.toarray()
+    assert_allclose(sim.values(matrix @ x), NODES @ dense.T, atol=1e-12, strict=True)
+    assert_allclose(sim.values((x @ matrix.T)[:, 1:4]), (NODES @ dense.T)[:, 1:4], atol=1e-12)
+    assert_allclose(sim.values(matrix @ v), dense @ VECTORS, atol=1e-12, strict=True)
+    assert_allclose(sim.values(v.swapaxes(1, 2) @ matrix.T), VECTORS.swapaxes(1, 2) @ dense.T, atol=1e-12)
+    assert_array_equal(sim.mask(matrix @ x, "temperature"), dense.any(axis=0))
+
+
+def test_a_sparse_matrix_must_fit_and_takes_no_other_maths(sim):
+    with pytest.raises(ValueError, match="does not fit"):
+        sim["temperature"] @ matrix_with(5)
+    with pytest.raises(TypeError):
+        matrix_with(5, sparse.csr_matrix) * sim["temperature"]
+
+
+def test_a_recipe_knows_a_sparse_matrix_by_its_entries():
+    same, again, other = (Digests({}).of(factor * matrix_with(5)) for factor in (1, 1, 2))
+    assert same == again != other
+
+
+def test_the_simulations_own_connectivity_indexes_a_field(sim):
+    assert_array_equal(sim.values(sim["temperature"][..., sim["triangles"]]), NODES[:, TRIANGLES])
+    assert_array_equal(sim.values(sim["v"][:, sim["triangles"][:, 0], 1:]), VECTORS[:, TRIANGLES[:, 0], 1:])
+    with pytest.raises(IndexError, match="other axes first"):
+        sim["v"][:, sim["triangles"], 0]
+
+
+def test_bincount_has_the_length_of_fixed_labels_and_needs_one_for_others(sim):
+    x, labels = sim["temperature"], SURFACES[:3000]
+    assert_allclose(sim.values(np.bincount(labels, x)), [np.bincount(labels, step) for step in NODES])
+    assert_array_equal(sim.values(np.bincount(x > 1, minlength=2)), [np.bincount(step > 1) for step in NODES])
+    assert "the label 1" in sim.run(np.bincount(x > 1, minlength=1))[0].reason
+    with pytest.raises(TypeError, match="minlength"):
+        np.bincount(x > 1)
+
+
+def test_the_percentiles_of_a_field_are_exact_and_leave_it_where_it_is():
+    field, levels = RNG.normal(size=(1, 1000, 1000)), [0, 1, 50, 99.99]
+    sim = Simulation({"x": field}, (2, 2), order="F")
+    (found,) = sim.values(np.percentile(sim["x"], levels, axis=(1, 2)), workers=4)
+    assert_array_equal(found, np.percentile(field, levels))
+    assert sum(size for _, size in sim.last_run.sent) < field.nbytes / 10
+
+
+def test_the_example(sim):
+    areas, matrix = RNG.uniform(size=5000), matrix_with(5)
+    analyses = mesh_analyses(sim, TRIANGLES, areas, SURFACES, matrix)
+    sums = np.bincount(SURFACES, NODES[1, TRIANGLES].mean(axis=1) * areas)
+    assert_allclose(sim.values(analyses["profile"])[1], sums / np.bincount(SURFACES, areas))
+    assert_allclose(sim.values(analyses["probes"])[1], matrix @ NODES[1])
+    assert_allclose(sim.values(analyses["levels"])[1], np.percentile(NODES[1], [50, 90, 99]))
