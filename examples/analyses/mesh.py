@@ -1,4 +1,4 @@
-"""A temperature on the nodes of a triangular mesh. `arrays` come from the simulation, and the rest from you."""
+"""A temperature on the nodes of a triangular mesh. Its geometry is given as NumPy arrays."""
 
 import numpy as np
 

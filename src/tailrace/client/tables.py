@@ -9,6 +9,7 @@ from numpy.typing import NDArray
 
 from tailrace.client.columns import EXACT_IN_FLOATS, ROW_LABELS, Axes, fields_of, row_labels, unmasked
 from tailrace.protocol.arrays.labels import Labels
+from tailrace.protocol.arrays.row_tables import RowTable
 
 if TYPE_CHECKING:
     import pandas as pd
@@ -117,10 +118,13 @@ def to_xarray(
 def _columns(
     rows: list["Result"], labels_in: Callable[[str], Mapping[str, Labels]] | None
 ) -> dict[str, _Column]:
-    """Without `labels_in`, which gives a run's labels, each field has one column."""
+    """Without `labels_in`, which gives a run's labels, each field has one column, and nothing is padded."""
     columns: dict[str, _Column] = {}
+    longest = max((row.value.rows for row in rows if isinstance(row.value, RowTable)), default=0)
     for position, row in enumerate(rows):
-        for field in fields_of(row.value, labels_in(row.run) if labels_in else {}):
+        if isinstance(value := row.value, RowTable):
+            value = RowTable(value, longest) if labels_in else dict(value)
+        for field in fields_of(value, labels_in(row.run) if labels_in else {}):
             name, number, labels = field.name, 1, field.labels if labels_in else None
             while name in columns and (position in columns[name].cells or columns[name].labels != labels):
                 number += 1

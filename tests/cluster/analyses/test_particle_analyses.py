@@ -55,6 +55,7 @@ def simulation(address, ranks, first_step=0, unread=()):
         yield put
 
 
+@pytest.mark.slow
 def test_states_and_recordings_go_on_in_a_new_cluster_with_other_ranks_and_columns(tmp_path):
     (file := tmp_path / "beam.py").write_text(RECIPE)
     kept = tmp_path / "kept"

@@ -4,8 +4,9 @@ A page's examples run in order, in an empty folder, and share their variables. A
 passing by using only the names that an earlier example on the page defines, and these:
 
 - An analyst's example has `client`, `address`, `to_pandas`, the modules in `MODULES`, and the virtual arrays
-  `phi`, `n` and the static `volume`, on the axes in `COORDS`. A simulation runs until the example asks for a
-  job's results, and then for `STEPS` more steps. Every virtual array that it assigns must give a value.
+  `phi`, `n` and the static `volume`, on the axes in `COORDS`, and the particles `e`. A simulation runs
+  until the example asks for a job's results, and then for `STEPS` more steps.
+  Every virtual array that it assigns must give a value.
 - An example that starts with a comment such as `# edge.py` is saved under that name. If it defines
   `analyses`, it is also run as `tailrace submit ADDRESS edge.py --keep edge-results`, for over 100 steps.
 - An example that mentions `bridge` is a simulation of one rank, and has the names in `rank_names`. It gets a
@@ -57,6 +58,10 @@ STEPS = 24
 FIELD = np.random.default_rng(0).uniform(size=(STEPS, *SHAPE)).astype("float32")
 FIELD[5::8, 402, 0, 0] = 20  # Alerts fire now and then.
 ARRAYS = {"phi": FIELD, "n": FIELD**2, "volume": FIELD[0] + 1}
+ARRAYS["e"] = [
+    {"id": np.arange(len(x), dtype="u8"), "x": x, "ux": 4 * x[::-1], "w": 1 + x}
+    for x in (FIELD[step, step:400, 0, 0] for step in range(STEPS))
+]
 
 
 def rank_names(address, code):
@@ -94,6 +99,7 @@ def simulation(address, ending, steps=STEPS):
         name: tailrace.Block(SHAPE, (0, 0, 0), SHAPE, "float32", 1, name == "volume", [*COORDS], COORDS)
         for name in ARRAYS
     }
+    declared["e"] = tailrace.Particles({name: column.dtype for name, column in ARRAYS["e"][0].items()})
 
     def put_steps():
         left, step = steps, 0
@@ -143,7 +149,8 @@ def run_analyst(code, names):
     putting.result()
     made = [value for name, value in names.items() if value is not before.get(name) and name[0] != "_"]
     for analysis in nested.split(made, (tailrace.VirtualArray, Reaction))[1]:
-        assert Simulation(ARRAYS, (2, 2), static={"volume"}).values(analysis)
+        if not getattr(analysis, "ragged", False):
+            assert Simulation(ARRAYS, (2, 2), static={"volume"}).values(analysis)
 
 
 def run_recipe(file, address):

@@ -224,7 +224,7 @@ def test_an_alert_on_a_number_has_no_place():
     room = Room()
     room.put(Alert(True, 1, 5.0, ()))
     assert room.snapshot.banner.detail == "job / hot: peak 5, 1 cell, since step 0"
-    assert (room.snapshot.alerts[0].worst.place, room.sheet().summary) == ("", "FIRED in 1 cell, peak 5")
+    assert (room.snapshot.alerts[0].worst.place, room.sheet().summary) == ("", "FIRED in 1 value, peak 5")
 
 
 def test_the_cluster_is_not_green_until_a_lost_worker_is_replaced():

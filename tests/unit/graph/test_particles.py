@@ -7,6 +7,9 @@ import pytest
 from numpy.testing import assert_allclose, assert_array_equal
 
 import tailrace
+from examples.analyses.beam import analyses as beam
+from tailrace.client.tables import to_pandas, to_xarray
+from tailrace.dashboard.views.plots import draw
 from tailrace.executor.kernels.quantiles import METHODS
 from tailrace.graph import compile_job
 from tailrace.graph.rules.calls import FUNCTIONS
@@ -199,6 +202,47 @@ def test_track_follows_ids_that_floats_cannot_tell_apart():
         assert_array_equal(value["x"], expected[-1])
     assert_allclose(sim.values(tailrace.derivative(tracked["x"])), np.diff(expected, axis=0))
     assert "unique ids" in sim.run(sim["e"].track([1], by="kind"))[0].reason
+
+
+def test_tables_are_padded_for_arrays_and_xarray_but_not_for_pandas_or_the_dashboard():
+    steps = [records(table(rows)) for rows in (2, 0, 3)]
+    results = tailrace.evaluate(
+        lambda arrays: {"all": arrays["e"].rows(10**9), "ids": arrays["e"].rows(4, padded=True)["id"]},
+        {"e": steps},
+    )
+    ids = [[FIRST_ID + n if n < len(step) else 0 for n in range(4)] for step in steps]
+    assert [result.value.tolist() for result in results["ids"]] == ids
+    data = to_xarray(results["all"])
+    assert data["id"].values.tolist() == [row[:3] for row in ids]
+    assert data["found"].values.sum(axis=1).tolist() == [2, 0, 3]
+    assert [*map(len, to_pandas(results["all"])["x"])] == [2, 0, 3]
+    drawings = [draw(result.value) for result in results["all"]]
+    assert [drawing.numbers["particles"] for drawing in drawings] == [2, 0, 3]
+    assert str(FIRST_ID + 2) in drawings[2].plots[0].text
+
+
+def test_evaluate_takes_the_types_from_the_first_rows_and_names_a_step_that_differs():
+    def total(steps):
+        results = tailrace.evaluate(lambda arrays: {"sum": arrays["e"]["n"].sum()}, {"e": steps})
+        return [result.value for result in results["sum"]]
+
+    steps = [{"x": [], "n": []}, {"x": [0.5], "n": [2**60 + 1]}]
+    assert [*map(int, total(steps))] == [0, 2**60 + 1]
+    for wrong in {"x": [0.5]}, {"x": [0.5], "n": [0.5]}, {"x": [0.5], "n": [1, 2]}:
+        with pytest.raises(ValueError, match="at step 2"):
+            total([*steps, wrong])
+
+
+def test_the_example():
+    random = np.random.default_rng(0)
+    step = {name: random.normal(size=500) for name in ("x", "z", "ux", "uy", "uz")}
+    step |= {"w": random.uniform(size=500), "id": np.arange(500)}
+    values = {name: rows[0].value for name, rows in tailrace.evaluate(beam, {"electrons": [step]}).items()}
+    fast = records(step)[step["uz"] > 1]
+    spread = np.cov(fast["x"], fast["ux"], aweights=fast["w"], bias=True)
+    assert_allclose(values["emittance"] ** 2, np.linalg.det(spread))
+    assert_allclose(values["spectrum"].sum(), step["w"].sum())
+    assert values["fastest"]["id"][0] == step["uz"].argmax()
 
 
 def test_lags_carry_the_answer_and_keep_no_particles():

@@ -141,7 +141,7 @@ def draw(value: object, legend: Legend = NO_LEGEND, whole: bool = True) -> Drawi
     if isinstance(value, PCA):
         return _pca(value, legend) if whole else Drawing("", {}, [])
     if isinstance(value, RowTable):
-        table = [Words("", tabulated(value))] if whole else []
+        table: list[Plot] = [Words("", tabulated(value))] if whole else []
         return Drawing(summary(value), {"particles": value.rows}, table)
     numbers: dict[str, float] = {}
     others: list[tuple[str, object]] = []

@@ -59,6 +59,10 @@ class RowPass:
             yield [kernel.compute(*[batch[n] for n in own]) for kernel, own in wanted]
 
 
+def padded_column(name: str, table: RowTable) -> Array:
+    return table.padded_column(name)
+
+
 def _joined(tables: Sequence[Table]) -> Table:
     return [*map(np.concatenate, zip(*tables, strict=True))]
 
@@ -121,7 +125,7 @@ class AllRows(Statistic):
         count, table = merged
         if count > self.most:
             raise ValueError(
-                f"the selection has {count:,} rows, and rows({self.most:_}) takes no more than that number: "
+                f"the selection has {count:,} rows, and {self.most:,} is the most that it may have: "
                 "select fewer, or use top"
             )
         return RowTable(zip(self.names, _taken(table, _order(table)), strict=True), self.most)
@@ -160,4 +164,4 @@ class Tracked(Statistic):
         # The row after the last one stands for a missing particle.
         rows = np.append(rows, len(rows))[np.where(found, np.searchsorted(present, ids), len(rows))]
         columns = [np.append(column, no_value(column.dtype))[rows] for column in merged[1:]]
-        return dict(zip((*self.names, FOUND), (*columns, found), strict=True))
+        return RowTable(zip((*self.names, FOUND), (*columns, found), strict=True))

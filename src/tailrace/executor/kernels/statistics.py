@@ -131,7 +131,7 @@ class BinCount(Statistic):
         return reduce(np.add, (self._of_batch(*batch) for batch in batches))
 
     def _of_batch(self, labels: Array, weights: Array | None = None) -> Array:
-        if (highest := labels.max(initial=0)) >= self.length:
+        if (highest := int(labels.max(initial=0))) >= self.length:
             raise ValueError(f"np.bincount met the label {highest}, so it needs a `minlength` above that")
         # Without samples NumPy gives integers, even with weights.
         totals = np.bincount(labels.astype(np.intp, copy=False), weights, self.length)

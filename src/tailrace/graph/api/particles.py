@@ -2,7 +2,7 @@
 
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, replace
-from math import inf, nan, prod
+from math import ceil, inf, nan, prod
 from operator import index
 from typing import Any, NoReturn, Self
 
@@ -21,6 +21,7 @@ from tailrace.graph.rules import calls, operations
 from tailrace.graph.rules.labelling import Axis, to_plain
 from tailrace.graph.rules.timeline import Timeline
 from tailrace.protocol.arrays.row_tables import FOUND
+from tailrace.protocol.control.jobs import MAX_RESULT_BYTES
 from tailrace.protocol.state.public_calls import public_call
 
 ROW_DIM = "particle"
@@ -63,6 +64,12 @@ class Ragged(VirtualArray):
 
     def derive(self, step: Any, axes: Any = None) -> Any:
         return VirtualArray(step, self.timeline, axes)
+
+    @public_call
+    def count(self) -> VirtualArray:
+        """The number of rows at each step. No column leaves the ranks for it."""
+        rows = Column(DeclaredColumn().view(), self.selection, self.timeline)
+        return statistic_of(Count(), Answer((), np.dtype(np.int64)), [rows])
 
     def on_rows(self, function: Callable[..., Any], operands: Sequence[Any]) -> "Column":
         """Applies an elementwise function to columns of these rows, and to single numbers."""
@@ -169,31 +176,44 @@ class VirtualParticles(Ragged):
         return Column(DeclaredColumn(name, column.dtype).view(), self.selection, self.timeline, column.unit)
 
     @public_call
-    def count(self) -> VirtualArray:
-        """The number of rows at each step. No column leaves the ranks for it."""
-        rows = Column(DeclaredColumn().view(), self.selection, self.timeline)
-        return statistic_of(Count(), Answer((), np.dtype(np.int64)), [rows])
+    def top(self, k: int, by: "str | VirtualArray", padded: bool = False) -> VirtualArray:
+        """A dict of columns for each step: the `k` rows that are highest in `by`, or as many as exist.
+
+        If they are `padded`, the columns are arrays of the length `k`, like those of `track`.
+        """
+        k = self._publishable("k", k)
+        table = self._table(kernels.Top(self.columns, k), k, [self._key(by)])
+        return self._as_arrays(table, k) if padded else table
 
     @public_call
-    def top(self, k: int, by: "str | VirtualArray") -> VirtualArray:
-        """A dict of columns for each step: the `k` rows that are highest in `by`, or as many as exist."""
-        return self._table(kernels.Top(self.columns, _positive("k", k)), k, [self._key(by)])
-
-    @public_call
-    def rows(self, most: int) -> VirtualArray:
+    def rows(self, most: int, padded: bool = False) -> VirtualArray:
         """A dict of columns for each step, sorted by the columns in turn. More than `most` fail the step."""
-        return self._table(kernels.AllRows(self.columns, _positive("most", most)), most)
+        most = self._publishable("most", most)
+        table = self._table(kernels.AllRows(self.columns, most), self._share_of_rank(most))
+        return self._as_arrays(table, most) if padded else table
 
     @public_call
     def track(self, ids: Any, by: "str | VirtualArray" = "id") -> VirtualArray:
         """A dict of arrays with an entry for each id. Where `found` is false, the others hold NaN or 0."""
-        if FOUND in self.columns:
-            raise ValueError(f"track adds a column {FOUND!r}: choose the others, as in e[[...]].track")
         wanted = _exactly(ids, (key := self._key(by)).dtype)
-        table = self._table(kernels.Tracked(self.columns), len(wanted), [key], [wanted])
+        table = self._table(kernels.Tracked(self.columns), self._share_of_rank(len(wanted)), [key], [wanted])
+        return self._as_arrays(table, len(wanted))
+
+    def _publishable(self, name: str, rows: int) -> int:
+        """The number of rows, cut down to just beyond what a result can hold. Memory is reserved by it."""
+        if index(rows) < 1:
+            raise ValueError(f"`{name}` must be 1 or more, not {rows}")
+        return min(index(rows), MAX_RESULT_BYTES // self.dtype.itemsize + 1)
+
+    def _share_of_rank(self, rows: int) -> int:
+        return ceil(rows / len(self.selection.species.layout.blocks))
+
+    def _as_arrays(self, table: VirtualArray, length: int) -> VirtualArray:
+        if FOUND in self.columns:
+            raise ValueError(f"this adds a column {FOUND!r}, so leave the simulation's out, as in e[['x']]")
         types = {name: self.dtype[name] for name in self.columns} | {FOUND: np.dtype(bool)}
-        items = {name: Item(table.step, name, Answer(wanted.shape, types[name])).view() for name in types}
-        return table.altered(step=items).labelled(to_plain(self.axes, None), FOUND)
+        items = {name: Item(table.step, name, Answer((length,), types[name])).view() for name in types}
+        return table.altered(step=items)
 
     def _key(self, by: "str | VirtualArray") -> Column:
         key = self._column(by) if isinstance(by, str) else by
@@ -202,12 +222,18 @@ class VirtualParticles(Ragged):
         return key.altered(selection=self.selection)
 
     def _table(
-        self, statistic: Statistic, most: int, keys: Sequence[Column] = (), parameters: Sequence[Any] = ()
+        self,
+        statistic: Statistic,
+        rank_rows: int,
+        keys: Sequence[Column] = (),
+        parameters: Sequence[Any] = (),
     ) -> VirtualArray:
+        """`rank_rows` is how many rows to expect in one rank's partial result."""
         columns = {name: self._column(name) for name in self.columns}
-        answer = Answer((), np.dtype(object), index(most) * self.dtype.itemsize)
+        answer = Answer((), np.dtype(object), rank_rows * self.dtype.itemsize)
         table = statistic_of(statistic, answer, [*keys, *columns.values()], parameters)
-        return table.altered(item_labels={name: column.labels for name, column in columns.items()})
+        labels = {name: column.labels for name, column in columns.items()}
+        return table.altered(item_labels={FOUND: to_plain(self.axes, None)} | labels)
 
     def _facts(self) -> dict[str, str]:
         columns = ", ".join(f"{name} ({self.dtype[name]})" for name in self.columns)
@@ -261,12 +287,6 @@ def _for_each_row(operand: Any) -> Any:
             "look values up in a table with np.interp, np.digitize or np.isin"
         )
     return StepNumber(given).view() if isinstance(given, Expression) else given.flat[0]
-
-
-def _positive(name: str, number: int) -> int:
-    if index(number) < 1:
-        raise ValueError(f"`{name}` must be 1 or more, not {number}")
-    return index(number)
 
 
 def _exactly(ids: Any, dtype: np.dtype[Any]) -> np.ndarray[Any, Any]:

@@ -36,7 +36,7 @@ def _along_last_axis(matrix: Any, x: Any) -> Any:
     entries, last = matrix.tocsc().tocoo(), len(x.axes) - 1
     columns, repeated = np.unique(entries.col, return_inverse=True)
     used = Picked(x.expression, last, columns.astype(np.intp)).view()
-    # Each chunk gives a partial sum for every row. If that is more to send than the elements, they are joined.
+    # Each chunk gives a partial sum for every row. If the elements are less to send, they are joined.
     if (len(used.edges[last]) - 1) * matrix.shape[0] > len(columns):
         used = Along(used, elementwise.same, [last]).view()
     factors: VirtualArray = x.derive(Picked(used, last, repeated).view())

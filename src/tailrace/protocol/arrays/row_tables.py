@@ -30,9 +30,8 @@ class RowTable(dict[str, NDArray[Any]]):
 
     def padded(self) -> dict[str, NDArray[Any]]:
         """The columns in the one shape that xarray and recordings need, and a column `found`."""
-        length = max(self.most, self.rows)
-        columns = {
-            name: np.append(values, np.full(length - len(values), no_value(values.dtype)))
-            for name, values in self.items()
-        }
-        return columns | {FOUND: columns.get(FOUND, np.arange(length) < self.rows)}
+        return {name: self.padded_column(name) for name in (*self, FOUND)}
+
+    def padded_column(self, name: str) -> NDArray[Any]:
+        values = np.ones(self.rows, bool) if name == FOUND and name not in self else self[name]
+        return np.append(values, np.full(max(0, self.most - len(values)), no_value(values.dtype)))

@@ -7,7 +7,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from tailrace.executor import nested
+from tailrace.executor.kernels.rows import padded_column
 from tailrace.executor.kernels.statistics import Statistic, start_on_chunks
 from tailrace.executor.program import CALL
 from tailrace.graph.ir.expressions import Expression, Region, cells
@@ -70,14 +70,14 @@ class Combined(Derived):
 
 
 class Item(Derived):
-    """One array of a statistic whose answer is a dict."""
+    """One column of a statistic whose answer is a `RowTable`, padded to the most rows that it may have."""
 
     in_whole_cells = True
     replayable = False
 
     def __init__(self, table: Expression, name: str, answer: Answer) -> None:
         super().__init__([table])
-        self._details = (nested.item, name)
+        self._details = (padded_column, name)
         self.edges, self.dtype = tuple((0, length) for length in answer.shape), answer.dtype
 
     def build(self, graph: Graph, region: Region, lag: int) -> Task:
