@@ -1,5 +1,7 @@
 # Placement by measured capacity
 
+The scheduler's rule below has since been [replaced](stragglers.md). The test of the link remains.
+
 ## Problem
 
 Every step needs every worker, so the slowest one sets the pace. In 0.3.0, with 48 MB pieces and one of 16 links capped at half of its need,

@@ -235,8 +235,12 @@ step --mpi=none --job-name=warning --nodelist="${nodes[0]}" --nodes=1 --ntasks=1
     bash -c "$(declare -f squeue listen_for_warning); listen_for_warning $CHECKPOINT_S" &
 
 # With --no-kill, Slurm 22.05 keeps the job even if it loses this script's node. Another node then has it requeued.
+# If Slurm requeues it first, that node gets SIGTERM, and finds that the job's count of restarts has risen.
+is_requeued() {
+    (($(squeue --noheader --states=all --jobs="$SLURM_JOB_ID" --Format=RestartCnt) > ${SLURM_RESTART_COUNT:-0}))
+}
 requeue_without() {
-    trap 'exit 0' TERM
+    trap 'if is_requeued; then : >"$interrupted"; fi; exit 0' TERM
     while :; do
         sleep "${WATCH_S:-30}" &
         wait $!
@@ -245,7 +249,8 @@ requeue_without() {
         scontrol requeue "$SLURM_JOB_ID" || scancel "$SLURM_JOB_ID"
     done
 }
-on_analysis_node watchdog bash -c "$(declare -f squeue about_job has_lost requeue_without); requeue_without ${nodes[0]}" &
+on_analysis_node watchdog \
+    bash -c "$(declare -f squeue about_job has_lost is_requeued requeue_without); requeue_without ${nodes[0]}" &
 
 # The roles wait for each other. This script waits too, only so that a wrong INTERFACE ends the job now.
 on_analysis_node scheduler tailrace scheduler --interface "$INTERFACE" --contact-file "$contact" &

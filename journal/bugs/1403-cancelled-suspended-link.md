@@ -1,6 +1,6 @@
 # 1403: Cancelling a suspended link does not end its chain
 
-State: partly fixed. Harm: promise. Found by the tester of the campaigns' fixes.
+State: fixed. Harm: promise. Found by the tester of the campaigns' fixes.
 
 ## How it showed
 
@@ -16,11 +16,13 @@ A link ends at once if Slurm lists the one before as cancelled. The queue forget
 
 For sites without accounting, a link leaves a file as it is suspended, or as it has itself requeued. It removes that when it goes on, so the next link finds one only after a cancel.
 
-**What remains** is a link that Slurm's controller has requeued before the link noticed its lost node, on such a site. Its files are those of a killed script, after which the chain must go on. The manual says to cancel the next link too.
+Slurm's controller may also requeue a link before the link notices its lost node. The watchdog on an analysis node then gets SIGTERM, sees that the job's count of restarts has risen, and leaves the same file.
+Only a link that loses its first node and that of the watchdog at the same moment leaves no sign.
 
 ## Test
 
 `test_cancelling_a_suspended_link_ends_its_chain` in `tests/cluster/cli/test_slurm.py`. In `test_a_chain_ends_although_slurm_has_forgotten_its_cancelled_link`, stand-ins for `squeue` and `sacct` do the forgetting and the remembering.
+`test_a_chain_ends_if_a_link_that_slurm_has_requeued_is_cancelled_and_forgotten` has the requeue.
 
 The script was also run once with a real `slurmdbd` 22.05 and MariaDB, with `MinJobAge=2` and the next link held until the queue had forgotten the first. The chain ended after the cancel of a suspended link, and went on after a killed script.
 

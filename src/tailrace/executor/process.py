@@ -20,6 +20,7 @@ import psutil
 
 from tailrace.executor import children, failures
 from tailrace.executor.copies import tables
+from tailrace.executor.kernels import guards
 from tailrace.executor.peaks import Peaks
 from tailrace.executor.runner import UNPLANNED_BYTES, Runner
 from tailrace.net import frames
@@ -98,6 +99,7 @@ def main(store: socket.socket, arena_fd: int, activity_fd: int) -> None:
     activity = Activity(activity_fd)
     inbox, runner, limit = Inbox(store, arena), Runner(activity), MemoryLimit(activity)
     tables.host = tables.Host(arena_fd, arena, limit.allow_mappings)
+    guards.around_apply = activity.applying
     gc.freeze()  # A full collection would walk all of Dask, and copy the pages that it shares.
     with suppress(ConnectionError):  # The store has hung up.
         while True:

@@ -9,9 +9,11 @@ import os
 import threading
 import time
 import weakref
-from collections import deque
-from contextlib import suppress
+from collections import Counter, deque
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
 from operator import sub
+from typing import NamedTuple
 
 from tailrace.net.system.memfd import memfd
 from tailrace.protocol.state_machine import TICK_S
@@ -27,12 +29,24 @@ NICEST = 19
 MOST_DEMOTION = 24
 """Beyond the highest niceness lies SCHED_IDLE, which weighs about as much as a niceness of 26 would."""
 
-# The executor writes the first ten words, and the store the last five.
-_BEGAN_AT, _STEP, _BATCHES, _COST_NS, _THREAD, _BASE_NICENESS, _BUSY_NS, _FINISHED = range(8)
-_STEP_NS, _CORE_WAIT_NS = range(8, 10)
-_DEMOTION, _PROMOTIONS, _TICKS, _LIMIT_BYTES, _OWN_BYTES = range(10, 15)
-_SIZE_BYTES = 15 * 8
+# The executor writes the first twelve words, and the store the last five.
+_BEGAN_AT, _STEP, _BATCHES, _COST_NS, _THREAD, _BASE_NICENESS, _TOOK_NS, _FINISHED = range(8)
+_STEP_NS, _CORE_WAIT_NS, _OWN_NS, _IS_APPLYING = range(8, 12)
+_DEMOTION, _PROMOTIONS, _TICKS, _LIMIT_BYTES, _OWN_BYTES = range(12, 17)
+_SIZE_BYTES = 17 * 8
 _MOST_BYTES = 1 << 62
+
+
+class Work(NamedTuple):
+    """What an executor has done so far."""
+
+    steps: int
+    took_s: float
+    """The wall time of those steps' tasks."""
+    own_s: float
+    """The same without the calls of `apply`, which work on all workers' bytes."""
+    busy_with: int | None
+    """The step whose tasks are running, unless it is in such a call."""
 
 
 def _scheduled_ns() -> tuple[int, int]:
@@ -54,6 +68,8 @@ class Activity:
         """For each of the latest steps: its CPU time, its whole time, and its wait for a core."""
         self._promotions, self._scheduled_ns = 0, (0, 0)
         self._marked_at_ns = self._in_tasks_ns = 0
+        self._spent_ns = Counter[tuple[int, int]]()
+        """The wall time of tasks, by unfinished step and by whether it was spent in `apply`."""
         self._ticks_by_clock = 0.0
         """When the marked step's work would have begun, had it been done in one stretch."""
         if fd is None:
@@ -68,6 +84,17 @@ class Activity:
         if step != self._words[_STEP]:
             self.count_from(0)
             self._words[_STEP] = step
+
+    @contextmanager
+    def applying(self) -> Iterator[None]:
+        """Times a call of `apply` apart from the rest of its step."""
+        self._count_time_in_tasks()
+        self._words[_IS_APPLYING] = True
+        try:
+            yield
+        finally:
+            self._count_time_in_tasks()
+            self._words[_IS_APPLYING] = False
 
     def count_from(self, spent_ticks: float) -> None:
         """Notes for how many of the stores' ticks the marked step has been worked on already."""
@@ -93,9 +120,11 @@ class Activity:
         """Takes note of a finished step's CPU time, and of how long it took."""
         before, self._scheduled_ns = self._scheduled_ns, _scheduled_ns()
         ran_ns, waited_ns = map(sub, self._scheduled_ns, before)
-        self._words[_BUSY_NS] += ran_ns + waited_ns
-        self._words[_FINISHED] += 1
         self._count_time_in_tasks()
+        step, spent_ns = self._words[_STEP], self._spent_ns
+        self._words[_OWN_NS] += spent_ns[step, False]
+        self._words[_TOOK_NS] += spent_ns.pop((step, False), 0) + spent_ns.pop((step, True), 0)
+        self._words[_FINISHED] += 1
         # The kernel does not count a task that sleeps, and the clock misses the wait for a core on waking.
         self._recent.append((cpu_ns, max(self._in_tasks_ns, ran_ns + waited_ns), waited_ns))
         self._in_tasks_ns = 0
@@ -107,6 +136,9 @@ class Activity:
         before_ns, self._marked_at_ns = self._marked_at_ns, time.monotonic_ns()
         if self._words[_STEP] not in (IDLE, LOADING):
             self._in_tasks_ns += self._marked_at_ns - before_ns
+            self._spent_ns[self._words[_STEP], self._words[_IS_APPLYING]] += self._marked_at_ns - before_ns
+        elif self._words[_STEP] == LOADING:  # A new epoch begins every unfinished step again.
+            self._spent_ns.clear()
 
     def take_over(self) -> None:
         """Makes the calling thread, which must be new, the one that runs the tasks."""
@@ -147,9 +179,10 @@ class Activity:
         """How many seconds a recent step has taken, and how many of them were a wait for a core."""
         return self._words[_STEP_NS] / 1e9, self._words[_CORE_WAIT_NS] / 1e9
 
-    def worked(self) -> tuple[float, int]:
-        """For how many seconds its finished steps have had a core or waited for one, and their number."""
-        return self._words[_BUSY_NS] / 1e9, self._words[_FINISHED]
+    def work(self) -> Work:
+        words = self._words
+        step = None if words[_STEP] in (IDLE, LOADING) or words[_IS_APPLYING] else words[_STEP]
+        return Work(words[_FINISHED], words[_TOOK_NS] / 1e9, words[_OWN_NS] / 1e9, step)
 
     def thread(self) -> int:
         """The kernel's number for the thread that runs the tasks, or 0."""

@@ -166,6 +166,8 @@ class SchedulerShell(_LogShell[Scheduler]):
         self._audit.tick()
         while self.machine.membership.news:
             logger.warning("%s", self.machine.membership.news.pop(0))
+        while self.machine.balance.news:
+            logger.warning("%s", self.machine.balance.news.pop(0))
         if self.machine.ticks % 10 == 1:
             waiting_for, workers = self.machine.waiting_for, len(self.machine.placement.members)
             self._say(f"waiting for {waiting_for}" if waiting_for else f"running on {workers} workers")

@@ -35,12 +35,13 @@ from tailrace.scheduler.membership.rendezvous import Rendezvous, is_rank_of
 from tailrace.scheduler.membership.silent_ranks import SilentRanks
 from tailrace.scheduler.membership.workers import Membership, Worker, name_workers
 from tailrace.scheduler.phases import Appending, Running
-from tailrace.scheduler.rebalance import Balance, StepBoundaries
+from tailrace.scheduler.rebalance import Balance
 from tailrace.scheduler.recovery.reports import installed_epochs
 from tailrace.scheduler.recovery.sealing import Sealing
 from tailrace.scheduler.recovery.suspect_jobs import CRASHES_BEFORE_REQUESTS_WAIT
 from tailrace.scheduler.recovery.takeover import Takeover
 from tailrace.scheduler.regrouping import Regrouping
+from tailrace.scheduler.step_boundaries import StepBoundaries
 
 
 class Scheduler(Machine):
@@ -69,7 +70,7 @@ class Scheduler(Machine):
         )
         self._takeover = Takeover(self, self.membership, self.registry, self._campaigns)
         self.phase: Sealing | Appending | Running = Sealing(self, self.membership, self.absences, self.log)
-        self._balance, self._boundaries = Balance(self.registry), StepBoundaries()
+        self.balance, self._boundaries = Balance(self.registry), StepBoundaries()
         self._applicants = Applicants(self)
         self._silent_ranks = SilentRanks(self, self._rendezvous, claim.leader.rank_timeout_ticks)
         self._regrouping = Regrouping(self, self.membership, self.absences, self.registry)
@@ -129,7 +130,7 @@ class Scheduler(Machine):
                 obstacle = self.waiting_for
             case Running() as phase:
                 self._boundaries.watch(registry.admission.run_state.schedule, self.ticks)
-                self._balance.watch(self.placement, self.ticks)
+                self.balance.watch(self.placement, self.ticks)
                 self.membership.watch(registry.admission.run_state, self._awaited(), self.ticks)
                 is_lagging = self._request_handler.revision != self.placement.revision
                 phase.watch(heard, registry.admission, is_lagging=is_lagging)
@@ -302,7 +303,7 @@ class Scheduler(Machine):
             return True
         if self.log.is_stalled:  # A seal would stop all work until the file system answers.
             return False
-        moving = self._balance.wants_move
+        moving = self.balance.wants_move
         planned = (
             moving
             or self.registry.may_separate_copies()
@@ -311,7 +312,7 @@ class Scheduler(Machine):
             or self.membership.blocklist.has_detour_ended(self.ticks)
         )
         at_boundary = self._boundaries.is_good_time(self.ticks)
-        return planned and (at_boundary or bool(self._awaited()) or (moving and self._balance.is_behind))
+        return planned and (at_boundary or bool(self._awaited()) or (moving and self.balance.is_behind))
 
     def _run(self, phase: Running, now: float) -> None:
         """Applies the progress reports and the analysts' requests, and sends a run state if one is due."""
@@ -321,7 +322,7 @@ class Scheduler(Machine):
         for progress in phase.progress_reports if registry.run else ():
             if admission.progress and progress.serial > admission.progress.serial:
                 phase.deaf_ticks = 0
-            admission.reasons.bottleneck = self._balance.hear(progress.timings, self.placement)
+            self.balance.hear(progress.timings, self.placement)
             admission.absorb(progress, now)
         phase.progress_reports.clear()
         if any(
@@ -392,7 +393,7 @@ class Scheduler(Machine):
         has_ranks = bool(self.placement.run) and not self._run_state.vacated
         phase.look_for_the_missing(self.placement, self._rendezvous.machines(), has_ranks)
         if phase.may_end(self.placement):
-            before = self._balance.apply(self.placement, self.ticks)
+            before = self.balance.apply(self.placement, reports.values(), self.ticks)
             takeover.conclude(before, reports, phase.may_miss_verdicts(before))
             self.phase = self._regrouping.prepare(before, reports, entry)
             self.log.append(entry.installing(self.phase.install.placement, installed_epochs(reports)))

@@ -75,6 +75,7 @@ class Meter:
                 pipeline: self._executor_stats(executor, driver.analysis)
                 for pipeline, driver in self._store.pipelines.drivers.items()
                 if (executor := self._executors.get(driver.link)) and pipeline in self._store.view.analyses
+                if driver.has_work
             },
         )
 

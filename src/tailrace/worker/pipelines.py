@@ -1,5 +1,7 @@
 """The pipelines that a worker takes part in: a task driver for each, and a coordinator for some."""
 
+from collections import Counter
+
 from tailrace.protocol.control.jobs import Timestamp
 from tailrace.protocol.control.progress_report import PipelineSummary
 from tailrace.protocol.state_machine import Link, Message, Payload
@@ -42,14 +44,20 @@ class Pipelines:
         for pipeline, analysis in view.analyses.items():
             # Rank 0's primary always has a driver, which reports a lost timestamp.
             partitions = {*analysis.spec.partitions, *analysis.spec.reads, 0}
-            if pipeline not in self.coordinators and partitions.isdisjoint(view.ranks_of(analysis.pipeline)):
+            has_ranks = not partitions.isdisjoint(view.ranks_of(analysis.pipeline))
+            has_work, driver = has_ranks or pipeline in self.coordinators, before.get(pipeline)
+            # A relieved worker keeps its executors, in case they were only slow to import or to compile.
+            if not (has_work or (driver and view.serving and view.speed < 1)):
                 continue
-            if (driver := before.pop(pipeline, None)) and afresh:
+            if driver and driver.stuck and has_work and not driver.has_work:  # It has hung all its term.
+                driver = None
+            if driver and before.pop(pipeline) and afresh:
                 driver.install(view, analysis)
             elif driver:
                 driver.amend(analysis)
             kind = PeekDriver if analysis.spec.loan else TaskDriver
             self.drivers[pipeline] = driver or kind(self._services, view, analysis)
+            self.drivers[pipeline].has_work = has_work
         for driver in before.values():
             self._services.machine.hangup(driver.link)
         self._executors = {driver.link: driver for driver in self.drivers.values()}
@@ -121,6 +129,15 @@ class Pipelines:
         for driver in self.drivers.values():
             driver.replicated()
 
+    def bytes_by_rank(self) -> Counter[int]:
+        """What each of this worker's ranks has lately sent for a step."""
+        fed = (driver for driver in self.drivers.values() if not driver.analysis.pipeline.draining)
+        tiles = {tile: size for driver in fed for tile, size in driver.tile_bytes.items()}
+        sizes = Counter[int]()
+        for (rank, _), size_bytes in tiles.items():
+            sizes[rank] += size_bytes
+        return sizes
+
     def replicate_programs(self) -> set[int]:
         """Copies the programs of the pipelines that have yet to start. Returns those still on one worker."""
         view, programs = self._view, self._services.programs
@@ -129,7 +146,8 @@ class Pipelines:
 
     def summary(self, uploading: set[int]) -> PipelineSummary:
         """`uploading` has the pipelines whose programs are still on one worker."""
-        coordinators, drivers = self.coordinators.items(), self.drivers.items()
+        coordinators = self.coordinators.items()
+        drivers = [(pipeline, driver) for pipeline, driver in self.drivers.items() if driver.has_work]
         delays_start = self._services.helpers.delays_start
         loading = {pipeline for pipeline, driver in drivers if driver.is_loading or delays_start(pipeline)}
         stuck = {pipeline for pipeline, driver in drivers if driver.stuck}

@@ -57,9 +57,10 @@ from tailrace.worker.execution.batches import Batches
 from tailrace.worker.execution.executors import Executor
 from tailrace.worker.ingest.intake import LARGE_BYTES, Intake
 from tailrace.worker.ingest.link_test import PADDING, LinkTest
-from tailrace.worker.ingest.step_timer import StepTimer
+from tailrace.worker.ingest.link_timer import LinkTimer
 from tailrace.worker.meter import Meter
 from tailrace.worker.state_machine import Store
+from tailrace.worker.step_timer import StepTimer
 from tailrace.worker.storage.arena import Arena, fault_in
 
 logger = logging.getLogger("tailrace")
@@ -165,10 +166,11 @@ class _StoreShell(Shell[Store]):
         own = psutil.Process().memory_info()
         self._started_bytes: int = own.rss - own.shared
         self._intake = Intake(self.connections)
-        self._step_timer = StepTimer(self._intake, self._test_link, machine.view)
+        self._link_timer = LinkTimer(self._intake, self._test_link, machine.view)
         self._fillers = Fillers()
         self._batches = Batches()
         self._executors: dict[Link, Executor] = {}
+        self._step_timer = StepTimer(self._link_timer, machine.pipelines, self._executors)
         self._meter = Meter(machine, self._intake, self._executors)
         self._scratch = scratch.Scratch(self._executors)
         self._unstarted: dict[Link, Died] = {}
@@ -282,7 +284,6 @@ class _StoreShell(Shell[Store]):
                 logger.info("benched" if serving else "serving")
             self._locator.others = view.placement.schedulers
             self._intake.expect(sizes := view.piece_sizes())
-            self._step_timer.install(view, sum(sizes))
             self.spawn(self._arena.prepare(sizes, view.steps_kept, self._idle_room_bytes))
 
     def opened(self, link: Link) -> None:
@@ -345,7 +346,7 @@ class _StoreShell(Shell[Store]):
         elif isinstance(message, Assignment):
             to.send(replace(message, intake_s=self._intake.slowest_s))
         elif isinstance(message, WorkerStats):
-            stats = replace(self._meter.fill_in(message), link_bytes_per_s=self._step_timer.link_bytes_per_s)
+            stats = replace(self._meter.fill_in(message), link_bytes_per_s=self._link_timer.bytes_per_s)
             to.send(replace(stats, memory_bytes=self._memory_bytes(), damaged_frames=self.damaged_frames))
         else:
             to.send(message, payload)
@@ -368,8 +369,9 @@ class _StoreShell(Shell[Store]):
             super().lost(link, reason, ending)
 
     def tick(self) -> None:
-        self._intake.tick(self._step_timer.link_bytes_per_s)
-        self._measure()
+        self._intake.tick(self._link_timer.bytes_per_s)
+        self.machine.timings = self._step_timer.tick(time.monotonic(), self.machine.view)
+        self._meter.tick()
         self.follow_contact()
         super().tick()
         self._arena.tick(self._arena_room_bytes)
@@ -460,16 +462,6 @@ class _StoreShell(Shell[Store]):
             self._intake.hold_until(link, asyncio.ensure_future(fault_in(buffer)))
         return buffer
 
-    def _measure(self) -> None:
-        drivers = self.machine.pipelines.drivers.values()
-        top = max((analysis.priority for analysis in self.machine.view.fed), default=0)
-        links = {
-            driver.link for driver in drivers if driver.analysis.priority == top
-        } & self._executors.keys()
-        self._step_timer.tick(time.monotonic(), {link: self._executors[link].worked() for link in links})
-        self.machine.timing = self._step_timer.timing
-        self._meter.tick()
-
     def _test_link(self, address: str) -> LinkTest:
         test = LinkTest(self._intake, self.token)
         self.spawn(test.connection.open(address))
@@ -483,11 +475,16 @@ class _StoreShell(Shell[Store]):
                     self.received(driver.link, Stuck(stuck), b"")
 
     def _share_cpu(self) -> None:
+        cursors = self.machine.view.run_state.cursors
         contenders = {
             executor: cpu_shares.Contender(
-                driver.analysis.priority, executor.cost_s(), executor.stuck_s(), executor.is_demoted
+                driver.analysis.priority,
+                executor.cost_s(),
+                executor.stuck_s(),
+                executor.is_demoted,
+                not driver.has_work or (pipeline in cursors and cursors[pipeline].suspended),
             )
-            for driver in self.machine.pipelines.drivers.values()
+            for pipeline, driver in self.machine.pipelines.drivers.items()
             if (executor := self._executors.get(driver.link))
         }
         for executor, demotion in zip(contenders, cpu_shares.demotions([*contenders.values()]), strict=True):

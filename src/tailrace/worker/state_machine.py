@@ -14,7 +14,7 @@ from tailrace.protocol.control.jobs import JobSpec, Timestamp
 from tailrace.protocol.control.placement import Member, Placement, Watermark
 from tailrace.protocol.control.progress_report import ContractSummary, ProgressReport
 from tailrace.protocol.control.run_state import RunState
-from tailrace.protocol.control.step_timings import StepTiming, TimingSummary
+from tailrace.protocol.control.step_timings import TimingSummary
 from tailrace.protocol.state_machine import Ending, Link, Machine, Message, Payload
 from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire import blobs, campaign_messages, documents, tasks
@@ -54,7 +54,7 @@ class Store(Machine):
         self.view = View(Placement(), RunState(), member.id, {}, {})
         self.departure = Departure()
         self.stand_in = StandInLink(self, member)
-        self.timing: StepTiming | None = None
+        self.timings = TimingSummary()
         """How long this worker takes over a step. The shell measures and sets it."""
         self.refusal = ""
         """Why the scheduler will not have this worker."""
@@ -293,6 +293,7 @@ class Store(Machine):
             in_touch,
             self._reconnection.is_cut_off,
             self.ticks < self._hears_ranks_until,
+            sent_bytes=self.pipelines.bytes_by_rank(),
         )
 
     def _find_download(self, name: str) -> tuple[Message, Payload] | None:
@@ -428,7 +429,7 @@ class Store(Machine):
             for name in {placement.run, *(job.run for job in placement.running())} - {""}
         }
         view = self.view = View(placement, install.run_state, self.member.id, runs, self._specs)
-        self.timing = None
+        self.timings = TimingSummary()
         self._timestamps.clear(new_run=placement.run != before.placement.run)
         self._peers.install(view, before)
         self._reconnection.install(view)
@@ -540,7 +541,7 @@ class Store(Machine):
             contracts=ContractSummary(answered=view.placement.revision, adopted=view.placement.revision),
             pipelines=self.pipelines.summary(uploading),
             settled=self._replicas.settled,
-            timings=TimingSummary.of(self.timing),
+            timings=self.timings,
             clock=self._timestamps.clock if view.me == view.placement.root else None,
         )
         return own.merge(self._ranks.progress())

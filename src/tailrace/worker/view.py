@@ -86,6 +86,11 @@ class View:
         }
 
     @property
+    def speed(self) -> float:
+        """That of this worker, which must be serving."""
+        return self.placement.speeds[self.me]
+
+    @property
     def complete_in(self) -> int:
         """The epoch, if it runs and every copy is in its place, so that a missing one is lost. Else 0."""
         return self.epoch if self.run_state.complete and not self.is_sealed else 0

@@ -245,3 +245,20 @@ def test_a_chain_ends_although_slurm_has_forgotten_its_cancelled_link(
     slurm.run("scancel", first)
     eventually(lambda: len(jobs := slurm.jobs()) > 2 or set(jobs.values()) <= {"CANCELLED", "COMPLETED"})
     assert len(slurm.jobs()) == 2
+
+
+def test_a_chain_ends_if_a_link_that_slurm_has_requeued_is_cancelled_and_forgotten(slurm, folder, tmp_path):
+    """This `scancel` withdraws no link, as if the script had been lost with its node."""
+    (tmp_path / "squeue").write_text(FORGETS.format(command=shutil.which("squeue")))
+    (tmp_path / "scancel").write_text(
+        f'#!/bin/sh\ncase $1 in --*) exec {shutil.which("scancel")} "$@";; esac\n'
+    )
+    for name in ("squeue", "scancel"):
+        (tmp_path / name).chmod(0o755)
+    first = start_chain(slurm, folder, PATH=f"{tmp_path}:{BIN}:{os.environ['PATH']}")
+    wait_for_recorded_steps(folder)
+    slurm.run("scontrol", "requeuehold", first)
+    eventually(lambda: slurm.jobs()[first] == "PENDING", "the job's return to the queue")
+    slurm.run("scancel", first)
+    eventually(lambda: len(jobs := slurm.jobs()) > 2 or set(jobs.values()) <= {"CANCELLED", "COMPLETED"})
+    assert sorted(slurm.jobs().values()) == ["CANCELLED", "COMPLETED"]

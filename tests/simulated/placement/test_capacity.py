@@ -6,7 +6,7 @@ from unittest import mock
 
 import pytest
 
-from tailrace.protocol.control.step_timings import NAMED_WORKERS, StepTiming, TimingSummary
+from tailrace.protocol.control.step_timings import LINK, NAMED_WORKERS, StageSummary, Timing, TimingSummary
 from tailrace.scheduler import rebalance
 from tests.checker.judge import USED
 from tests.simulated import scenario, story, users
@@ -21,7 +21,9 @@ def keep_measuring(world, nodes, measure):
     for node in nodes():
         store = node.machine
         if store.running and store.view.serving:
-            store.timing = measure(node.name, store.view)
+            store.timings = TimingSummary(
+                {stage: StageSummary.of(timing) for stage, timing in measure(node, store.view).items()}
+            )
     world.after(WINDOW_S, keep_measuring, world, nodes, measure)
 
 
@@ -32,18 +34,28 @@ class Measured(story.Story):
         """Bytes a second, where they are not ordinary. Senders are by rank."""
         self.costs = {}
         """By rank: the extra seconds that its tasks take."""
+        self.hangs = set()
+        """The workers and the ranks whose tasks are reported to hang."""
         self.first_epoch = self.scheduler.epochs
         keep_measuring(self.world, self.cluster.live_workers, self._measure)
 
-    def _measure(self, name, view):
-        size_bytes, link = PIECE_BYTES * len(view.ranks), self.links.get(name, ORDINARY)
-        slowest = min(view.ranks, key=lambda rank: self.senders.get(rank, inf), default=0)
-        transfer_s = max(size_bytes / link, PIECE_BYTES / self.senders.get(slowest, inf))
-        tasks_s = size_bytes / self.cores.get(name, 2 * ORDINARY) + sum(
-            self.costs.get(r, 0) for r in view.ranks
+    def _measure(self, node, view):
+        size_bytes, speed = (
+            (PIECE_BYTES * len(view.ranks), view.speed) if view.ranks else (4 * PIECE_BYTES, 1)
         )
-        speed = view.placement.speeds[view.me]
-        return StepTiming(view.me, speed, size_bytes, PERIOD_S, transfer_s, link, tasks_s, slowest)
+        link_s = size_bytes / self.links.get(node.name, ORDINARY)
+        slowest = min(view.ranks, key=lambda rank: self.senders.get(rank, inf), default=0)
+        transfer_s = max(link_s, PIECE_BYTES / self.senders.get(slowest, inf)) if view.ranks else 0
+        link = Timing(
+            view.me, size_bytes, PERIOD_S, transfer_s, link_s, transfer_s, speed, slowest_rank=slowest
+        )
+        if not view.ranks:
+            return {LINK: link}
+        if self.hangs & {node.name, *view.ranks}:
+            return {LINK: link, 100: Timing(view.me, size_bytes, PERIOD_S, 10, 10, is_hung=True)}
+        tasks_s = size_bytes / self.cores.get(node.name, 2 * ORDINARY)
+        tasks_s += sum(self.costs.get(rank, 0) for rank in view.ranks)
+        return {LINK: link, 100: Timing(view.me, size_bytes, PERIOD_S, tasks_s, tasks_s, tasks_s, speed)}
 
     @property
     def moves(self):
@@ -60,13 +72,13 @@ def run():
         yield Measured()
 
 
-@pytest.mark.parametrize(("part", "rate", "left"), [("links", 60, 1), ("cores", 100, 2), ("links", 5, 0)])
+@pytest.mark.parametrize(("part", "rate", "left"), [("links", 60, 1), ("cores", 100, 1), ("links", 5, 0)])
 def test_a_slow_worker_is_relieved_once_and_gets_its_ranks_back(run, part, rate, left):
     getattr(run, part)["worker1"] = rate
     run.world.run(18)
     assert (run.ranks_of("worker1"), run.moves) == (left, 1)
     getattr(run, part).clear()
-    run.world.run(10)
+    run.world.run(20)
     assert (run.ranks_of("worker1"), run.moves) == (4, 2)
     assert run.scheduler.membership.evictions == 0
     assert {got.status for got in run.results} <= set(USED)
@@ -79,25 +91,64 @@ def test_nothing_moves_for_small_differences_or_for_ranks_that_send_slowly(run):
     run.world.run(20)
     assert run.moves == 0
     machine = run.scheduler.registry.run.machines[5]
-    assert run.scheduler.registry.admission.reasons.bottleneck == f"the ranks on {machine} send too slowly"
+    assert run.scheduler.registry.admission.reasons.bottlenecks == {
+        LINK: f"the ranks on {machine} send too slowly"
+    }
 
 
 def test_a_worker_that_is_slow_only_under_load_is_tried_ever_more_rarely(run, monkeypatch):
-    monkeypatch.setattr(rebalance, "FIRST_REST_TICKS", 50)
+    monkeypatch.setattr(rebalance, "FIRST_TERM_TICKS", 50)
     for _ in range(40):
         run.links["worker1"] = ORDINARY / 4 if run.ranks_of("worker1") > 2 else ORDINARY
         run.world.run(1)
     assert run.moves == 5  # It rests for 5 s, then for 15 s, and then for longer than the test.
 
 
-def test_moves_that_only_bring_results_forward_soon_become_rare(run, monkeypatch):
-    monkeypatch.setattr(rebalance, "FIRST_REST_TICKS", 10)
-    for turn in range(6):
-        run.links = {f"worker{turn % WORKERS}": 0.65 * ORDINARY}
-        run.world.run(5)
-    assert run.moves == 3
-    run.links = {"worker0": ORDINARY / 10}
-    assert run.world.run(5, lambda: run.moves == 4)
+def test_a_worker_that_stays_slow_is_not_tried_again(run):
+    run.links["worker1"] = ORDINARY / 4
+    run.world.run(45)
+    assert (run.ranks_of("worker1"), run.moves) == (1, 1)
+
+
+def test_a_small_difference_moves_ranks_only_if_the_worker_would_fall_behind(run):
+    run.links["worker0"] = 0.65 * ORDINARY
+    run.world.run(10)
+    assert run.moves == 0
+    run.links = {f"worker{number}": 0.55 * ORDINARY for number in range(WORKERS)}
+    run.links["worker0"] *= 0.65
+    assert run.world.run(5, lambda: run.ranks_of("worker0") < 4)
+
+
+def test_a_worker_that_hangs_gives_up_its_ranks_and_its_pipelines_for_a_term(run):
+    def coordinator():
+        placement = run.scheduler.placement
+        return placement.members[placement.pipelines()[100].coordinators[0]].id
+
+    for _ in range(2):  # The second fault must not be taken for the first one following the work.
+        run.hangs = {sick := coordinator()}
+        run.world.run(10)
+        assert run.ranks_of(sick) == 0 and coordinator() != sick
+        assert not run.scheduler.placement.benched and not run.scheduler.registry.admission.hung
+    run.hangs.clear()
+    assert run.world.run(40, lambda: run.scheduler.placement.speeds == [1] * WORKERS)
+    assert not run.finish()
+
+
+def test_a_hang_that_goes_with_the_work_is_put_down_to_the_analysis(run):
+    run.hangs = {0}
+    run.world.run(10)
+    assert (run.moves, run.scheduler.registry.admission.hung) == (1, {100})
+    run.world.run(40)
+    assert (run.moves, run.scheduler.placement.speeds) == (2, [1] * WORKERS)
+
+
+def test_a_worker_that_gets_no_work_serves_once_the_others_have_left(run):
+    run.hangs = {"worker0"}
+    assert run.world.run(10, lambda: run.ranks_of("worker0") == 0)
+    for node in run.cluster.workers[1:]:
+        run.cluster.retire(node)
+    assert run.world.run(10, lambda: run.ranks_of("worker0") == RANKS)
+    assert not run.finish()
 
 
 def test_a_costly_rank_is_not_passed_round_the_workers(run):
@@ -144,19 +195,16 @@ def test_a_worker_joins_between_two_steps():
 
 
 def test_a_summary_names_only_the_slowest_few():
-    summary = TimingSummary()
+    summary = StageSummary()
     for worker in range(256):
-        summary = summary.merge(
-            TimingSummary.of(StepTiming(worker, 0.5, 100, 5.0, 1.0, 100.0, 1.0 + worker, 0))
-        )
-    assert [each.worker for each in summary.slowest] == list(range(255, 255 - NAMED_WORKERS, -1))
-    assert [each.worker for each in summary.relieved] == list(range(NAMED_WORKERS))
+        summary = summary.merge(StageSummary.of(Timing(worker, 100, 5.0, 1.0 + worker, 1.0 + worker)))
+    assert [timing.worker for timing in summary.slowest] == list(range(255, 255 - NAMED_WORKERS, -1))
 
 
 def _restless(cluster, world, *arguments, begin=scenario.Cluster.__init__):
     def measure(_, view):
-        link = world.rng.choice([10.0, 100.0, 100.0])
-        return StepTiming(view.me, view.placement.speeds[view.me], 100, 5.0, 100 / link, link, 0.1, 0)
+        took_s = world.rng.choice([10.0, 1.0, 1.0])
+        return {LINK: Timing(view.me, 100, 5.0, took_s, took_s, took_s, view.speed)}
 
     begin(cluster, world, *arguments)
     keep_measuring(world, cluster.live_workers, measure)
@@ -166,7 +214,7 @@ def violations(seeds):
     """The seeded faults again, while ranks move every few seconds."""
     with (
         mock.patch.object(scenario.Cluster, "__init__", _restless),
-        mock.patch.multiple(rebalance, FIRST_REST_TICKS=20, LONGEST_REST_TICKS=100),
+        mock.patch.multiple(rebalance, FIRST_TERM_TICKS=20, LONGEST_TERM_TICKS=100),
     ):
         return {seed: found for seed in seeds if (found := scenario.run(seed))}
 

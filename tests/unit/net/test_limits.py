@@ -15,7 +15,7 @@ from tailrace.net.system import hosts
 from tailrace.net.system.limits import ceilings
 from tailrace.protocol.control.placement import Member
 from tailrace.scheduler.placement.assignment import with_limits
-from tailrace.worker.execution.cpu_shares import HUNG_S, Contender, demotions
+from tailrace.worker.execution.cpu_shares import Contender, demotions
 from tailrace.worker.execution.executors import Executor
 from tests.system import eventually
 
@@ -81,8 +81,9 @@ def test_the_ipv6_wildcard_serves_ipv4_too():
         ([(5, 1.0, 0), (-3, 0.1, 0), (0, 0.1, 0)], [0, 24, 12]),
         ([(1, 0.1, 0), (1, 1.0, 0), (0, 0.01, 0)], [0, 6, 24]),
         ([(0, 0.01, 0), (0, 0, 2.0)], [0, 10]),
-        ([(0, 0.01, HUNG_S), (0, 1.0, 0)], [MOST_DEMOTION, 0]),
-        ([(9, 0.01, HUNG_S), (9, 1.0, 0), (5, 1.0, 0), (0, 1.0, 0)], [12, 0, 12, 24]),
+        ([(0, 0.01, 20, False, True), (0, 1.0, 0)], [MOST_DEMOTION, 0]),
+        ([(9, 0.01, 20, False, True), (9, 1.0, 0), (5, 1.0, 0), (0, 1.0, 0)], [12, 0, 12, 24]),
+        ([(1, 0, 600), (0, 1.0, 0)], [0, MOST_DEMOTION]),
     ],
     ids=[
         "alike",
@@ -91,8 +92,9 @@ def test_the_ipv6_wildcard_serves_ipv4_too():
         "three levels",
         "both",
         "a long first task",
-        "hung",
-        "hung above others",
+        "suspended",
+        "suspended above others",
+        "a task of minutes",
     ],
 )
 def test_the_core_goes_by_priority_and_then_by_cost(claims, expected):

@@ -70,8 +70,8 @@ def membership():
     return membership
 
 
-def serving(membership, ticks=0, pipelines=(1,)):
-    return "".join(worker.member.id for worker in membership.select(ticks, dict.fromkeys(pipelines, 0))[0])
+def serving(membership, ticks=0):
+    return "".join(worker.member.id for worker in membership.select(ticks)[0])
 
 
 def test_a_culprit_is_benched_for_a_term_that_is_longer_the_next_time(membership):
@@ -112,11 +112,6 @@ def test_workers_that_want_to_leave_serve_only_if_all_do(membership):
     assert serving(membership) == "bc"
     membership.find("b").leaving = membership.find("c").leaving = True
     assert serving(membership) == "abc"
-
-
-def test_a_worker_that_cannot_load_a_pipeline_is_benched_while_that_pipeline_runs(membership):
-    membership.disqualify(membership.find("c"), 1, "no module")
-    assert (serving(membership), serving(membership, pipelines=[2])) == ("ab", "abc")
 
 
 class Missing(Driver):

@@ -1,18 +1,22 @@
 """How a worker takes pieces in turn, and what it measures of its link and its executors."""
 
 import asyncio
+from collections import Counter
 from math import inf
 from types import SimpleNamespace
 
 import pytest
 
+from tailrace.net.activity import Work
 from tailrace.net.connection import Traffic
 from tailrace.protocol.control.placement import Member, Placement
 from tailrace.protocol.control.run_state import RunState, Schedule
-from tailrace.protocol.control.step_timings import TimingSummary
+from tailrace.protocol.control.step_timings import LINK
 from tailrace.protocol.wire.messages import Key, Kind
+from tailrace.worker.execution.task_timer import TaskTimer
 from tailrace.worker.ingest.intake import AT_ONCE, BEST_BYTES_PER_S, LARGE_BYTES, Intake
-from tailrace.worker.ingest.step_timer import StepTimer
+from tailrace.worker.ingest.link_timer import LinkTimer
+from tailrace.worker.step_timer import StepTimer
 from tailrace.worker.view import View
 
 PIECE_BYTES, RANKS, TICKS_A_STEP = 10_000_000, 10, 50
@@ -39,10 +43,18 @@ class Worker:
         self.sockets = {rank: Socket() for rank in range(RANKS)}
         self.intake = Intake(self.sockets, lambda: self.now)
         members = [Member(name, name, name, 1) for name in "ab"]
-        self.view = View(Placement(members=members, speeds=[speed, 1.0]), RunState(), "a", {}, {})
-        self.step_timer = StepTimer(self.intake, self._test_link, self.view)
-        self.step_timer.install(self.view, RANKS * PIECE_BYTES)
-        self.steps, self.tasks_s = 0, 0.5
+        self.view = View(Placement(1, members=members, speeds=[speed, 1.0]), RunState(), "a", {}, {})
+        self.link_timer = LinkTimer(self.intake, self._test_link, self.view)
+        sizes = Counter(dict.fromkeys(self.sockets, PIECE_BYTES))
+        self.step_timer = StepTimer(
+            self.link_timer, SimpleNamespace(drivers={}, bytes_by_rank=lambda: sizes), {}
+        )
+        self.summary = self.step_timer.tick(self.now, self.view).stages[LINK]
+        self.steps = 0
+
+    @property
+    def timing(self):
+        return self.step_timer._link_timing
 
     def _test_link(self, address):
         self.tests += 1
@@ -52,13 +64,12 @@ class Worker:
         """Returns how long after the put each piece was complete."""
         began_at, left, took_s = self.now, dict.fromkeys(self.sockets, PIECE_BYTES), []
         self.view.run_state = RunState(Schedule(reached=self.steps + 1))
-        work = {0: (self.steps * self.tasks_s, self.steps)}
         for rank in left:
             self.intake.begin(rank, Key(Kind.PIECE, self.steps, rank), PIECE_BYTES)
         for moment in range(10 * TICKS_A_STEP):
             if moment % 10 == 0:
-                self.intake.tick(self.step_timer.link_bytes_per_s)
-                self.step_timer.tick(self.now, work)
+                self.intake.tick(self.link_timer.bytes_per_s)
+                self.summary = self.step_timer.tick(self.now, self.view).stages[LINK]
             self.now += 0.01
             for rank in (flowing := [rank for rank in left if not self.sockets[rank].held]):
                 size_bytes = min(left[rank], round(0.01 * min(self.sender, self.link / len(flowing))))
@@ -80,27 +91,25 @@ def test_pieces_take_turns_on_a_slow_link_and_it_stays_full():
     took_s = worker.settle()
     assert took_s[AT_ONCE - 1] < 1.5
     assert took_s[-1] == pytest.approx(4, rel=0.03)
-    timing = worker.step_timer.timing
-    assert (timing.period_s, timing.needed_s, timing.tasks_s) == pytest.approx((5, 4, 0.5), rel=0.03)
+    timing = worker.timing
+    assert (timing.period_s, timing.own_s) == pytest.approx((5, 4), rel=0.03)
     assert worker.tests == 1
 
 
 def test_slow_senders_all_send_at_once_and_the_link_is_not_blamed():
     worker = Worker(link=200e6, sender=2.5e6)
     assert worker.settle()[-1] == pytest.approx(4, rel=0.03)
-    assert (worker.step_timer.timing.took_s, worker.step_timer.timing.needed_s) == pytest.approx(
-        (4, 0.5), rel=0.03
-    )
+    assert (worker.timing.took_s, worker.timing.own_s) == pytest.approx((4, 0.5), rel=0.03)
 
 
 def test_one_bad_step_counts_for_nothing_and_two_do():
     worker = Worker(link=200e6)
     worker.settle()
-    worker.link, needed_s = 25e6, []
+    worker.link, own_s = 25e6, []
     for _ in range(3):
         worker.step()
-        needed_s.append(worker.step_timer.timing.needed_s)
-    assert needed_s == pytest.approx([0.5, 0.5, 4], rel=0.05)
+        own_s.append(worker.timing.own_s)
+    assert own_s == pytest.approx([0.5, 0.5, 4], rel=0.05)
 
 
 def test_the_first_to_report_a_general_slowdown_does_not_seem_slow():
@@ -110,9 +119,10 @@ def test_the_first_to_report_a_general_slowdown_does_not_seem_slow():
         worker.link = 25e6
         for _ in range(steps):
             worker.step()
-    timings = TimingSummary.of(early.step_timer.timing).merge(TimingSummary.of(late.step_timer.timing))
-    assert early.step_timer.timing.took_s > 4 * late.step_timer.timing.took_s
-    assert timings.speed_of(early.step_timer.timing) == pytest.approx(1, rel=0.05)
+    assert early.timing.took_s > 4 * late.timing.took_s
+    assert early.summary.merge(late.summary).usual_s(early.timing) == pytest.approx(
+        early.timing.own_s, rel=0.05
+    )
 
 
 def test_a_relieved_worker_sees_its_link_recover_although_its_ranks_send_no_faster():
@@ -120,7 +130,7 @@ def test_a_relieved_worker_sees_its_link_recover_although_its_ranks_send_no_fast
     worker.settle()
     worker.link = 200e6
     worker.settle()
-    assert worker.step_timer.timing.link_bytes_per_s == 200e6
+    assert worker.link_timer.bytes_per_s == 200e6
 
 
 def test_a_link_that_has_recovered_is_not_taken_to_be_as_slow_as_its_ranks():
@@ -128,14 +138,14 @@ def test_a_link_that_has_recovered_is_not_taken_to_be_as_slow_as_its_ranks():
     worker.settle()
     worker.link = 200e6
     took_s = worker.settle()
-    assert (worker.step_timer.timing.link_bytes_per_s, worker.tests) == (200e6, 2)
+    assert (worker.link_timer.bytes_per_s, worker.tests) == (200e6, 2)
     assert took_s[-1] == pytest.approx(2.5, rel=0.05)
 
 
 def test_a_fast_link_is_never_tested():
     worker = Worker(link=5e9)
     worker.settle()
-    assert (worker.tests, worker.step_timer.timing.link_bytes_per_s) == (0, inf)
+    assert (worker.tests, worker.link_timer.bytes_per_s) == (0, inf)
 
 
 def test_an_earlier_step_goes_first_and_a_closed_link_gives_up_its_turn():
@@ -165,10 +175,10 @@ def test_a_rank_of_an_earlier_run_is_not_named_as_the_slowest():
     worker = Worker(link=25e6)
     worker.view.ranks = list(range(RANKS))
     worker.settle()
-    assert worker.step_timer.timing.slowest_rank in range(RANKS)
+    assert worker.timing.slowest_rank in range(RANKS)
     worker.view.ranks = []
     worker.settle()
-    assert worker.step_timer.timing.slowest_rank is None
+    assert worker.timing.slowest_rank is None
 
 
 @pytest.mark.parametrize("size_bytes", [PIECE_BYTES, LARGE_BYTES - 1])
@@ -205,3 +215,51 @@ def test_a_state_that_is_on_its_way_is_limited_by_the_capacity_of_the_link_once_
     assert state.limit_bytes_per_s is None
     worker.intake.tick(25e6)
     assert state.limit_bytes_per_s == 25e6
+
+
+class Tasks:
+    """An executor that gets a step every 5 s, and whose windows are as long."""
+
+    def __init__(self, durations_s):
+        self.now, self._spans = 0.0, []
+        for step, took_s in enumerate(durations_s):
+            start = max([5.0 * step, *(end for _, end in self._spans)])
+            self._spans.append((start, start + took_s))
+
+    def work(self):
+        done_s = [end - start for start, end in self._spans if end <= self.now]
+        return Work(len(done_s), sum(done_s), sum(done_s), len(done_s) if self.stuck_s() else None)
+
+    def stuck_s(self):
+        return next((self.now - start for start, end in self._spans if start <= self.now < end), 0.0)
+
+    def timings(self, windows):
+        timer = TaskTimer(self)
+        for tick in range(1, 1 + windows * TICKS_A_STEP):
+            self.now = tick / 10
+            timer.tick(self.now)
+            if tick % TICKS_A_STEP == 0:
+                timer.close_window()
+                yield timer.timing(0, 1.0, 100, 5.0)
+
+
+@pytest.mark.parametrize(
+    ("durations_s", "expected_s"),
+    [
+        ([1, 1, 6.5, 1, 1], [1, 1, 1, 1]),
+        ([1, 1, 4, 4, 4], [1, 1, 4, 4]),
+        ([1, 1, 7, 7, 7], [1, 1, 4.9, 7]),
+        ([1, 1, inf], [1, 1, 10, 10]),
+    ],
+    ids=["one slow step", "slow", "slower than a window", "hung"],
+)
+def test_an_executor_is_slow_from_its_second_bad_window_on(durations_s, expected_s):
+    first, *timings = Tasks(durations_s).timings(5)
+    assert first is None
+    assert [timing.own_s for timing in timings] == pytest.approx(expected_s)
+    assert timings[-1].is_hung == (inf in durations_s)
+
+
+def test_a_task_that_is_no_longer_than_an_earlier_one_does_not_hang():
+    hung = [bool(timing and timing.is_hung) for timing in Tasks([14, 14, 14]).timings(9)]
+    assert hung == [False, True] + 7 * [False]

@@ -46,6 +46,8 @@ class Member(Struct, frozen=True):
 
 PEEK_PRIORITY = -(1 << 31)
 """The priority of a peek, which is below every priority that an analyst can give a job."""
+NO_SPEED = 1e-6
+"""The speed of a worker that gets no work. It is not 0, so that it serves if all the others are lost."""
 FORFEIT = -1
 """The state version of an analysis whose state must not be built on. No worker holds it."""
 RESUMED = -2
@@ -373,7 +375,7 @@ class Placement(Struct, frozen=True):
     weights: list[float] = []
     """By worker: its share of the ranks' bytes, where an ordinary worker's is 1."""
     speeds: list[float] = []
-    """By worker: how much of an ordinary share its link and its cores have been measured to manage."""
+    """By worker: how much of an ordinary share it has been measured to manage."""
     absent: list[Member] = []
     """Former workers that are silent, and not known to be dead."""
     former_holders: list[tuple[str, str]] = []
@@ -458,7 +460,7 @@ class Placement(Struct, frozen=True):
         """
         if ranks in (None, len(self.primaries)):
             return self.primaries
-        working = [worker for worker, weight in enumerate(self.weights) if weight > 0]
+        working = [worker for worker, weight in enumerate(self.weights) if weight > NO_SPEED]
         return working or list(range(len(self.members)))
 
     def pair(self, worker: int) -> list[int]:

@@ -1,118 +1,141 @@
-"""How long the workers take over a step, as they measure it, and the summary that goes up the relay tree."""
+"""How long the workers take over a step, as they measure it, and the summary that goes up the relay tree.
 
-from math import exp, inf, log
+A step goes through *stages* on each worker: its link takes the pieces in, and each pipeline's executor works
+on them. Workers are compared stage by stage, so that no analysis hides another's trouble.
+"""
+
+from math import exp, log
+from typing import NamedTuple
 
 from msgspec import Struct
 
+LINK = 0
+"""The link's stage. Every other stage is named by its pipeline's id."""
 NAMED_WORKERS = 8
-"""A summary lists no more workers of each kind than this, so that its size is bounded."""
+"""A summary lists no more workers for a stage than this, so that its size is bounded."""
 FULL_SHARE = 0.8
-"""A worker that is busy for this share of the time between steps has no headroom left."""
-NOTICEABLE_S = 0.25
-"""While a worker has headroom, its ranks move only to bring the results forward by this much."""
+"""A stage that is busy for this share of the time between its steps has no headroom left."""
+NOTICEABLE_S = 1.0
+"""While a stage has headroom, a shorter delay than this is no reason to move work."""
 
 
-class StepTiming(Struct, frozen=True, array_like=True):
-    """One worker's recent steps."""
+class Timing(Struct, frozen=True, array_like=True):
+    """The recent steps of one stage on one worker. All times are wall times, and for one step."""
 
     worker: int
-    speed: float
-    """The speed that the placement gives the worker."""
-    step_bytes: int
-    """What its ranks send for a step."""
+    size_bytes: int
+    """What the stage reads of the worker's ranks."""
     period_s: float
-    """The time between steps."""
-    transfer_s: float
-    """For how long a step's pieces are on their way."""
-    link_bytes_per_s: float
-    """What its link can carry, however slowly the ranks send. It is infinite until that matters."""
-    tasks_s: float
-    """For how long the busiest executor of the highest priority has a core, or waits for one."""
-    slowest_rank: int | None
-    """The rank whose piece took the longest, if any has come under this placement."""
+    """The time between the stage's steps."""
+    took_s: float
+    own_s: float
+    """The part of `took_s` that the worker answers for. It leaves out slow senders and calls of `apply`."""
     latest_s: float = 0.0
-    """Like `took_s`, but for the latest window alone and not the median of several."""
+    """What other workers are compared with, or 0 if this one is no yardstick.
 
-    @property
-    def took_s(self) -> float:
-        """Tasks run while pieces arrive, so the longer of the two sets the pace."""
-        return max(self.transfer_s, self.tasks_s)
-
-    @property
-    def link_s(self) -> float:
-        return self.step_bytes / self.link_bytes_per_s
-
-    @property
-    def needed_s(self) -> float:
-        """The part of `took_s` that is the worker's own doing."""
-        return max(self.link_s, self.tasks_s)
-
-    @property
-    def capacity_bytes_per_s(self) -> float:
-        return self.step_bytes / self.needed_s if self.needed_s else self.link_bytes_per_s
-
-    @property
-    def is_held_by_cores(self) -> bool:
-        return self.tasks_s >= self.link_s
+    It rises with the first slow step and `own_s` with the second, so a general slowdown blames nobody.
+    """
+    speed: float = 1.0
+    """The share of an ordinary worker's load that the times were measured with."""
+    is_hung: bool = False
+    """Whether the times are those of a single task that is long overdue."""
+    slowest_rank: int | None = None
+    """For a link: the rank whose piece took the longest."""
 
     @property
     def is_full(self) -> bool:
         return self.took_s >= FULL_SHARE * self.period_s
 
     @property
-    def log_rate(self) -> float | None:
-        """The logarithm of the bytes a second that it gets through. None unless it has an ordinary share.
+    def matters(self) -> bool:
+        """Whether anybody would notice its time, if the worker had an ordinary load."""
+        return self.own_s / self.speed >= min(NOTICEABLE_S, FULL_SHARE * self.period_s)
 
-        It falls with the first bad step, so when all workers slow down, none seems slower than the rest.
-        """
-        ordinary = self.speed == 1 and self.step_bytes and self.took_s
-        return log(self.step_bytes / max(self.took_s, self.latest_s)) if ordinary else None
+
+class StageSummary(Struct, frozen=True, array_like=True):
+    """One stage on some workers. The default stands for none."""
+
+    slowest: list[Timing] = []
+    """Of the timings that matter: those that hang, and then those with the most time for each byte."""
+    longest: Timing | None = None
+    """Of those with no headroom: the one that takes the longest, whatever the cause."""
+    workers: int = 0
+    unmeasured: int = 0
+    """How many of the workers have no timing yet, as after a move."""
+    full: int = 0
+    hung: int = 0
+    yardsticks: int = 0
+    log_paces: float = 0.0
+    """The sum over the yardsticks of the logarithm of their seconds for each byte."""
+
+    @staticmethod
+    def of(timing: Timing | None) -> "StageSummary":
+        """The summary for one worker."""
+        if timing is None:
+            return StageSummary(workers=1, unmeasured=1)
+        log_pace = _log_pace(timing)
+        return StageSummary(
+            slowest=[timing] if timing.matters else [],
+            longest=timing if timing.is_full else None,
+            workers=1,
+            full=int(timing.is_full),
+            hung=int(timing.is_hung),
+            yardsticks=int(log_pace is not None),
+            log_paces=log_pace or 0.0,
+        )
+
+    def merge(self, other: "StageSummary") -> "StageSummary":
+        slowest = sorted(
+            self.slowest + other.slowest,
+            key=lambda timing: (timing.is_hung, timing.own_s / max(1, timing.size_bytes)),
+            reverse=True,
+        )
+        return StageSummary(
+            slowest[:NAMED_WORKERS],
+            max(filter(None, (self.longest, other.longest)), key=lambda timing: timing.took_s, default=None),
+            self.workers + other.workers,
+            self.unmeasured + other.unmeasured,
+            self.full + other.full,
+            self.hung + other.hung,
+            self.yardsticks + other.yardsticks,
+            self.log_paces + other.log_paces,
+        )
+
+    def usual_s(self, timing: Timing) -> float | None:
+        """What the other workers would take for this one's bytes, by their geometric mean, if it is known."""
+        own = _log_pace(timing)
+        others = self.yardsticks - (own is not None)
+        if not (others and timing.size_bytes):
+            return None
+        return timing.size_bytes * exp((self.log_paces - (own or 0.0)) / others)
+
+
+class WorkerLoad(NamedTuple):
+    """What one worker's ranks send for a step."""
+
+    size_bytes: int = 0
+    largest_rank_bytes: int = 0
+    worker: int = 0
 
 
 class TimingSummary(Struct, frozen=True, array_like=True):
-    """A summary for some workers. The default stands for none."""
+    """All stages on some workers. The default stands for none."""
 
-    slowest: list[StepTiming] = []
-    """The workers that need the longest for a step, if that is long enough to matter."""
-    relieved: list[StepTiming] = []
-    """Among the workers with a reduced share, those with the most capacity to spare."""
-    latest: StepTiming | None = None
-    """The worker that takes the longest over a step, even if slow ranks are the cause."""
-    full: int = 0
-    """How many have no headroom."""
-    ordinary: int = 0
-    """How many have an ordinary share."""
-    log_rates: float = 0.0
-    """The sum of their `log_rate`."""
-
-    @staticmethod
-    def of(timing: StepTiming | None) -> "TimingSummary":
-        if timing is None:
-            return TimingSummary()
-        slowest = [timing] if timing.is_full or timing.needed_s >= NOTICEABLE_S else []
-        relieved, rate = [timing] if timing.speed < 1 else [], timing.log_rate
-        return TimingSummary(
-            slowest, relieved, timing, int(timing.is_full), int(rate is not None), rate or 0.0
-        )
+    stages: dict[int, StageSummary] = {}
+    size_bytes: int = 0
+    """What all their ranks send for a step."""
+    fullest: WorkerLoad = WorkerLoad()
 
     def merge(self, other: "TimingSummary") -> "TimingSummary":
-        if self.latest is None or other.latest is None:
-            return other if self.latest is None else self
-        slowest = sorted(self.slowest + other.slowest, key=lambda each: -each.needed_s)
-        relieved = sorted(
-            self.relieved + other.relieved, key=lambda each: -each.capacity_bytes_per_s / each.speed
-        )
+        shared = self.stages.keys() & other.stages.keys()
+        merged = {stage: self.stages[stage].merge(other.stages[stage]) for stage in shared}
         return TimingSummary(
-            slowest[:NAMED_WORKERS],
-            relieved[:NAMED_WORKERS],
-            max(self.latest, other.latest, key=lambda each: each.took_s),
-            self.full + other.full,
-            self.ordinary + other.ordinary,
-            self.log_rates + other.log_rates,
+            self.stages | other.stages | merged,
+            self.size_bytes + other.size_bytes,
+            max(self.fullest, other.fullest),
         )
 
-    def speed_of(self, timing: StepTiming) -> float:
-        """A worker's capacity over the geometric mean of what the other ordinary workers get through."""
-        own = timing.log_rate
-        others = self.ordinary - (own is not None)
-        return timing.capacity_bytes_per_s / exp((self.log_rates - (own or 0.0)) / others) if others else inf
+
+def _log_pace(timing: Timing) -> float | None:
+    is_yardstick = timing.speed == 1 and timing.size_bytes and timing.latest_s
+    return log(timing.latest_s / timing.size_bytes) if is_yardstick else None

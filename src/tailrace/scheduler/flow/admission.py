@@ -37,6 +37,8 @@ class Admission:
         self.ledger, self.budget = Ledger(), Budget()
         self.reasons, self.newcomers = skips.Reasons(), Newcomers()
         self._steps, self._batcher, self._pace = StepTable(run_state.schedule), Batcher(run_state), Pace()
+        self.tried_elsewhere: Set[int] = frozenset()
+        """The pipelines that hang again after their work has moved, and so need no further patience."""
         self._jobs: Sequence[JobEntry] = []
         self._running: list[JobEntry] = []
         """The running jobs that receive this run's steps."""
@@ -60,7 +62,9 @@ class Admission:
     @property
     def hung(self) -> Set[int]:
         return hangs.hung(
-            self.run_state, self._jobs, self.progress.pipelines.stuck if self.progress else set()
+            self.run_state,
+            self._jobs,
+            self.progress.pipelines.stuck | self.tried_elsewhere if self.progress else set(),
         )
 
     @property

@@ -1,6 +1,6 @@
 """Why a pipeline did not get a step, in words for its results and for the status."""
 
-from collections.abc import Iterable, Sequence, Set
+from collections.abc import Iterable, Mapping, Sequence, Set
 
 from msgspec.structs import replace
 
@@ -8,6 +8,7 @@ from tailrace.protocol.control.jobs import FOREVER
 from tailrace.protocol.control.placement import JobEntry
 from tailrace.protocol.control.progress_report import ProgressReport
 from tailrace.protocol.control.run_state import LATE_OFFER, Cursor, Offer, RunState, Skip
+from tailrace.protocol.control.step_timings import LINK
 from tailrace.scheduler.flow.rate import MIN_AHEAD
 from tailrace.scheduler.flow.windows import Level
 from tailrace.scheduler.placement.memory_plan import Budget
@@ -36,8 +37,8 @@ class Reasons:
     def __init__(self) -> None:
         self.awaited = ""
         """The workers without which the cluster may be unable to go on, in words."""
-        self.bottleneck = ""
-        """The link or the cores that have been measured to have no headroom, in words."""
+        self.bottlenecks: Mapping[int, str] = {}
+        """By stage: why it has no headroom, in words."""
         self.is_top_full = False
         """Whether the latest round of offers had no room for the highest priority."""
         self.crowded_out: Set[int] = frozenset()
@@ -73,7 +74,7 @@ class Reasons:
         nearest: tuple[int, str] | None = None
         for level, step in refusals:
             if step is not None and (nearest is None or step < nearest[0]):
-                reason = _why_behind(level, run_state, jobs, progress, self.bottleneck)
+                reason = _why_behind(level, run_state, jobs, progress, self.bottlenecks)
                 nearest = (step, reason or NO_MEMORY) if reason or step < near else nearest
             if nearest:
                 self._refusals[level.priority] = FOREVER, nearest[1]
@@ -116,7 +117,7 @@ class Reasons:
             return CROWDED_OUT
         refused, reason = self._refusals.get(priority, (-1, ""))
         if step > refused:
-            reason = f"overload: {self.bottleneck}" if self.bottleneck else LATE_OFFER
+            reason = f"overload: {self.bottlenecks[LINK]}" if LINK in self.bottlenecks else LATE_OFFER
         return self._common or reason
 
 
@@ -130,7 +131,11 @@ def with_skip(skips: Sequence[Skip], new: Skip, most: int = MOST_REASONS) -> lis
 
 
 def _why_behind(
-    level: Level, run_state: RunState, jobs: Sequence[JobEntry], progress: ProgressReport, bottleneck: str
+    level: Level,
+    run_state: RunState,
+    jobs: Sequence[JobEntry],
+    progress: ProgressReport,
+    bottlenecks: Mapping[int, str],
 ) -> str:
     """Why the level has no room for a further step. It is empty if all that it holds lies in the future."""
     reached = run_state.schedule.reached
@@ -152,4 +157,5 @@ def _why_behind(
     analysis = f"analysis {slowest.name!r} of job {job.name!r}"
     if run_state.cursors[slowest.id].is_held_up:
         return f"overload: {analysis} waits for its recorder"
+    bottleneck = bottlenecks.get(slowest.id) or bottlenecks.get(LINK)
     return f"overload: {analysis} is behind" + (f", because {bottleneck}" if bottleneck else "")

@@ -42,6 +42,8 @@ class JobRegistry:
         self.table = JobTable(Placement())
         self.documents: dict[str, Payload] = {}
         self.admission = Admission(RunState())
+        self.sent_bytes: Mapping[int, int] = {}
+        """By rank: the measured bytes of a step that it is placed by. See `scheduler/hot_ranks.py`."""
         self.specs: dict[int, JobSpec] = {}
         """By job id, the specification of each running job that receives this run's steps."""
         self.barred: Mapping[str, Set[int]] = {}
@@ -117,7 +119,7 @@ class JobRegistry:
                 )
                 self.table.put(draining)
                 cursors |= its_cursors
-        self.specs = {}
+        self.specs, self.sent_bytes = {}, {}
         self.run, self.admission = run, Admission(RunState(Schedule(reached=run.first_step), cursors=cursors))
         self.admission.ledger.inherit(job for job in self.unfinished() if job.state == "running")
         self.documents[run.id] = documents.pack(run)
@@ -209,7 +211,7 @@ class JobRegistry:
         now, then = memory_plan.plan(placement, demand), memory_plan.plan(better, demand)
         if not self.admission.run_state.cursors or now.shortfall or 2 * now.credits < then.credits:
             return True
-        most, least = (np.bincount(each.primaries, demand.piece).max() for each in (placement, better))
+        most, least = (np.bincount(each.primaries, demand.loads()).max() for each in (placement, better))
         return bool(most - least >= max(WORTHWHILE_BYTES, WORTHWHILE_SHARE * most))
 
     def may_separate_copies(self) -> bool:
@@ -391,4 +393,4 @@ class JobRegistry:
                 ranks = job.pipelines[0].ranks or self.run.size
                 by_recipes[job.name] = np.full(ranks, job.reserved.step_bytes / ranks)
                 by_jobs.append((job.id, np.full(ranks, job.reserved.state_bytes / ranks)))
-        return latest.keeping(by_jobs, by_recipes)
+        return latest.keeping(by_jobs, by_recipes).with_sent(self.sent_bytes)

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from tailrace.protocol.control.failure_groups import FailureGroup, failure_groups, with_both_copies
-from tailrace.protocol.control.placement import Member, Placement
+from tailrace.protocol.control.placement import NO_SPEED, Member, Placement
 from tailrace.scheduler.placement import memory_plan
 from tailrace.scheduler.placement.demand import Bytes, Demand
 from tailrace.scheduler.placement.weights import STANDBY_WEIGHT, memory_weights
@@ -192,7 +192,7 @@ def _spread(
     run = demand.run
     old = [moved[worker] for worker in before.primaries] if before.run == run.id else [None] * run.size
     avoided = {rank: barred[machine] for rank, machine in enumerate(run.machines) if machine in barred}
-    return replace(placement, run=run.id, primaries=primaries(old, demand.piece.tolist(), weights, avoided))
+    return replace(placement, run=run.id, primaries=primaries(old, demand.loads().tolist(), weights, avoided))
 
 
 def primaries(
@@ -299,10 +299,14 @@ def coordinators(
 ) -> list[int]:
     """Chooses each pipeline's coordinator.
 
-    A pipeline stays with a worker that has its results. A new one goes to the pair that has the fewest
-    running pipelines.
+    A pipeline stays with a worker that has its results, unless that is to get no work. A new one goes to the
+    pair that has the fewest running pipelines.
     """
     kept = [next((worker for worker in pair if worker is not None), None) for pair in before]
+    kept = [
+        None if runs and worker is not None and placement.weights[worker] == NO_SPEED else worker
+        for worker, runs in zip(kept, running, strict=True)
+    ]
     counts = Counter(kept)
     first = Counter(worker for worker, runs in zip(kept, running, strict=True) if runs and worker is not None)
     either = Counter(each for worker in first.elements() for each in placement.pair(worker))

@@ -52,6 +52,8 @@ class Demand:
         """By name: the room for steps that a recipe keeps while it has no job, by rank of its last run."""
         self.result_bytes: Mapping[int, int] = {}
         """By pipeline, even a stopped one: what the workers have found that its results take."""
+        self._sent_bytes: Mapping[int, int] = {}
+        """By rank: what it has been seen to send for a step."""
         known = earlier._kinds if earlier and earlier.run is run else {}
         self._kinds: dict[int, list[int]] = {
             id(spec): known.get(id(spec)) or kinds_of_rank(spec, run.layouts, run.size)
@@ -119,6 +121,15 @@ class Demand:
         other = copy(self)
         other.result_bytes = result_bytes
         return other
+
+    def with_sent(self, sent_bytes: Mapping[int, int]) -> Self:
+        other = copy(self)
+        other._sent_bytes = sent_bytes
+        return other
+
+    def loads(self) -> Bytes:
+        """By rank: `piece`, and what it has been seen to send beyond the plan. Ranks are placed by it."""
+        return self.piece + np.maximum(0, self.by_rank(self._sent_bytes) - self.whole)
 
     def is_of(self, claims: Sequence[Claim]) -> bool:
         return [(n, p, id(s)) for n, p, s, *_ in claims] == [(n, p, id(s)) for n, p, s, *_ in self.claims]

@@ -10,8 +10,6 @@ from math import inf
 from typing import NamedTuple
 
 from tailrace.net.activity import MOST_DEMOTION
-from tailrace.protocol.state_machine import TICK_S
-from tailrace.protocol.timeouts import TIMEOUTS
 
 COSTLY_FACTOR = 1.25
 """An analysis is costly if a step takes this many times the CPU of the cheapest at its priority."""
@@ -21,7 +19,6 @@ COSTLY_DEMOTION = 10
 """The most by which costly analyses stand behind cheap ones. They keep a tenth of the core."""
 LEVEL_GAPS = 3
 """The gap between two priorities is this many times that between cheap and costly."""
-HUNG_S = TIMEOUTS.stuck * TICK_S
 
 
 class Contender(NamedTuple):
@@ -30,15 +27,17 @@ class Contender(NamedTuple):
     """The CPU time of a step, or 0 until it is known."""
     stuck_s: float
     is_demoted: bool = False
+    is_suspended: bool = False
+    """Whether its analysis is suspended, or has been moved to other workers."""
 
 
 def demotions(contenders: Sequence[Contender]) -> list[int]:
     """Returns each executor's demotion.
 
-    One that seems to hang would starve all below it, but it may only have a long task. So it shares the core
-    evenly with the next lower priority, and goes last if there is none.
+    A task keeps its priority however long it takes, until its analysis is suspended. Even then it may only be
+    long, so it shares the core evenly with the next lower priority, and goes last if there is none.
     """
-    moving = [contender for contender in contenders if contender.stuck_s < HUNG_S]
+    moving = [contender for contender in contenders if not contender.is_suspended]
     cheapest_s: dict[int, float] = {}
     for contender in moving:
         cheapest_s[contender.priority] = min(contender.cost_s or inf, cheapest_s.get(contender.priority, inf))

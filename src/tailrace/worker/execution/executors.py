@@ -12,7 +12,7 @@ from multiprocessing.connection import Connection
 import psutil
 
 from tailrace.errors import ClusterError
-from tailrace.net.activity import IDLE, LOADING, SPOILED_STATUS, Activity
+from tailrace.net.activity import IDLE, LOADING, SPOILED_STATUS, Activity, Work
 from tailrace.protocol.control.memory import EXECUTOR_BASE_BYTES
 from tailrace.protocol.state_machine import TICK_S
 from tailrace.protocol.wire.messages import Died
@@ -136,8 +136,8 @@ class Executor:
         """For how many whole seconds it has worked on its present step, with its waits for a core."""
         return 0.0 if self._activity.step() in (IDLE, LOADING) else self._activity.spent_ticks() * TICK_S // 1
 
-    def worked(self) -> tuple[float, int]:
-        return self._activity.worked()
+    def work(self) -> Work:
+        return self._activity.work()
 
     def cpu_s(self) -> float:
         with suppress(psutil.Error):

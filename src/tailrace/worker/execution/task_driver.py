@@ -68,6 +68,8 @@ class TaskDriver:
         self.fetching = False
         """Whether it waits for fragments of the program."""
         self.stuck = False
+        self.has_work = True
+        """Whether any of the pipeline's partitions is on this worker."""
         self._tables: dict[int, Payload] = {}
         """Those that the executor was given. It reads them in this process' memory."""
         self._incoming = blobs.Incoming()
@@ -96,6 +98,8 @@ class TaskDriver:
             partition for partition in partitions if view.primary(partition, pipeline) == view.me
         ]
         self._starts_from = view.pipelines.get(self.state_pipeline, pipeline).resume
+        self.tile_bytes: dict[tuple[int, int], int] = {}
+        """By rank and tile: the size of the latest that the executor was given."""
         self._finished: set[int] = set()
         self._values: dict[int, list[Payload]] = {}
         self._load()
@@ -147,6 +151,7 @@ class TaskDriver:
                     self.link, tasks.Arrived(key.step, key.partition, copy.parts), item.payload
                 )
             elif pipeline in key.readers and self._uses(key.step):
+                self.tile_bytes[key.partition, copy.tile] = len(item.payload)
                 tiles = copy.counts[key.readers.index(pipeline)]
                 arrived = tasks.Arrived(key.step, key.partition, copy.parts, copy.tile, tiles)
                 self._machine.send(self.link, arrived, item.payload)
@@ -411,6 +416,8 @@ class TaskDriver:
         state_time: float | None = None,
         reads: bytes = b"",
     ) -> None:
+        if not self.has_work:  # No step depends on an executor that is only kept for later.
+            return
         if status == "failed":
             self._finished.add(step)
         ended = m.Ended(

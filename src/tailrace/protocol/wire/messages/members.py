@@ -55,6 +55,8 @@ class Report(Message):
     """Whether it has sent `CutOff`, to this scheduler or an earlier one, and no `Healed` since."""
     hears_ranks: bool = False
     """Whether it has lately heard from any rank."""
+    sent_bytes: dict[int, int] = {}
+    """By rank of its own: what that has lately sent for a step."""
 
 
 class Install(Message):

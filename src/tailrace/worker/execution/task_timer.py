@@ -1,0 +1,62 @@
+"""Measuring how long one executor takes over a step, whether or not it ever finishes it."""
+
+from collections import deque
+from statistics import median_low
+
+from tailrace.protocol.control.step_timings import Timing
+from tailrace.worker.execution.executors import Executor
+
+HUNG_S = 10.0
+OVERDUE = 2
+"""A task hangs after `HUNG_S`, and this many times both the time between steps and the longest step yet."""
+
+
+class TaskTimer:
+    def __init__(self, executor: Executor) -> None:
+        self._executor = executor
+        self._work = executor.work()
+        self._busy_since: float | None = None
+        """Since when it has worked on its present step without a break, outside any call of `apply`."""
+        self._unfinished_s = self._longest_s = 0.0
+        self.begin_epoch()
+
+    def begin_epoch(self) -> None:
+        self._steps: list[tuple[float, float]] = []
+        """For the steps that have ended in this window: the worker's own time, and the whole time."""
+        self._windows: deque[tuple[float, float]] = deque(maxlen=2)
+        """The same two times for the median step of each window."""
+        self._is_yardstick = False
+        """Whether the latest window's times are those of a finished step, and not merely a lower bound."""
+
+    def tick(self, now: float) -> None:
+        before, work = self._work, self._executor.work()
+        if finished := work.steps - before.steps:
+            took_s = (work.took_s - before.took_s) / finished
+            self._steps.append(((work.own_s - before.own_s) / finished, took_s))
+            self._longest_s = max(self._longest_s, work.took_s - before.took_s)
+        if work.busy_with != before.busy_with or self._busy_since is None:
+            self._busy_since = None if work.busy_with is None else now
+        self._work, self._unfinished_s = work, 0.0 if self._busy_since is None else now - self._busy_since
+
+    def close_window(self) -> None:
+        earlier = self._windows[-1] if self._windows else (0.0, 0.0)
+        if self._steps:
+            self._windows.append(median_low(self._steps))
+            self._steps, self._is_yardstick = [], True
+        elif self._unfinished_s > earlier[0]:
+            self._windows.append((self._unfinished_s, max(self._unfinished_s, earlier[1])))
+            self._is_yardstick = False
+        elif self._windows:
+            self._windows.append(earlier)
+
+    def timing(self, worker: int, speed: float, size_bytes: int, period_s: float) -> Timing | None:
+        """That of a task that hangs, or else the better of the last two windows."""
+        stuck_s = self._executor.stuck_s()
+        if stuck_s >= max(HUNG_S, OVERDUE * period_s, OVERDUE * self._longest_s):
+            stuck_s -= stuck_s % HUNG_S  # Each change of a timing costs the scheduler a message.
+            return Timing(worker, size_bytes, min(period_s, stuck_s), stuck_s, stuck_s, is_hung=True)
+        if len(self._windows) < 2:
+            return None
+        own_s, took_s = map(min, *self._windows)
+        latest_s = self._windows[-1][0] if self._is_yardstick else 0.0
+        return Timing(worker, size_bytes, period_s, took_s, own_s, latest_s, speed)

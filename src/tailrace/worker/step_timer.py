@@ -1,0 +1,95 @@
+"""Measuring how long this worker takes over a step, so that the scheduler can compare it with its peers.
+
+It times the link and each executor in windows of whole steps. Each reports the better of its last two
+windows, so one bad step counts for nothing.
+"""
+
+from collections import deque
+from collections.abc import Mapping
+
+from tailrace.protocol.control.placement import PEEK_PRIORITY
+from tailrace.protocol.control.step_timings import LINK, StageSummary, Timing, TimingSummary, WorkerLoad
+from tailrace.protocol.state_machine import Link
+from tailrace.worker.execution.executors import Executor
+from tailrace.worker.execution.task_driver import TaskDriver
+from tailrace.worker.execution.task_timer import TaskTimer
+from tailrace.worker.ingest.link_timer import LinkTimer
+from tailrace.worker.pipelines import Pipelines
+from tailrace.worker.view import View
+
+WINDOW_S = 3.7
+"""The least length of a window.
+
+No usual step period divides it, so the workers mostly end their windows at the same step.
+"""
+
+
+class StepTimer:
+    def __init__(self, link: LinkTimer, pipelines: Pipelines, executors: Mapping[Link, Executor]) -> None:
+        self._link, self._pipelines, self._executors = link, pipelines, executors
+        self._timers: dict[Link, tuple[TaskDriver, TaskTimer]] = {}
+        self._link_timing: Timing | None = None
+        self._load = WorkerLoad()
+        self._periods_s: deque[float] = deque([0.0], maxlen=2)
+        """The time between steps in each of the last windows."""
+        self._epoch = self._reached = 0
+        self._opened: tuple[float, int] | None = None
+        """When the present window opened, and at which step."""
+
+    def tick(self, now: float, view: View) -> TimingSummary:
+        """Returns what this worker has to report just now."""
+        reached = view.run_state.schedule.reached
+        if view.epoch != self._epoch:
+            self._begin_epoch(view)
+        if view.is_sealed or not view.serving:
+            return TimingSummary()
+        self._follow_executors(now)
+        has_stepped, self._reached = reached > self._reached, reached
+        if has_stepped and (self._opened is None or now - self._opened[0] >= WINDOW_S):
+            if self._opened:
+                self._close_window(view, (now - self._opened[0]) / (reached - self._opened[1]))
+            self._opened = now, reached
+            self._link.open_window()
+        elif self._opened:
+            self._link.tick(reached - self._opened[1], WINDOW_S)
+        timings = {LINK: self._link_timing, **self._task_timings(view)}
+        stages = {stage: StageSummary.of(timing) for stage, timing in timings.items()}
+        return TimingSummary(stages, self._load.size_bytes, self._load)
+
+    def _begin_epoch(self, view: View) -> None:
+        """Discards the earlier windows, which were measured with other ranks."""
+        self._epoch, self._reached = view.epoch, view.run_state.schedule.reached
+        self._opened = self._link_timing = None
+        self._load = WorkerLoad()
+        self._link.begin_epoch(view)
+        for _, timer in self._timers.values():
+            timer.begin_epoch()
+
+    def _follow_executors(self, now: float) -> None:
+        """Ticks the timer of each executor that has work. A peek is over too soon to be worth a move."""
+        before, self._timers = self._timers, {}
+        for driver in self._pipelines.drivers.values():
+            executor = self._executors.get(driver.link)
+            if executor and driver.has_work and driver.analysis.priority != PEEK_PRIORITY:
+                self._timers[driver.link] = before.get(driver.link) or (driver, TaskTimer(executor))
+                self._timers[driver.link][1].tick(now)
+
+    def _close_window(self, view: View, period_s: float) -> None:
+        self._periods_s.append(period_s)
+        for _, timer in self._timers.values():
+            timer.close_window()
+        tasks_s = max((timing.own_s for timing in self._task_timings(view).values() if timing), default=0.0)
+        sizes = self._pipelines.bytes_by_rank().values()
+        self._load = WorkerLoad(sum(sizes), max(sizes, default=0), view.me)
+        self._link_timing = self._link.close_window(sum(sizes), max(self._periods_s), tasks_s)
+
+    def _task_timings(self, view: View) -> dict[int, Timing | None]:
+        return {
+            driver.analysis.pipeline.id: timer.timing(
+                view.me,
+                view.speed,
+                sum(driver.tile_bytes.values()),
+                max(self._periods_s) * driver.analysis.pipeline.steps.stride,
+            )
+            for driver, timer in self._timers.values()
+        }
