@@ -126,7 +126,7 @@ class ScriptedCluster:
 
     def _answers(self, sends: Sequence[Send]) -> list[Arrival]:
         for _, message, payload in sends:
-            if isinstance(message, m.Fetched | m.Install) and message.name not in self._downloads:
+            if isinstance(message, m.Fetched | m.Difference) and message.name not in self._downloads:
                 self._downloads[message.name] = message, payload
                 self._download_bytes[message.name] = size_of(message, payload)
         answers, known = [], dict[str, list[tuple[Message, Payload]]]()
@@ -143,10 +143,10 @@ class ScriptedCluster:
         return answers
 
     def _count_placements(self, message: Message, payload: Payload) -> None:
-        if isinstance(message, m.Install | m.Amend):
+        if isinstance(message, m.Difference):
             self.placement_bytes += size_of(message, payload)
         elif isinstance(message, m.Redirect):
-            installs = (name for name in message.names if isinstance(self._downloads[name][0], m.Install))
+            installs = (name for name in message.names if isinstance(self._downloads[name][0], m.Difference))
             self.placement_bytes += sum(map(self._download_bytes.__getitem__, installs))
 
     def _ask_worker(self, message: Message, payload: Payload) -> list[tuple[Message, Payload]]:

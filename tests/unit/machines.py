@@ -13,7 +13,7 @@ from tailrace.protocol.control.progress_report import ProgressReport, RankSummar
 from tailrace.protocol.control.run_state import Cursor, Offer, RunState, Schedule
 from tailrace.protocol.state_machine import EXECUTOR, SCHEDULER, Dial, Hangup, Machine, Send
 from tailrace.protocol.timeouts import TIMEOUTS
-from tailrace.protocol.wire import documents
+from tailrace.protocol.wire import differences, documents
 from tailrace.protocol.wire import messages as m
 from tailrace.protocol.wire.documents import Run
 from tailrace.scheduler.leadership.entries import Entry, Leader
@@ -120,6 +120,11 @@ class Driver:
         self.actions = [action for action in self.actions if not any(action is each for each in taken)]
         return [action.message for action in taken]
 
+    def hear_placement(self, message):
+        """Brings a store an `Install` or an `Amend`, as a difference from nothing."""
+        payload = differences.between(b"", differences.encode(message))
+        self.hear(SCHEDULER, m.Difference(message.placement.name, ""), payload=payload)
+
     def hung_up(self, name):
         return any(isinstance(action, Hangup) and action.link == self.links[name] for action in self.actions)
 
@@ -155,7 +160,8 @@ class DrivenStore(Driver):
     def install(self, placement, run_state):
         self.placement = placement
         run_state = replace(run_state, schedule=replace(run_state.schedule, epoch=placement.epoch))
-        self.hear(SCHEDULER, m.Seal(placement.epoch), m.Install(placement, run_state))
+        self.hear(SCHEDULER, m.Seal(placement.epoch))
+        self.hear_placement(m.Install(placement, run_state))
         self.hear("b", ProgressReport(placement.epoch))
 
     def next_epoch(self, resume=Watermark(), **changes):  # noqa: B008  # A watermark is frozen.
@@ -170,7 +176,7 @@ class DrivenStore(Driver):
 
     def amend(self, *jobs):
         self.placement = replace(self.placement, jobs=list(jobs), revision=self.placement.revision + 1)
-        self.hear(SCHEDULER, m.Amend(self.placement.epoch, self.placement.revision, list(jobs)))
+        self.hear_placement(m.Amend(self.placement))
 
     def follow(self, leased, reached, watermark=Watermark(), offers=(), skips=(), **changes):  # noqa: B008
         """Brings a run state in which job 1 has started at step 0, and leases these steps."""

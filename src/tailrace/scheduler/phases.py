@@ -6,15 +6,13 @@ from dataclasses import dataclass, field
 from tailrace.protocol.control.progress_report import ProgressReport
 from tailrace.protocol.state_machine import Link
 from tailrace.protocol.timeouts import TIMEOUTS
-from tailrace.protocol.wire.messages import Install
-from tailrace.scheduler.broadcast import Broadcast
+from tailrace.protocol.wire.messages import Install, Report
 from tailrace.scheduler.flow.admission import Admission
 
 
 @dataclass
 class Running:
     root: Link
-    broadcast: Broadcast
     silent_ticks: int = 0
     """The ticks since the root last sent anything."""
     deaf_ticks: int = 0
@@ -51,7 +49,7 @@ class Appending:
 
     install: Install
     running: Running
-    downloads: dict[Link, tuple[str, list[str]]]
-    """For each worker: its id, and the names of what it has to be sent."""
+    workers: dict[str, tuple[Link, Report]]
+    """By id: each worker's link, and its report on the seal."""
     is_outdated: bool = False
     """Whether the workers have changed meanwhile, so that another epoch must follow at once."""

@@ -5,7 +5,6 @@ from msgspec.structs import replace
 from tailrace.protocol.control.placement import Placement
 from tailrace.protocol.state_machine import Machine
 from tailrace.protocol.wire import messages as m
-from tailrace.scheduler.broadcast import Broadcast
 from tailrace.scheduler.jobs.registry import JobRegistry
 from tailrace.scheduler.leadership.entries import Entry, stand_in_hosts
 from tailrace.scheduler.membership.absent_workers import AbsentWorkers, departed_workers
@@ -43,15 +42,14 @@ class Regrouping:
             timeout_factor=membership.timeout_factor.factor(ticks),
             absent=absences.absent,
             departed=departed_workers(before, placement),
-            former_holders=sorted(absences.pairs),
+            former_holders=sorted(absences.pairs - placement.pairs()),
             cluster=entry.cluster,
             schedulers=[entry.leader.address, *(host.stand_in for host in stand_in_hosts(placement.members))],
         )
         of_run = (report for report in reports.values() if report.placement.run == placement.run)
         closed = frozenset[int]().union(*(report.closed for report in of_run))
-        install, downloads = m.Install(placement, registry.install(placement), closed), {}
+        workers = {}
         for worker in (*serving, *benched):
-            new = sorted(registry.documents.keys() - set(reports[worker.member.id].documents))
-            downloads[worker.link], worker.report = (worker.member.id, [*new, install.name]), None
-        running = Running(serving[placement.root].link, Broadcast(self._machine, registry.documents, install))
-        return Appending(install, running, downloads)
+            workers[worker.member.id], worker.report = (worker.link, reports[worker.member.id]), None
+        root, _ = workers[placement.members[placement.root].id]
+        return Appending(m.Install(placement, registry.install(placement), closed), Running(root), workers)

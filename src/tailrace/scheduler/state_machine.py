@@ -68,7 +68,8 @@ class Scheduler(Machine):
             Rendezvous(self),
             RequestHandler(self, self.registry, self._campaigns),
         )
-        self._takeover = Takeover(self, self.membership, self.registry, self._campaigns)
+        self._broadcast = Broadcast(self)
+        self._takeover = Takeover(self, self.membership, self.registry, self._campaigns, self._broadcast)
         self.phase: Sealing | Appending | Running = Sealing(self, self.membership, self.absences, self.log)
         self.balance, self._boundaries = Balance(self.registry), StepBoundaries()
         self._applicants = Applicants(self)
@@ -175,7 +176,7 @@ class Scheduler(Machine):
 
     def _ask_all(self, phase: Sealing) -> None:
         self._epoch = self.log.latest.epoch
-        phase.ask_all(self._epoch, self.placement)
+        phase.ask_all(self._epoch)
 
     def _from_worker(self, worker: Worker, message: Message, payload: Payload) -> None:
         name = worker.member.id
@@ -196,9 +197,9 @@ class Scheduler(Machine):
                 if progress.revision != self._request_handler.revision:
                     self._request_handler.revision, running.lagging_ticks = progress.revision, 0
                 if progress.revision == self.placement.revision:
-                    running.broadcast.clear()
-            case m.Pull() as pull, Running() as running:
-                running.broadcast.answer(worker.link, pull)
+                    self._broadcast.clear()
+            case m.Pull() as pull, Running():
+                self._broadcast.answer(worker.link, pull)
             case campaign_messages.Compiled() as compiled, _:
                 self._campaigns.note_compiled(compiled, payload, name, self.placement.epoch)
             case campaign_messages.Unreadable(pipeline, error), Running():
@@ -351,25 +352,12 @@ class Scheduler(Machine):
             if registry.needs_new_epoch(self.placement):
                 self.seal()
                 return
-            self._amend(phase.broadcast)
+            self.placement = registry.amend(self.placement)
+            self._broadcast.amend(self.placement, registry.documents)
         registry.follow_memory(self.placement)
         if admission.progress and (run_state := admission.publish(now)):
             self._run_state = run_state
             self.send(phase.root, run_state)
-
-    def _amend(self, broadcast: Broadcast) -> None:
-        known = self.placement.documents()
-        self.placement = placement = self.registry.amend(self.placement)
-        new = sorted(self.registry.documents.keys() - known)
-        broadcast.add(self.registry.documents)
-        placed = {member.id for member in placement.members + placement.benched}
-        for worker in self.membership.workers.values():
-            if worker.member.id in placed:
-                broadcast.send(worker.link, worker.member.id, new)
-                self.send(
-                    worker.link,
-                    m.Amend(placement.epoch, placement.revision, placement.jobs, placement.campaigns),
-                )
 
     def _gather(self, phase: Sealing) -> None:
         """Takes in the reports on a seal, and works out the next placement once that is safe."""
@@ -409,8 +397,7 @@ class Scheduler(Machine):
         self.placement, self._run_state = phase.install.placement, phase.install.run_state
         self.phase = phase.running
         self.epochs += 1
-        for link, (worker, names) in phase.downloads.items():
-            phase.running.broadcast.send(link, worker, names)
+        self._broadcast.install(phase.install, self.registry.documents, phase.workers)
         if phase.is_outdated:
             self.seal()
             return

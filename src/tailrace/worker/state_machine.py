@@ -8,8 +8,6 @@ committed state. A job comes or goes by `Amend`, which touches nothing of the ot
 from collections import defaultdict
 from collections.abc import Set
 
-from msgspec.structs import replace
-
 from tailrace.protocol.control.jobs import JobSpec, Timestamp
 from tailrace.protocol.control.placement import Member, Placement, Watermark
 from tailrace.protocol.control.progress_report import ContractSummary, ProgressReport
@@ -17,7 +15,7 @@ from tailrace.protocol.control.run_state import RunState
 from tailrace.protocol.control.step_timings import TimingSummary
 from tailrace.protocol.state_machine import Ending, Link, Machine, Message, Payload
 from tailrace.protocol.timeouts import TIMEOUTS
-from tailrace.protocol.wire import blobs, campaign_messages, documents, tasks
+from tailrace.protocol.wire import blobs, campaign_messages, differences, documents, tasks
 from tailrace.protocol.wire import messages as m
 from tailrace.protocol.wire.documents import Run
 from tailrace.worker.cluster.departure import Departure, irreplaceable_data
@@ -64,7 +62,10 @@ class Store(Machine):
         self._specs: dict[int, JobSpec] = {}
         self._scheduler_link = SchedulerLink(self)
         self._downloads = Downloads(self, self._scheduler_link, self._from_scheduler, self._find_download)
-        self._installed: m.Install | None = None
+        self._encoded_placement: Payload = b""
+        """The message that brought its placement, which the next `Difference` builds on."""
+        self._for_peers: dict[str, tuple[Message, Payload]] = {}
+        """By its name, the `Difference` that began this epoch."""
         self._timestamps = Timestamps()
         self._peers = Peers(self)
         self._reconnection = Reconnection(self)
@@ -253,11 +254,8 @@ class Store(Machine):
                 self._reconnection.seal(suspects)
                 self._seal(message.epoch)
                 self._scheduler_link.tell(self._report(message, suspects, in_touch))
-            case m.Install() if message.placement.epoch == self._sealed:
-                self._install(message)
-            case m.Amend() if self.running and message.epoch == self.view.epoch:
-                placement = replace(self.view.placement, revision=message.revision, jobs=message.jobs)
-                self._amend(replace(placement, campaigns=message.campaigns))
+            case m.Difference() if message.base in ("", self.view.placement.name):
+                self._take_placement(message, payload)
             case m.Ping():
                 self._control_links.ping()
             case m.LookFor():
@@ -268,15 +266,25 @@ class Store(Machine):
                 self._drop_scheduler_link()
             case m.Drained() if message.epoch == self.view.epoch:
                 self.departure.is_released = True
+            case m.Fetch(self.view.placement.name):
+                self._scheduler_link.tell(m.Fetched(message.name), self._encoded_placement)
             case m.Fetch():
                 self._scheduler_link.tell(m.Fetched(message.name), self._documents.get(message.name, b""))
             case m.Fetched():
                 self._documents[message.name] = payload
 
+    def _take_placement(self, difference: m.Difference, payload: Payload) -> None:
+        encoded = differences.apply(self._encoded_placement if difference.base else b"", payload)
+        match differences.decode(encoded):
+            case m.Install() as install if install.placement.epoch == self._sealed:
+                self._encoded_placement, self._for_peers = encoded, {difference.name: (difference, payload)}
+                self._install(install)
+            case m.Amend(placement) if self.running and placement.epoch == self.view.epoch:
+                self._encoded_placement = encoded
+                self._amend(placement)
+
     def _report(self, seal: m.Seal, suspects: list[str], in_touch: list[str]) -> m.Report:
-        placement, run_state = self.view.placement, self.view.run_state
-        if placement.version in seal.known:
-            placement = Placement(epoch=placement.epoch, revision=placement.revision)
+        placement, run_state = self.view.placement.heading, self.view.run_state
         watermarks, timestamps = self._results.watermarks(), self._held_timestamps()
         names, delivered = list(self._documents), self._ranks.delivered_steps()
         closed = self._control_links.closed_ranks()
@@ -297,9 +305,9 @@ class Store(Machine):
         )
 
     def _find_download(self, name: str) -> tuple[Message, Payload] | None:
-        if self._installed and self._installed.name == name:
-            return self._installed, b""
-        return (m.Fetched(name), self._documents[name]) if name in self._documents else None
+        if name in self._documents:
+            return m.Fetched(name), self._documents[name]
+        return self._for_peers.get(name)
 
     def _from_peer(self, link: Link, message: Message, payload: Payload) -> None:
         worker = self._peers.workers[link]
@@ -422,7 +430,7 @@ class Store(Machine):
         self._replicas.seal()
 
     def _install(self, install: m.Install) -> None:
-        placement, before, self._installed = install.placement, self.view, install
+        placement, before = install.placement, self.view
         self._open_documents(placement)
         runs = {
             name: before.runs.get(name) or documents.unpack(self._documents[name], Run)

@@ -88,7 +88,8 @@ def install_on_workers(cluster):
         store.flush()
         for document, packed in registry.documents.items():
             store.hear(SCHEDULER, m.Fetched(document), payload=packed)
-        store.hear(SCHEDULER, m.Seal(placement.epoch), m.Install(placement, registry.admission.run_state))
+        store.hear(SCHEDULER, m.Seal(placement.epoch))
+        store.hear_placement(m.Install(placement, registry.admission.run_state))
         store.tick()
         assert store.machine.view.placement == placement
         yield store

@@ -6,6 +6,7 @@ from tailrace.protocol.control.placement import Ended, Placement, Watermark
 from tailrace.protocol.control.run_state import RunState
 from tailrace.protocol.state_machine import Ending
 from tailrace.protocol.timeouts import TIMEOUTS
+from tailrace.protocol.wire import differences
 from tailrace.protocol.wire import messages as m
 from tailrace.scheduler.leadership.entries import Roster
 from tailrace.scheduler.state_machine import Running, Sealing
@@ -92,7 +93,7 @@ def test_a_closed_link_seals_the_epoch_and_the_survivors_reports_install_the_nex
     assert phase(cluster) is Sealing
     cluster.report("b")
     assert (phase(cluster), cluster.serving) == (Running, "ab")
-    assert [each.placement for each in cluster.take("worker a", m.Install)] == [cluster.placement]
+    assert [each.placement for each in cluster.take("worker a", m.Difference)] == [cluster.placement.name]
 
 
 def test_a_worker_that_does_not_answer_a_seal_is_left_out_and_named(cluster):
@@ -145,12 +146,16 @@ def test_a_new_scheduler_fetches_the_documents_and_goes_on_with_the_workers_jobs
         successor.hear(name, m.Register(member(name), placement.epoch, False))
     for name in "abc":
         epoch = successor.take(name, m.Seal)[-1].epoch
-        successor.hear(name, m.Report(epoch, placement, registry.admission.run_state, {}, [], []))
+        successor.hear(name, m.Report(epoch, placement.heading, registry.admission.run_state, {}, [], []))
     assert phase(successor) is Sealing
-    for name in "abc":
-        for fetch in successor.take(name, m.Fetch):
-            successor.hear(name, m.Fetched(fetch.name), payload=registry.documents[fetch.name])
-    (install,) = successor.take("a", m.Install)
+    encoded = differences.encode(m.Amend(placement))
+    held = registry.documents | {placement.name: encoded}
+    while fetches := successor.take("a", m.Fetch):
+        for fetch in fetches:
+            successor.hear("a", m.Fetched(fetch.name), payload=held.pop(fetch.name))
+    assert (held, successor.take("b", m.Fetch), successor.take("c", m.Fetch)) == ({}, [], [])
+    (difference,) = {send.payload for send in successor.actions if isinstance(send.message, m.Difference)}
+    install = differences.decode(differences.apply(encoded, difference))
     assert install.placement.epoch > placement.epoch
     assert (install.placement.run, install.run_state.cursors.keys()) == (placement.run, {1})
 
@@ -162,11 +167,12 @@ def test_a_step_costs_messages_to_the_root_alone(cluster):
 
 
 def test_a_second_job_is_an_amendment_and_is_answered_once_its_coordinator_has_started(cluster):
-    epoch = cluster.placement.epoch
+    before = cluster.placement
     cluster.submit(2)
     for name in "abc":
-        document, amend = cluster.take(f"worker {name}", m.Fetched | m.Amend | m.Seal)
-        assert (document.name, amend.epoch, [job.id for job in amend.jobs]) == ("2", epoch, [1, 2])
+        document, difference = cluster.take(f"worker {name}", m.Fetched | m.Difference | m.Seal)
+        assert (document.name, difference) == ("2", m.Difference(cluster.placement.name, before.name))
+    assert (cluster.placement.epoch, [job.id for job in cluster.placement.jobs]) == (before.epoch, [1, 2])
     cluster.progress(loading=frozenset([2]))
     cluster.progress()
     assert cluster.take("analyst2", m.Answer) == []

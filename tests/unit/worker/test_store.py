@@ -41,7 +41,11 @@ def test_a_seal_is_answered_with_what_the_store_knows_and_stops_its_work(store):
     store.take(SCHEDULER, m.Report)
     store.hear(SCHEDULER, m.Seal(2))
     (report,) = store.take(SCHEDULER, m.Report)
-    assert (report.epoch, report.placement, report.run_state.schedule.admitted) == (2, store.placement, [0])
+    assert (report.epoch, report.placement, report.run_state.schedule.admitted) == (
+        2,
+        store.placement.heading,
+        [0],
+    )
     assert sorted(report.documents) == ["1", RUN.id]
     assert store.hung_up("b")
     store.put(0)
@@ -60,9 +64,10 @@ def test_the_messages_of_an_earlier_epoch_change_nothing(store):
     earlier = store.placement
     store.next_epoch()
     store.take(SCHEDULER, m.Report)
-    store.hear(
-        SCHEDULER, m.Seal(1), m.Install(earlier, RunState()), m.Amend(1, 9, []), RunState(Schedule(1, 9, 7))
-    )
+    store.hear(SCHEDULER, m.Seal(1))
+    store.hear_placement(m.Install(earlier, RunState()))
+    store.hear_placement(m.Amend(replace(earlier, revision=9, jobs=[])))
+    store.hear(SCHEDULER, RunState(Schedule(1, 9, 7)))
     assert store.take(SCHEDULER, m.Report) == []
     store.hear("prober", m.Probe())
     (stats,) = store.take("prober", m.WorkerStats)
@@ -278,7 +283,8 @@ def test_a_lone_worker_secures_a_piece_by_itself_but_not_while_another_may_be_jo
     (entry,) = store.placement.jobs
     alone = replace(entry, pipelines=[replace(entry.pipelines[0], coordinators=[0], fences=[(1, 0), (2, 0)])])
     placement = replace(store.placement, epoch=2, members=[member("a")], standbys=[0], jobs=[alone])
-    store.hear(SCHEDULER, m.Seal(2), m.Install(placement, RunState(Schedule(epoch=2))))
+    store.hear(SCHEDULER, m.Seal(2))
+    store.hear_placement(m.Install(placement, RunState(Schedule(epoch=2))))
     store.placement = placement
     store.follow([0, 1], reached=2)
     store.put(0)

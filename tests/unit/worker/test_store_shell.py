@@ -12,7 +12,8 @@ from tests.unit.machines import DrivenStore, job, job_document
 def test_a_worker_prepares_for_the_pieces_of_a_job_that_it_has_downloaded_from_a_peer():
     store = DrivenStore()
     store.amend()
-    store.hear(SCHEDULER, m.Redirect("peer", ["2"]), m.Amend(1, 3, [job(2, revision=3)]))
+    store.hear(SCHEDULER, m.Redirect("peer", ["2"]))
+    store.amend(job(2, revision=3))
     assert store.machine.view.piece_sizes() == []
 
     async def finish_download():

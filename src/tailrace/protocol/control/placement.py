@@ -379,7 +379,10 @@ class Placement(Struct, frozen=True):
     absent: list[Member] = []
     """Former workers that are silent, and not known to be dead."""
     former_holders: list[tuple[str, str]] = []
-    """Pairs of workers, by id, that may hold the only two copies of something from an earlier epoch."""
+    """Pairs of workers, by id, that may hold the only two copies of something from an earlier epoch.
+
+    Those among its own `pairs` are left out, so that only a few are listed after a failover.
+    """
     campaigns: list[Campaign] = []
     departed: list[str] = []
     """As in `Status`, the earliest first."""
@@ -391,6 +394,16 @@ class Placement(Struct, frozen=True):
     @property
     def version(self) -> tuple[int, int]:
         return (self.epoch, self.revision)
+
+    @property
+    def name(self) -> str:
+        """No other placement has the same. The empty placement has none."""
+        return f"{self.cluster}/{self.epoch}.{self.revision}" if self.epoch else ""
+
+    @property
+    def heading(self) -> "Placement":
+        """As much of it as tells which placement it is, and which run it serves."""
+        return Placement(self.epoch, run=self.run, revision=self.revision, cluster=self.cluster)
 
     @property
     def root(self) -> int:
@@ -462,6 +475,11 @@ class Placement(Struct, frozen=True):
             return self.primaries
         working = [worker for worker, weight in enumerate(self.weights) if weight > NO_SPEED]
         return working or list(range(len(self.members)))
+
+    def pairs(self) -> set[tuple[str, str]]:
+        """Each worker and its standby, by id."""
+        ids = [member.id for member in self.members]
+        return {(ids[worker], ids[standby]) for worker, standby in enumerate(self.standbys)}
 
     def pair(self, worker: int) -> list[int]:
         return list(dict.fromkeys((worker, self.standbys[worker])))

@@ -255,7 +255,7 @@ class JobRegistry:
         """The placement of a new epoch. `workers` has those that serve, and those on the bench."""
         serving, self.barred = len(workers[0]), barred
         everyone = assignment.with_limits([*workers[0], *workers[1]])
-        placement = self._arrange(before, everyone[:serving])
+        placement = self._arrange(before, assignment.keeping_places(before, everyone[:serving]))
         placement = replace(placement, epoch=epoch, benched=everyone[serving:])
         run_state, verdicts_unknown = self.admission.run_state, self.admission.verdicts_unknown
         for job in list(self.jobs.values()):

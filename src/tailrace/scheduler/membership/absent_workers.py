@@ -73,8 +73,7 @@ class AbsentWorkers:
     def regroup(self, before: Placement, present: Set[str]) -> None:
         """Records the old placement's pairs, and which of its workers are missing from the new one."""
         if before.jobs:
-            ids = [member.id for member in before.members]
-            self.pairs |= {(ids[worker], ids[standby]) for worker, standby in enumerate(before.standbys)}
+            self.pairs |= before.pairs()
         self.miss(member for member in before.members + before.benched if member.id not in present)
         paired = {name for pair in self.pairs for name in pair}
         for name in [*present, *[name for name in self._absent if name not in paired][:-REMEMBERED]]:

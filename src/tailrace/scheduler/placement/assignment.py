@@ -53,6 +53,17 @@ def with_limits(members: Sequence[Member]) -> list[Member]:
     ]
 
 
+def keeping_places(before: Placement, members: Sequence[Member]) -> list[Member]:
+    """Orders the members so that each keeps its place if it can. Newcomers and the last ones fill the gaps.
+
+    Workers are named by their places, so a placement then differs from the one before only where work moves.
+    """
+    others = {member.id: member for member in members}
+    kept = [others.pop(member.id, None) for member in before.members[: len(members)]]
+    fillers = iter(others.values())
+    return [member or next(fillers) for member in kept] + list(fillers)
+
+
 def new_places(before: Placement, members: Sequence[Member]) -> list[int | None]:
     """For each worker of a placement: its place among the members of the next, if it has one."""
     places = {member.id: place for place, member in enumerate(members)}
@@ -184,7 +195,8 @@ def _spread(
     chosen = standbys([old_standbys.get(worker) for worker in range(len(members))], groups, able)
     known = dict(zip(moved, before.speeds, strict=False))
     speeds = [known.get(worker, 1.0) for worker in range(len(members))]
-    speeds = [speed / max(speeds) for speed in speeds]
+    fastest = max(speeds)
+    speeds = [speed / fastest for speed in speeds]
     weights = list(map(min, weights, speeds))
     placement = Placement(before.epoch, list(members), standbys=chosen, weights=weights, speeds=speeds)
     if demand is None:
@@ -310,9 +322,8 @@ def coordinators(
     counts = Counter(kept)
     first = Counter(worker for worker, runs in zip(kept, running, strict=True) if runs and worker is not None)
     either = Counter(each for worker in first.elements() for each in placement.pair(worker))
-    able = [
-        worker for worker, weight in enumerate(placement.weights) if weight >= min(1, max(placement.weights))
-    ]
+    least_weight = min(1, max(placement.weights, default=0))
+    able = [worker for worker, weight in enumerate(placement.weights) if weight >= least_weight]
     chosen, standbys = [], placement.standbys
     for worker, runs in zip(kept, running, strict=True):
         if worker is None:

@@ -30,8 +30,6 @@ class Sealing:
         self._machine, self._membership, self._absences, self._log = machine, membership, absences, log
         self._reported_at = machine.ticks
         """The tick of the latest report, or of the latest request for one."""
-        self._placements: dict[tuple[int, int], Placement] = {}
-        """By version, the placements that have been seen, which no further report needs to repeat."""
         self._pinged: set[Link] = set()
         self._looked_for: set[str] = set()
         """The silent workers that another has been asked to probe."""
@@ -41,9 +39,8 @@ class Sealing:
     def awaits_rank(self) -> bool:
         return bool(self._pinged) and not self.reaches_rank
 
-    def ask_all(self, epoch: int, placement: Placement) -> None:
+    def ask_all(self, epoch: int) -> None:
         """Forgets any reports so far, and seals every worker."""
-        self._placements[placement.version] = placement
         for worker in self._membership.workers.values():
             worker.report = None
             self.ask(worker, epoch)
@@ -51,11 +48,10 @@ class Sealing:
 
     def ask(self, worker: Worker, epoch: int) -> None:
         self._reported_at = self._machine.ticks
-        self._machine.send(worker.link, Seal(epoch, list(self._placements)))
+        self._machine.send(worker.link, Seal(epoch))
 
     def hear(self, worker: Worker, report: Report) -> None:
-        placement = self._placements.setdefault(report.placement.version, report.placement)
-        worker.report, self._reported_at = replace(report, placement=placement), self._machine.ticks
+        worker.report, self._reported_at = report, self._machine.ticks
         worker.is_cut_off = report.is_cut_off
         self._absences.found(worker.member.id)
         self._membership.accuse(worker.member.id, report.suspects)

@@ -10,6 +10,7 @@ from tailrace.protocol.control.run_state import RunState
 from tailrace.protocol.state_machine import Link, Machine
 from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire.messages import Fetch, Report
+from tailrace.scheduler.broadcast import Broadcast
 from tailrace.scheduler.jobs.recipes import Campaigns
 from tailrace.scheduler.jobs.registry import JobRegistry
 from tailrace.scheduler.leadership.entries import Entry
@@ -20,10 +21,15 @@ from tailrace.scheduler.recovery.reports import age, newest_of
 
 class Takeover:
     def __init__(
-        self, machine: Machine, membership: Membership, registry: JobRegistry, campaigns: Campaigns
+        self,
+        machine: Machine,
+        membership: Membership,
+        registry: JobRegistry,
+        campaigns: Campaigns,
+        broadcast: Broadcast,
     ) -> None:
         self._machine, self._membership, self._registry = machine, membership, registry
-        self._campaigns = campaigns
+        self._campaigns, self._broadcast = campaigns, broadcast
         self._is_inherited = False
         """Whether the sealed placement is an earlier scheduler's."""
         self._asked: dict[str, Link] = {}
@@ -45,16 +51,20 @@ class Takeover:
         if age(newest, its_run_state, entry.cluster) <= age(placement, run_state, entry.cluster):
             self._asked.clear()
             return None
-        missing = newest.documents() - self._registry.documents.keys()
+        if encoded := self._registry.documents.pop(newest.name, b""):
+            self._broadcast.inherit(encoded)
+        # A report has only a heading, so the whole placement is fetched first, and then its documents.
+        whole = {known.name: known for known in (self._broadcast.placement, placement)}.get(newest.name)
+        missing = whole.documents() - self._registry.documents.keys() if whole else {newest.name}
         self._asked = {name: link for name, link in self._asked.items() if name in missing}
         worker = self._membership.find(source)
         for name in sorted(missing):
             if worker and self._asked.get(name) not in self._membership.workers:
                 self._asked[name] = worker.link
                 self._machine.send(worker.link, Fetch(name))
-        if missing:
+        if missing or not whole:
             return None
-        self._is_inherited = True
+        self._is_inherited, newest = True, whole
         suspects = suspect_jobs.suspects(newest, entry.crashes)
         self._registry.restore(suspect_jobs.without(newest, suspects), its_run_state)
         for job in suspects:

@@ -8,7 +8,7 @@ from collections.abc import Callable, Set
 
 from tailrace.protocol.state_machine import Link, Machine, Message, Payload
 from tailrace.protocol.timeouts import TIMEOUTS
-from tailrace.protocol.wire.messages import Fetched, Install, Pull, Redirect, Seal
+from tailrace.protocol.wire.messages import Difference, Fetched, Pull, Redirect, Seal
 from tailrace.worker.cluster.scheduler_link import SchedulerLink
 
 
@@ -40,7 +40,7 @@ class Downloads:
         """Takes a message from the scheduler, or from the peer that it has redirected this worker to."""
         if isinstance(message, Seal):  # It must not wait, and it makes everything before it obsolete.
             self.abandon()
-        if isinstance(message, Fetched | Install) and message.name in self._missing:
+        if isinstance(message, Fetched | Difference) and message.name in self._missing:
             self._missing.remove(message.name)
             self._deliver(message, payload)
         else:

@@ -3,7 +3,7 @@
 from typing import TypeAlias
 
 from tailrace.protocol.control.jobs import Timestamp
-from tailrace.protocol.control.placement import Campaign, JobEntry, Member, Placement, Watermark
+from tailrace.protocol.control.placement import Member, Placement, Watermark
 from tailrace.protocol.control.run_state import RunState
 from tailrace.protocol.state_machine import Message
 
@@ -29,8 +29,6 @@ class Seal(Message):
     """Has a worker stop work under its placement and send a `Report`, to prepare for this epoch."""
 
     epoch: int
-    known: list[tuple[int, int]] = []
-    """The versions of the placements that the scheduler has, and that a report can therefore leave out."""
 
 
 class Report(Message):
@@ -38,7 +36,7 @@ class Report(Message):
 
     epoch: int
     placement: Placement
-    """If the scheduler knows it, it is empty but for its version."""
+    """Only its heading. A scheduler that lacks the rest sends one worker a `Fetch` with its name."""
     run_state: RunState
     watermarks: dict[int, Watermark]
     documents: list[str]
@@ -67,14 +65,28 @@ class Install(Message):
     closed: frozenset[int] = frozenset()
     """As in the reports. The workers that saw these ranks die may be about to leave."""
 
+
+class Amend(Message):
+    """A planned change of the jobs. The epoch goes on, and no work is voided."""
+
+    placement: Placement
+
+
+class Difference(Message):
+    """Payload: an `Install` or an `Amend`, which travel only in this form. See `differences.py`."""
+
+    placement: str
+    base: str
+    """The name of the placement that the receiver must have, if it needs any."""
+
     @property
     def name(self) -> str:
         """What a `Pull` calls it."""
-        return f"epoch {self.placement.epoch}"
+        return f"{self.placement} after {self.base}"
 
 
 class Redirect(Message):
-    """Stands for these documents or this `Install`, which the worker is to pull from a peer."""
+    """Stands for these documents or this `Difference`, which the worker is to pull from a peer."""
 
     source: str
     """The peer's address."""
@@ -85,15 +97,6 @@ class Pull(Message):
     """Asks for what a `Redirect` stands for. The answer is those messages, in order."""
 
     names: list[str]
-
-
-class Amend(Message):
-    """A planned change of the jobs. The epoch goes on, and no work is voided."""
-
-    epoch: int
-    revision: int
-    jobs: list[JobEntry]
-    campaigns: list[Campaign] = []
 
 
 class Accuse(Message):
@@ -164,10 +167,9 @@ AboutMembers: TypeAlias = (
     | Dismissed
     | Seal
     | Report
-    | Install
+    | Difference
     | Redirect
     | Pull
-    | Amend
     | Accuse
     | LookFor
     | Unreachable
