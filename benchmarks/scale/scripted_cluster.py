@@ -10,12 +10,14 @@ from collections.abc import Mapping, Sequence
 import tailrace
 from benchmarks.scale.metered import Arrival, Metered, size_of
 from benchmarks.scale.workload import WORKERS_PER_MACHINE
+from tailrace.protocol.arrays.assembly import pack
 from tailrace.protocol.control.jobs import JobSpec
 from tailrace.protocol.control.placement import Member, Placement
 from tailrace.protocol.state_machine import SCHEDULER, Dial, Ending, Link, Message, Payload, Send
 from tailrace.protocol.wire import documents, fragments
 from tailrace.protocol.wire import messages as m
 from tailrace.scheduler.leadership.entries import Entry, Leader
+from tailrace.scheduler.membership.rendezvous import MOST_LOBBIES
 from tailrace.scheduler.state_machine import Running, Scheduler
 from tailrace.worker.state_machine import Store
 from tests.simulated.folder import MemoryFolder
@@ -23,7 +25,7 @@ from tests.simulated.folder import MemoryFolder
 BATCH = 256
 """The scheduler gets this many messages in one turn of its event loop."""
 MOST_TICKS = 300
-FIRST_RANK_LINK, ANALYST_LINK, CALLER_LINK = 1 << 20, 1 << 22, 1 << 23
+ANALYST_LINK, CALLER_LINK = 1 << 22, 1 << 23
 LIMIT_BYTES = 256 << 30
 
 
@@ -72,12 +74,17 @@ class ScriptedCluster:
         )
 
     def form_run(self, declarations: Sequence[dict[str, tailrace.Block]]) -> None:
-        size, joins = len(declarations), []
+        size, lobbies = len(declarations), list(self.members)[:MOST_LOBBIES]
+        waiting: dict[Link, dict[Link, m.Join]] = {lobby: {} for lobby in lobbies}
         for rank, arrays in enumerate(declarations):
-            join = m.Join(secrets.token_hex(16), "", rank, size, arrays, None, 0.2, f"sim{rank // 64:05}")
-            joins.append((FIRST_RANK_LINK + rank, join, b""))
-        self._play(joins)
-        self._play(lost={link: Ending.CLOSED for link, _, _ in joins})
+            join = m.Join(
+                secrets.token_hex(8), "", rank, size, pack(arrays), None, 0.2, f"sim{rank // 64:05}"
+            )
+            waiting[lobbies[rank * len(lobbies) // size]][rank] = join
+        self._exchange([(lobby, m.LobbyReport(m.by_outline(joins)), b"") for lobby, joins in waiting.items()])
+        self._exchange(heard=set(self.members))  # The roll call comes on this tick, and the run on the next.
+        self._play()
+        self._play([(lobby, m.LobbyReport([], list(joins)), b"") for lobby, joins in waiting.items()])
         assert self.placement.run, self.scheduler.machine.waiting_for
 
     def submit(self, spec: JobSpec) -> None:
@@ -138,6 +145,8 @@ class ScriptedCluster:
                 if (question := repr(message)) not in known:
                     known[question] = self._ask_worker(message, payload)
                 answers += [(link, *answer) for answer in known[question]]
+            elif isinstance(message, m.LobbyAnswers):
+                answers.append((link, m.LobbyReport([], roll_call=message.roll_call), b""))
             elif link == self._real_link:
                 self._ask_worker(message, payload)
         return answers

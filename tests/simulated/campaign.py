@@ -25,6 +25,7 @@ from tailrace.bridge.state_machine import Rank
 from tailrace.campaign import files, recipes
 from tailrace.campaign.helper_tasks import HelperTask
 from tailrace.client import saving
+from tailrace.protocol.arrays import assembly
 from tailrace.protocol.state_machine import EXECUTOR, SCHEDULER, Machine
 from tailrace.protocol.wire import campaign_messages, documents, fragments
 from tailrace.protocol.wire import messages as m
@@ -200,8 +201,10 @@ class Run:
         for rank, (start, stop) in enumerate(pairwise(self._edges)):
             blocks = {"x": tailrace.Block((LENGTH,), (start,), (stop - start,), dtype)}
             size, buffer_bytes = len(self._edges) - 1, slots * 8 * LENGTH
-            join = m.Join(f"{name}-{rank}", "", rank, size, blocks, buffer_bytes, 0.2, "sim", first_step)
-            self.nodes.append(world.start(join.instance, Rank(join)))
+            join = m.Join(
+                f"{name}-{rank}", "", rank, size, assembly.pack(blocks), buffer_bytes, 0.2, "sim", first_step
+            )
+            self.nodes.append(world.start(join.instance, Rank(join, blocks)))
 
     def is_admitted(self):
         return all(node.machine.admitted for node in self.nodes)

@@ -13,6 +13,7 @@ from msgspec.structs import replace
 import tailrace
 from tailrace.bridge.state_machine import Rank
 from tailrace.graph import compile_job, source
+from tailrace.protocol.arrays import assembly
 from tailrace.protocol.arrays.assembly import assemble
 from tailrace.protocol.state_machine import SCHEDULER, Machine
 from tailrace.protocol.timeouts import TIMEOUTS
@@ -188,8 +189,8 @@ class Simulation:
         self.nodes, self.receipts, self.closed = [], [[] for _ in range(size)], [None] * size
         for rank in range(size):
             blocks, machine = declarations(size, with_sparse)[rank], f"sim{rank // 3}"
-            join = m.Join(f"{name}{rank}", "", rank, size, blocks, buffer_bytes, 0.2, machine)
-            self.nodes.append(world.start(f"{name}{rank}", Rank(join)))
+            join = m.Join(f"{name}{rank}", "", rank, size, assembly.pack(blocks), buffer_bytes, 0.2, machine)
+            self.nodes.append(world.start(f"{name}{rank}", Rank(join, blocks)))
 
     @property
     def position(self):

@@ -64,10 +64,8 @@ class End:
 
     @property
     def is_probed(self):
-        """Workers watch the machines of their ranks, and the scheduler those of the waiting ones."""
-        if isinstance(self.node.machine, Scheduler):
-            return isinstance(self.other.node.machine, Rank)
-        return self.use is Use.CONTROL_LINK
+        """Workers watch the machines of their ranks, and of those that wait in their lobbies."""
+        return self.use in (Use.CONTROL_LINK, Use.LOOKUP)
 
 
 class Node:
@@ -363,7 +361,7 @@ class World:
                 self.tick(node)
 
     def tick(self, node):
-        if isinstance(node.machine, Store | Scheduler) and node.machine.ticks % round(1 / TICK_S) == 0:
+        if isinstance(node.machine, Store) and node.machine.ticks % round(1 / TICK_S) == 0:
             self._probe_ranks(node)
         heard, node.heard = node.heard, set()
         node.machine.tick(heard)

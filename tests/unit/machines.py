@@ -5,13 +5,13 @@ from itertools import count
 
 from msgspec.structs import replace
 
-from tailrace.protocol.arrays.assembly import assemble
+from tailrace.protocol.arrays.assembly import assemble, pack
 from tailrace.protocol.arrays.declaration import Block
 from tailrace.protocol.control.jobs import COORDINATOR, AnalysisSpec, JobSpec, Program, Read, Steps
 from tailrace.protocol.control.placement import JobEntry, Member, Pipeline, Placement, Watermark
 from tailrace.protocol.control.progress_report import ProgressReport, RankSummary
 from tailrace.protocol.control.run_state import Cursor, Offer, RunState, Schedule
-from tailrace.protocol.state_machine import EXECUTOR, SCHEDULER, Dial, Hangup, Machine, Send
+from tailrace.protocol.state_machine import EXECUTOR, SCHEDULER, DeferredTask, Dial, Hangup, Machine, Send
 from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire import differences, documents
 from tailrace.protocol.wire import messages as m
@@ -272,10 +272,27 @@ class DrivenScheduler(Driver):
             seal = self.take(f"worker {name}", m.Seal)[-1]
             self.hear(f"worker {name}", m.Report(seal.epoch, placement, run_state, {}, [], list(suspects)))
 
+    def join(self, worker, *ranks):
+        """The worker reports these ranks, each on the link of its own number."""
+        joins = {
+            rank: m.Join(RUN.instances[rank], "", rank, 2, pack(BLOCKS[rank]), None, 0.2, "sim")
+            for rank in ranks
+        }
+        self.hear(f"worker {worker}", m.LobbyReport(m.by_outline(joins)))
+
+    def flush(self):
+        """Slow work is done at once, and the workers answer roll calls by themselves."""
+        before = len(self.actions)
+        super().flush()
+        for action in self.actions[before:]:
+            if isinstance(action, DeferredTask):
+                action.work()
+            elif isinstance(action, Send) and isinstance(action.message, m.LobbyAnswers):
+                self.machine.deliver(action.link, m.LobbyReport([], roll_call=action.message.roll_call), b"")
+
     def start_run(self):
-        for rank, blocks in enumerate(BLOCKS):
-            self.hear(f"rank{rank}", m.Join(RUN.instances[rank], "", rank, 2, blocks, None, 0.2, "sim"))
-        self.tick()
+        self.join(self.names[0], 0, 1)
+        self.tick(2)
         self.report(*self.names)
         self.progress()
 

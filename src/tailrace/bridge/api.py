@@ -26,6 +26,7 @@ from tailrace.bridge.shell import MIN_QUIET_S, RankShell
 from tailrace.bridge.state_machine import Rank
 from tailrace.bridge.timing import AcceptancePredictor
 from tailrace.net import contact, loops
+from tailrace.protocol.arrays import assembly
 from tailrace.protocol.arrays.declaration import Block
 from tailrace.protocol.control.steering import SteeringValue
 from tailrace.protocol.wire.documents import COPY_BYTES_PER_S, PUT_TIMEOUT_S
@@ -110,7 +111,14 @@ class Bridge:
                 f"copying {static_bytes:,} bytes of static arrays needs a put_timeout of {needed_s:.3g} s"
             )
         budget = None if buffer_bytes is None else int(buffer_bytes)
-        declaration = (self.rank, self.size, blocks, budget, self.put_timeout, socket.gethostname())
+        declaration = (
+            self.rank,
+            self.size,
+            assembly.pack(blocks),
+            budget,
+            self.put_timeout,
+            socket.gethostname(),
+        )
         simulation, place = simulation_name(self.size), place_in_launch(self.size, comm)
         self._machine = Rank(
             Join(
@@ -121,7 +129,8 @@ class Bridge:
                 simulation=simulation,
                 place=place,
                 is_named=is_named(),
-            )
+            ),
+            blocks,
         )
         self._arguments = PutArguments(blocks, index(first_step))
         self._lock = threading.RLock()  # A signal handler may call `close` while its thread is inside `put`.

@@ -23,7 +23,7 @@ from tailrace.net.shell import Shell
 from tailrace.net.waiting import Waiting, logger
 from tailrace.protocol.state_machine import TICK_S, Ending, Link, Message, Payload
 from tailrace.protocol.timeouts import TIMEOUTS
-from tailrace.protocol.wire.messages import Beat, Route, TileCopy
+from tailrace.protocol.wire.messages import Beat, Directions, Route, TileCopy, Wait
 
 REST_TICKS = TIMEOUTS.beat + 1
 """A rest ends if no heartbeat has come for this long."""
@@ -49,6 +49,7 @@ class RankShell(Shell[Rank]):
     def __init__(self, machine: Rank, scheduler: str, lock: threading.RLock) -> None:
         super().__init__(machine, scheduler=scheduler, lock=lock)
         self._loop = loops.background()
+        self._locator.on_workers = self._learn_workers
         self.after_flush: Callable[[], None] = lambda: None
         """Runs in the background thread, with the lock held."""
         self._changed = threading.Condition(lock)
@@ -156,6 +157,9 @@ class RankShell(Shell[Rank]):
         if type(message) is Route:  # The ticks of the rest must not count against the dials that follow.
             self._end_rest()
             self._locator.others = message.schedulers or self._locator.others
+        elif isinstance(message, Wait | Directions):  # The scheduler has answered, by way of a worker.
+            self.trouble = ""
+            self._locator.reached()
         super().received(link, message, payload)
 
     def lost(self, link: Link, reason: str, ending: Ending) -> None:
@@ -192,6 +196,8 @@ class RankShell(Shell[Rank]):
 
     def tick(self) -> None:
         super().tick()
+        if self.machine.lookup.needs_addresses:
+            self._locator.failed()
         self._note_waiting()
 
     def stop(self) -> None:
@@ -207,6 +213,11 @@ class RankShell(Shell[Rank]):
     def _due(self) -> float:
         """When the background thread should next have run."""
         return min(self._tick_due, self._alarm_due) if self._alarm_set else self._tick_due
+
+    def _learn_workers(self, addresses: list[str]) -> None:
+        with self._lock:
+            self.machine.lookup.learn(addresses)
+        self.flush_soon()
 
     def _finish_postponed(self) -> None:
         while self.postponed:

@@ -17,7 +17,7 @@ from tailrace.bridge.receipt import Receipt
 from tailrace.bridge.run.links import Links
 from tailrace.bridge.run.run_lookup import RunLookup
 from tailrace.bridge.run.run_session import RunSession, SolverState
-from tailrace.protocol.arrays.declaration import as_list
+from tailrace.protocol.arrays.declaration import Declaration, as_list
 from tailrace.protocol.control import endings
 from tailrace.protocol.control.run_state import Schedule
 from tailrace.protocol.state_machine import TICK_S, Ending, Link, Machine, Message, Payload
@@ -41,16 +41,16 @@ class Closing:
 
 
 class Rank(Machine):
-    def __init__(self, join: m.Join) -> None:
+    def __init__(self, join: m.Join, blocks: Declaration) -> None:
         super().__init__()
-        self.join = join
+        self.join, self.blocks = join, blocks
         self.position = join.first_step
         """The next step to be put."""
         self.checkpoints: tuple[int, ...] = ()
         """The last two steps that were put as checkpoints."""
         self.promise = Promise()
         self.outbox = Outbox(self._ship)
-        self.statics = Statics(join.blocks)
+        self.statics = Statics(blocks)
         self.session: RunSession | None = None
         self.parked: RunSession | None = None
         """The run that it has left for one without a job, because all of its workers were silent.
@@ -63,7 +63,7 @@ class Rank(Machine):
         self._commit_wait_ticks = 0
         """For how long it has been closing while its primary had all that it had sent."""
         self.waiting = m.Wait("the scheduler")
-        self._lookup = RunLookup(self)
+        self.lookup = RunLookup(self, join.rank, join.size)
         self._marked: dict[int, tuple[int, ...]] = {}
         """The checkpoints as of each step that has begun. A later step may begin before it finishes."""
         self._owed: set[int] = set()
@@ -75,7 +75,7 @@ class Rank(Machine):
 
     @property
     def is_connecting(self) -> bool:
-        return self._lookup.is_fresh or self.is_reaching_holders
+        return self.lookup.is_fresh or self.is_reaching_holders
 
     @property
     def is_reaching_holders(self) -> bool:
@@ -117,7 +117,7 @@ class Rank(Machine):
 
         `heard_on` is the link on which a heartbeat has just come, if one has.
         """
-        if self.session is None or self.closing or self._lookup.link is not None or self.is_connecting:
+        if self.session is None or self.closing or not self.lookup.is_idle or self.is_connecting:
             return False
         links = self.session.links
         is_well = links.connected and links.silent_ticks <= TIMEOUTS.beat and not links.lost
@@ -128,7 +128,7 @@ class Rank(Machine):
         if self.closing is None or self.session is None or self.session.has_left:
             return self.closing is not None
         links, ticks = self.session.links, self.ticks - self.closing.began_at
-        cluster_gone = links.refused and self._lookup.failed and links.silent_ticks >= TIMEOUTS.failover
+        cluster_gone = links.refused and self.lookup.failed and links.silent_ticks >= TIMEOUTS.failover
         if not (pending := self.outbox.pending()):
             return cluster_gone or links.silent_ticks > TIMEOUTS.end_marker or ticks > TIMEOUTS.abandon
         # Nothing is gained by waiting for a halted cluster, once the primary has all that the rank can give.
@@ -140,7 +140,7 @@ class Rank(Machine):
     def wants(self, name: str) -> bool:
         """Whether the next step may read the array. A no holds until `release_wants`, whatever job comes."""
         step, session = self.position, self._next_steps_session
-        if any(block.static for block in as_list(self.join.blocks[name])):
+        if any(block.static for block in as_list(self.blocks[name])):
             return step == self.join.first_step
         if name in self.promise.unwanted or session is None:
             wanted = False
@@ -233,12 +233,12 @@ class Rank(Machine):
         self.outbox.abandon()
 
     def receive(self, link: Link, message: Message, payload: Payload) -> None:
-        if link == self._lookup.link:
-            self._lookup.heard()
-            if isinstance(message, m.Wait):
-                self.waiting = message
-            elif isinstance(message, m.Directions):
-                self._join_run(message)
+        if self.lookup.owns(link):
+            answer = self.lookup.hear(link, message)
+            if isinstance(answer, m.Wait):
+                self.waiting = answer
+            elif answer:
+                self._join_run(answer)
         elif self.session:
             self._from_worker(self.session, link, message)
 
@@ -247,13 +247,13 @@ class Rank(Machine):
             self.session.links.opened(link)
 
     def closed(self, link: Link, ending: Ending) -> None:
-        if link == self._lookup.link:
-            self._lookup.closed()
+        if self.lookup.owns(link):
+            self.lookup.closed(link)
         elif self.session:
             self.session.links.closed(link, ending)
 
     def watch(self, heard: Set[Link]) -> None:
-        self._lookup.watch()
+        self.lookup.watch()
         if self.closing and self.outbox.is_confirmed:
             self._commit_wait_ticks += 1
         if self.session:
@@ -265,10 +265,14 @@ class Rank(Machine):
             if self.session.has_left and not self.closing:
                 self._start_over()
         links = self.session.links if self.session else None
-        if (links is None or links.lost) and self._lookup.is_due and not self.is_closed(firm=True):
-            stalled = links is not None and links.silent_ticks >= TIMEOUTS.stall
-            unreachable = links.holders[0] if links and stalled else ""
-            self._lookup.ask(replace(self.join, unreachable=unreachable))
+        if (links is None or links.lost) and not self.is_closed(firm=True):
+            self.lookup.look_for_addresses(now)
+            if self.lookup.is_due:
+                stalled = links is not None and links.silent_ticks >= TIMEOUTS.stall
+                unreachable = links.holders[0] if links and stalled else ""
+                self.lookup.ask(replace(self.join, unreachable=unreachable), links.holders if links else ())
+        elif self.lookup.needs_addresses and self.connected:  # Its holders are back, before any answer.
+            self.lookup.succeeded()
 
     @property
     def _next_steps_session(self) -> RunSession | None:
@@ -336,12 +340,11 @@ class Rank(Machine):
                 if message.revision:  # A cluster that has had a job keeps its own run.
                     self._forget_parked()
                 session.assign(message)
-                self._lookup.succeeded()
+                self.lookup.succeeded()
                 self._note_intake(message.intake_s)
                 self.waiting = m.Wait("a job, and room for it on the workers")
 
     def _join_run(self, directions: m.Directions) -> None:
-        self._lookup.pause()
         if self.session is None or self.session.run != directions.run:
             self._leave_run(may_return=True)
             self.join = replace(self.join, cohort=directions.run)
@@ -350,7 +353,9 @@ class Rank(Machine):
                 self.session.links = Links(self, directions.run, self.join.rank)
                 self.outbox.unpark()
             else:
-                self.session = RunSession(self, self.join, directions.run, self.outbox, self.statics)
+                self.session = RunSession(
+                    self, self.join, self.blocks, directions.run, self.outbox, self.statics
+                )
         self.session.links.follow(directions.epoch, directions.holders)
         if not self.connected:
             self.waiting = m.Wait(f"the worker at {directions.holders[0]}")
@@ -363,7 +368,7 @@ class Rank(Machine):
             self.join = replace(self.join, instance=f"{self.join.instance[:16]}{self.session.run}")
         cause = self.session.schedule.aborted or "it was replaced"
         self.waiting = m.Wait(f"a new run, since the last one ended: {cause}")
-        self._lookup.succeeded()
+        self.lookup.succeeded()
         self._leave_run(may_return=False)
 
     def _leave_run(self, *, may_return: bool) -> None:

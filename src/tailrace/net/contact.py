@@ -4,6 +4,7 @@ import hashlib
 import os
 import shutil
 import tempfile
+from contextlib import suppress
 from pathlib import Path
 from typing import Annotated, TypeAlias
 from urllib.parse import urlsplit
@@ -11,6 +12,7 @@ from urllib.parse import urlsplit
 import msgspec
 from msgspec.structs import replace
 
+from tailrace import storage
 from tailrace.errors import ClusterError
 from tailrace.net.system import hosts
 from tailrace.protocol.state_machine import SCHEDULER
@@ -103,6 +105,28 @@ def read(address: Address) -> Contact:
         raise MalformedError(
             f"the contact file {text} is empty, unfinished or not the scheduler's own: {error}"
         ) from None
+
+
+def log_folder(contact_file: Path) -> Path:
+    return contact_file.with_name(f".{contact_file.name}.log")
+
+
+def write_workers(own: Contact, addresses: list[str]) -> None:
+    write(_workers_file(own), (own.cluster, addresses))
+
+
+def read_workers(scheduler: Contact) -> list[str]:
+    """The addresses at which ranks may join. There are none if this machine does not see that file."""
+    with suppress(OSError, ValueError):
+        content = _workers_file(scheduler).read_bytes()
+        cluster, addresses = msgspec.json.decode(content, type=tuple[str, list[str]])
+        if cluster == scheduler.cluster:
+            return addresses
+    return []
+
+
+def _workers_file(scheduler: Contact) -> Path:
+    return log_folder(storage.path_of(scheduler.path)) / "workers"
 
 
 def write(path: Path, content: object, *, is_update: bool = False) -> None:

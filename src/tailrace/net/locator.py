@@ -4,6 +4,7 @@ import asyncio
 import random
 import threading
 import time
+from collections.abc import Callable
 from contextlib import suppress
 
 from tailrace.errors import ClusterError
@@ -33,6 +34,9 @@ class Locator:
         self.known: Contact | None = None
         self.others: list[str] = []
         """The addresses at which a scheduler may lead, as the cluster has last named them."""
+        self.on_workers: Callable[[list[str]], None] | None = None
+        """If this is set, the workers' addresses are read too, and it is called when they have changed."""
+        self._workers: list[str] = []
         self._last_read: Contact | None = None
         """Only a change of this replaces `known`, since the file may lag behind what peers have said."""
         self._unreadable = ""
@@ -99,10 +103,11 @@ class Locator:
             found, unreadable = contact.read(self._address), ""
         except (ClusterError, ValueError) as error:
             found, unreadable = None, str(error)
+        workers = contact.read_workers(found) if found and found.path and self.on_workers else []
         with suppress(RuntimeError):  # The loop has been closed meanwhile.
-            loop.call_soon_threadsafe(self._finish, found, unreadable)
+            loop.call_soon_threadsafe(self._finish, found, unreadable, workers)
 
-    def _finish(self, found: Contact | None, unreadable: str) -> None:
+    def _finish(self, found: Contact | None, unreadable: str, workers: list[str]) -> None:
         assert self._reading
         if found and found.is_out_of_reach and self.known and not self.known.is_out_of_reach:
             found = None  # A cluster on another machine uses the same file, and replaces nothing here.
@@ -115,3 +120,6 @@ class Locator:
         self._next_read = self._read_at + self._pause_s * _random.uniform(0.5, 1)
         self._reading.set_result(None)
         self._reading = None
+        if self.on_workers and workers != self._workers:
+            self._workers = workers
+            self.on_workers(workers)

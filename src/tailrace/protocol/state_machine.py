@@ -39,7 +39,7 @@ class Use(Enum):
     BULK = auto()
     """It carries a rank's pieces, which go out even while the solver holds the GIL."""
     LOOKUP = auto()
-    """A rank's link to the scheduler."""
+    """A rank's link to a worker at which it looks up its run, or to the scheduler to find such a worker."""
     ANALYST = auto()
     """A client's link to a worker."""
     GATEWAY = auto()

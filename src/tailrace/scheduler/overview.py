@@ -25,10 +25,7 @@ def is_open(run: str, registry: JobRegistry, rendezvous: Rendezvous) -> bool:
 
     A simulation may be restarted before the old one is known to be dead. Then the new arrays are meant.
     """
-    progress, restarted = (
-        registry.admission.progress,
-        any(not join.cohort for join in rendezvous.joins.values()),
-    )
+    progress, restarted = registry.admission.progress, rendezvous.has_new_launch()
     is_dying = (
         (progress.ranks.disconnected or (restarted and not progress.present)) if progress else restarted
     )

@@ -11,15 +11,25 @@ from typing import TypeVar
 from msgspec.structs import replace
 
 from tailrace import storage
-from tailrace.net import loops
+from tailrace.errors import ClusterError
+from tailrace.net import contact, loops
 from tailrace.net.connection import Connection, Traffic
 from tailrace.net.contact import Contact
 from tailrace.net.gateway import Gateway
 from tailrace.net.locator import WATCH_S
 from tailrace.net.shell import Shell
-from tailrace.protocol.state_machine import SCHEDULER, TICK_S, Ending, Link, Message, Payload
+from tailrace.protocol.state_machine import (
+    SCHEDULER,
+    TICK_S,
+    Action,
+    DeferredTask,
+    Ending,
+    Link,
+    Message,
+    Payload,
+)
 from tailrace.protocol.timeouts import TIMEOUTS
-from tailrace.protocol.wire.messages import Answer, Counted, Join, Stop, Wait
+from tailrace.protocol.wire.messages import Answer, Counted, Stop
 from tailrace.scheduler.audit import AuditLog
 from tailrace.scheduler.leadership import succession
 from tailrace.scheduler.leadership.entries import Entry
@@ -30,8 +40,6 @@ from tailrace.scheduler.leadership.stand_in import StandIn
 from tailrace.scheduler.state_machine import Scheduler
 
 logger = logging.getLogger("tailrace")
-
-SPARE_FILES = 64
 
 
 M = TypeVar("M", bound=Scheduler | StandIn)
@@ -86,7 +94,8 @@ class StandInShell(_LogShell[StandIn]):
 class SchedulerShell(_LogShell[Scheduler]):
     def __init__(self, machine: Scheduler, own: Contact, ended: asyncio.Event) -> None:
         super().__init__(machine, storage.path_of(own.path), own.token)
-        self._own, self._ended, self._file_limit = own, ended, loops.raise_file_limit()
+        loops.raise_file_limit()
+        self._own, self._ended = own, ended
         self._traffic = Traffic()
         self._gateway = Gateway(
             lambda: [worker.member.address for worker in machine.membership.workers.values()]
@@ -103,6 +112,7 @@ class SchedulerShell(_LogShell[Scheduler]):
         loops.background().call_soon_threadsafe(heartbeats.start)
         self.start()
         self.spawn(self._keep_contact_file())
+        self.spawn(self._publish_workers())
         server = await self._loop.create_server(self.accept, sock=listener, backlog=loops.BACKLOG)
         logger.info("listening at %s", self._own.address)
         while not (self._ended.is_set() or machine.is_deposed or machine.is_stopping):
@@ -118,6 +128,25 @@ class SchedulerShell(_LogShell[Scheduler]):
             await loops.in_daemon_thread(partial(succession.mend, self._own, self.machine.log.latest))
             await asyncio.sleep(WATCH_S)
 
+    async def _publish_workers(self) -> None:
+        """Keeps the file from which ranks learn where to join. If it is out of date, they ask here."""
+        published: list[str] = []
+        while self._timer:
+            await asyncio.sleep(TICK_S)
+            if (addresses := self.machine.lobby_addresses) and addresses != published:
+                try:
+                    await loops.in_daemon_thread(partial(contact.write_workers, self._own, addresses))
+                    published = addresses
+                except ClusterError:
+                    await asyncio.sleep(WATCH_S)
+
+    def carry_out(self, actions: list[Action]) -> None:
+        """Slow work runs in a thread, so that the workers are still answered."""
+        super().carry_out([action for action in actions if type(action) is not DeferredTask])
+        for action in actions:
+            if type(action) is DeferredTask:
+                self.spawn(loops.in_daemon_thread(action.work))
+
     def connect(self, link: Link, token: str | None, *, dialled: bool) -> Connection:
         made = super().connect(link, token, dialled=dialled)
         made.traffic, made.gateway = self._traffic, self._gateway
@@ -127,15 +156,6 @@ class SchedulerShell(_LogShell[Scheduler]):
         if isinstance(message, Stop):
             self.machine.send(link, Answer())
             self.machine.is_stopping = True
-        if isinstance(message, Join):
-            needed = message.size + len(self.machine.membership.workers) + SPARE_FILES
-            if needed > self._file_limit:
-                reason = f"the scheduler's `ulimit -n` is {self._file_limit}, and this run needs {needed}"
-                self._say(reason)
-                self.machine.send(link, Wait(reason, fatal=True))
-                return
-            self.watch_peers_machine(link)
-            self.connections[link].limit_retries()  # Keepalive never runs while a reminder is unanswered.
         self._audit.received(link, message, payload)
         super().received(link, message, payload)
 

@@ -10,7 +10,8 @@ is worked out. A new scheduler begins here, and learns all from the reports.
 scheduler has claimed the cluster.
 """
 
-from collections.abc import Set
+from collections.abc import Iterable, Set
+from functools import cache
 
 from msgspec.structs import replace
 
@@ -31,7 +32,7 @@ from tailrace.scheduler.leadership.entries import Entry
 from tailrace.scheduler.leadership.log import Log
 from tailrace.scheduler.membership.absent_workers import AbsentWorkers
 from tailrace.scheduler.membership.applicants import Applicants, refusal_of
-from tailrace.scheduler.membership.rendezvous import Rendezvous, is_rank_of
+from tailrace.scheduler.membership.rendezvous import Rendezvous, is_rank_of, lobby_addresses
 from tailrace.scheduler.membership.silent_ranks import SilentRanks
 from tailrace.scheduler.membership.workers import Membership, Worker, name_workers
 from tailrace.scheduler.phases import Appending, Running
@@ -58,6 +59,8 @@ class Scheduler(Machine):
         """Set by the shell, to label runs with."""
         self.is_stopping = False
         """Set by the shell, once an operator has stopped the cluster."""
+        self.lobby_addresses: list[str] = []
+        """The workers at which ranks are to join."""
         self._epoch = claim.epoch
         self._workers_epoch = 0
         """The least epoch that all workers can be sealed with, as they said when they came."""
@@ -111,7 +114,6 @@ class Scheduler(Machine):
             self._from_anyone(link, message, payload)
 
     def closed(self, link: Link, ending: Ending) -> None:
-        self._rendezvous.leave(link)
         self._request_handler.leave(link)
         self._applicants.leave(link)
         if link in self._applicants.probes:
@@ -142,13 +144,13 @@ class Scheduler(Machine):
                     obstacle = self.waiting_for
                 elif not registry.may_make_way():
                     obstacle = "the end of the run before it"
+        self.lobby_addresses = lobby_addresses(worker.member for worker in self.membership.workers.values())
+        if self._rendezvous.keep_only(self.membership.workers):
+            self._silent_ranks.is_run_forming = False  # A rank that waited at the lost worker may be alive.
         # Recordings outlive a cluster, and the time keeps its runs' ids apart from those of another.
         if run := self._rendezvous.form_run(f"{int(self.unix_time):x}{self._epoch:x}", obstacle):
             self._silent_ranks.begin_run()
-            is_sequel = any(
-                each.cohort and each.instance == run.instances[0] for each in self._rendezvous.joins.values()
-            )
-            registry.open(replace(run, started=self.unix_time, is_sequel=is_sequel))
+            registry.open(replace(run, started=self.unix_time))
             self.seal()
 
     def advance(self, now: float) -> None:
@@ -190,6 +192,8 @@ class Scheduler(Machine):
                 sealing.hear(worker, report)
             case m.Accuse(self._epoch, suspects), Sealing() as sealing:
                 sealing.add_suspects(worker, suspects)
+            case m.LobbyReport() as lobby_report, _:
+                self._hear_lobby(worker, lobby_report)
             case m.Ping(), Sealing() as sealing:
                 sealing.reaches_rank = True
             case ProgressReport(epoch=self._epoch) as progress, Running() as running:
@@ -232,11 +236,8 @@ class Scheduler(Machine):
                 self._applicants.call_back(link, message)
             case m.Register():
                 self._register(link, message)
-            case m.Join():
-                self._rendezvous.enter(link, message)
-                self._direct(link, message)
-            case m.Unanswered(is_unanswered):
-                self._rendezvous.note_unanswered(link, is_unanswered)
+            case m.ListWorkers():
+                self.send(link, m.WorkerList(self.lobby_addresses))
             case m.Describe():
                 overview = self._overview(message.version)
                 overview.run_state = self._run_state if message.with_run_state else None
@@ -280,21 +281,30 @@ class Scheduler(Machine):
         elif self.phase.regroup_at is None:
             self.phase.regroup_at = self.ticks + TIMEOUTS.regroup
 
-    def _direct(self, link: Link, join: m.Join) -> None:
-        """Answers a rank of the present run."""
-        run, placement = self.registry.run, self.placement
-        if not run or not is_rank_of(run, join):
-            return
-        if isinstance(self.phase, Sealing):
+    def _hear_lobby(self, worker: Worker, report: m.LobbyReport) -> None:
+        run, joins = self.registry.run, self._rendezvous.hear(worker.link, report)
+        if isinstance(self.phase, Sealing) and run and any(is_rank_of(run, join) for join in joins):
             self.phase.reaches_rank = True
-        if not isinstance(self.phase, Running):
-            return
-        holders = [placement.members[worker].address for worker in placement.holders(join.rank)]
-        if join.unreachable == holders[0]:
-            self.membership.blocklist.detour(
-                placement, join.machine, placement.primaries[join.rank], None, self.ticks
-            )
-        self._rendezvous.direct(link, m.Directions(run.id, placement.epoch, holders))
+        elif isinstance(self.phase, Running) and report.came:
+            self._direct([worker.link])
+
+    def _direct(self, workers: Iterable[Link]) -> None:
+        """Answers the ranks of the present run that wait at these workers."""
+        placement = self.placement
+
+        @cache
+        def directions_to(primary: int) -> m.Directions:
+            holders = [placement.members[worker].address for worker in placement.pair(primary)]
+            return m.Directions(placement.run, placement.epoch, holders)
+
+        def directions_for(join: m.Join) -> m.Directions:
+            directions = directions_to(primary := placement.primaries[join.rank])
+            if join.unreachable == directions.holders[0]:
+                self.membership.blocklist.detour(placement, join.machine, primary, None, self.ticks)
+            return directions
+
+        if self.registry.run:
+            self._rendezvous.direct(self.registry.run, workers, directions_for)
 
     def _should_regroup(self, phase: Running) -> bool:
         """Whether to start a new epoch now. A planned change normally waits for a boundary between steps."""
@@ -401,8 +411,7 @@ class Scheduler(Machine):
         if phase.is_outdated:
             self.seal()
             return
-        for link, join in list(self._rendezvous.joins.items()):
-            self._direct(link, join)
+        self._direct(self.membership.workers)
 
     def _overview(self, known: tuple[int, int] | None) -> m.Overview:
         is_own, state = bool(self.epochs), self._rendezvous.state

@@ -38,6 +38,7 @@ from tailrace.protocol.wire.messages import (
     Copy,
     Died,
     Dismissed,
+    Join,
     Kind,
     Padding,
     Probe,
@@ -271,6 +272,9 @@ class _StoreShell(Shell[Store]):
         if isinstance(message, Attach) and not message.bulk:
             self.connections[link].make_control_link()
             self.watch_peers_machine(link)
+        elif isinstance(message, Join):
+            self.watch_peers_machine(link)
+            self.connections[link].limit_retries()  # Keepalive never runs while a reminder is unanswered.
         if payload and isinstance(message, Copy):
             self._intake.end(link)
         if isinstance(message, Padding):

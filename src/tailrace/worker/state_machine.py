@@ -29,6 +29,7 @@ from tailrace.worker.cluster.stand_in_link import StandInLink
 from tailrace.worker.execution.helpers import HelperManager
 from tailrace.worker.execution.task_driver import Services
 from tailrace.worker.ingest.control_links import ControlLinks
+from tailrace.worker.ingest.lobby import Lobby
 from tailrace.worker.ingest.ranks import Ranks
 from tailrace.worker.ingest.timestamps import Timestamps, timestamp_of
 from tailrace.worker.pipelines import Pipelines
@@ -61,6 +62,7 @@ class Store(Machine):
         self._documents: dict[str, Payload] = {}
         self._specs: dict[int, JobSpec] = {}
         self._scheduler_link = SchedulerLink(self)
+        self._lobby = Lobby(self, self._scheduler_link)
         self._downloads = Downloads(self, self._scheduler_link, self._from_scheduler, self._find_download)
         self._encoded_placement: Payload = b""
         """The message that brought its placement, which the next `Difference` builds on."""
@@ -145,6 +147,8 @@ class Store(Machine):
             self._indirect_probe.end()
         elif self._ranks.owns(link):
             self._ranks.receive(link, message, payload, isinstance(message, m.Complaint) and self._stale)
+        elif link in self._lobby.links:
+            self._lobby.receive(link, message)
         elif self.pipelines.owns(link):
             self.pipelines.from_executor(link, message, payload)
         elif self._helpers.owns(link):
@@ -167,6 +171,8 @@ class Store(Machine):
             self._indirect_probe.end()
         elif self._ranks.owns(link):
             self._ranks.closed(link, ending)
+        elif link in self._lobby.links:
+            self._lobby.closed(link)
         elif self.pipelines.owns(link):
             self.pipelines.closed(link)
         elif link in self._peers.workers:
@@ -210,6 +216,7 @@ class Store(Machine):
     def advance(self, now: float) -> None:
         if not self.refusal:
             self._scheduler_link.dial_if_due(self._registration())
+        self._lobby.report()
         if not (self._dirty or (self._relay and self._ranks.has_news)):
             return
         self._replicas.announce_more()
@@ -256,6 +263,8 @@ class Store(Machine):
                 self._scheduler_link.tell(self._report(message, suspects, in_touch))
             case m.Difference() if message.base in ("", self.view.placement.name):
                 self._take_placement(message, payload)
+            case m.LobbyAnswers():
+                self._lobby.hand_out(message)
             case m.Ping():
                 self._control_links.ping()
             case m.LookFor():
@@ -361,6 +370,8 @@ class Store(Machine):
                 self._peers.greet(link, message, self._sealed)
             case m.Leading():
                 self.stand_in.hear(link, message)
+            case m.Join():
+                self._lobby.receive(link, message)
             case m.Attach():
                 self._ranks.attach(link, message)
             case m.Pull():

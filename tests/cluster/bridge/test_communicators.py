@@ -6,7 +6,8 @@ import sys
 import msgspec
 import pytest
 
-from tailrace.protocol.wire.messages import Join
+from tailrace.protocol.state_machine import DeferredTask
+from tailrace.protocol.wire.messages import Join, LobbyReport, by_outline
 from tailrace.protocol.wire.places import Place
 from tailrace.scheduler.membership.rendezvous import Rendezvous
 from tests.system import BIN
@@ -42,10 +43,13 @@ def test_two_simulations_of_one_launch_are_neither_split_nor_mixed(who):
     joins = [msgspec.msgpack.decode(bytes.fromhex(line), type=Join) for line in lines]
 
     def run_of(*processes):
-        rendezvous = Rendezvous(Idle())
-        for link, join in enumerate(joins):
-            if int(join.instance) in processes:
-                rendezvous.enter(link, join)
+        rendezvous = Rendezvous(machine := Idle())
+        chosen = {link: join for link, join in enumerate(joins) if int(join.instance) in processes}
+        rendezvous.hear(1, LobbyReport(by_outline(chosen)))
+        rendezvous.form_run("run", "")
+        for action in machine.take_actions():
+            if isinstance(action, DeferredTask):
+                action.work()
         run = rendezvous.form_run("run", "")
         return run and run.instances
 

@@ -4,7 +4,7 @@ import random
 
 import pytest
 
-from tailrace.protocol.state_machine import Ending, Use
+from tailrace.protocol.state_machine import Use
 from tailrace.protocol.wire import messages as m
 from tests.simulated.recovery.test_takeover import flows, serving
 from tests.simulated.scenario import LONG_S, Cluster
@@ -208,14 +208,14 @@ def test_a_scheduler_that_was_away_for_long_hears_from_one_rank_for_each_worker(
     for node in [cluster.scheduler, *cluster.workers[:with_a_worker]]:
         world.kill(node)
     world.run(15)
-    world.trace = lambda now, end, item: joins.append(end) if _is_join(item) else None
+    world.trace = lambda now, end, item: joins.extend(_joins_in(item))
     cluster.restart_scheduler()
     assert world.run(20, cluster.is_repaired)
-    assert 0 < len({end.other.node for end in joins}) <= 2
+    assert 0 < len({join.rank for join in joins}) <= 2
 
 
-def _is_join(item):
-    return not isinstance(item, Ending | str) and isinstance(item[0], m.Join)
+def _joins_in(item):
+    return item[0].joins().values() if isinstance(item, tuple) and isinstance(item[0], m.LobbyReport) else ()
 
 
 def test_all_ranks_leave_two_workers_that_were_given_up_but_still_answer_them():

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from tailrace.errors import ClusterError
 from tailrace.net import frames
+from tailrace.protocol.arrays.assembly import Packed, pack
 from tailrace.protocol.arrays.declaration import Block
 from tailrace.protocol.state_machine import SCHEDULER, Machine
 from tailrace.protocol.wire import documents
@@ -20,7 +21,7 @@ from tests.simulated.story import SIZE, Story
 FROM_RANKS = (m.Attach, m.Detach, m.Complaint, m.RankStatus, m.Have, m.Lack, m.Replicate, m.Beat)
 FROM_RANKS += typing.get_args(m.AnyCopy)
 FROM_ANALYSTS = (m.Poll, m.Upload, m.Probe)
-TO_SCHEDULERS = (m.Join, m.Describe, m.Count, m.Fetch, m.Submit, m.Cancel, m.Steer, m.GiveUp)
+TO_SCHEDULERS = (m.ListWorkers, m.Describe, m.Count, m.Fetch, m.Submit, m.Cancel, m.Steer, m.GiveUp)
 NUMBERS = [0, 0, 1, 1, 2, 3, 4, 7, 100, 101, 200, -1, -2, -100, 2**31, 2**60, 2**63 - 1, -(2**63)]
 
 
@@ -84,9 +85,10 @@ class Fuzzer(Machine):
                 return {
                     self.draw(kind.key_type): self.draw(kind.value_type) for _ in range(rng.randint(0, 2))
                 }
-            case inspect.StructType(cls=cls) if cls is Block:
+            case inspect.StructType(cls=cls) if cls is Packed:
                 length = rng.choice([1, 5, 2**40])
-                return Block((length,), (0,), (rng.choice([0, length]),), "f4", static=rng.random() < 0.2)
+                block = Block((length,), (0,), (rng.choice([0, length]),), "f4", static=rng.random() < 0.2)
+                return rng.choice([packed := pack({"x": block}), packed, self.mutate(packed)])
             case inspect.StructType():
                 return kind.cls(**{field.name: self.draw(field.type) for field in kind.fields})
         return None
@@ -123,6 +125,8 @@ def fuzz(seed, rounds, poses_as_a_rank):
             fuzzer.tell(
                 worker, m.Attach(placement.run, placement.epoch, rng.randrange(SIZE + 1), rng.random() < 0.5)
             )
+        elif poses_as_a_rank and rng.random() < 0.2:
+            fuzzer.tell(worker, fuzzer.message([m.Join]))
         kinds = FROM_RANKS + FROM_ANALYSTS if poses_as_a_rank else FROM_ANALYSTS
         fuzzer.tell(worker, fuzzer.message(kinds), rng.randbytes(rng.choice([0, 8])))
         request = fuzzer.message(TO_SCHEDULERS if poses_as_a_rank else TO_SCHEDULERS[1:-1])
@@ -141,7 +145,7 @@ def fuzz(seed, rounds, poses_as_a_rank):
 
 
 def test_every_kind_of_message_that_is_fuzzed_can_cross_the_network():
-    assert {*FROM_RANKS, *FROM_ANALYSTS, *TO_SCHEDULERS} <= set(typing.get_args(m.Wire))
+    assert {m.Join, *FROM_RANKS, *FROM_ANALYSTS, *TO_SCHEDULERS} <= set(typing.get_args(m.Wire))
 
 
 @pytest.mark.parametrize("seed", range(4))

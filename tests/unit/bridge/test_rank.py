@@ -18,6 +18,7 @@ from tailrace.bridge.state_machine import Rank
 from tailrace.net import loops
 from tailrace.net.connection import REJECTED
 from tailrace.net.system import pages
+from tailrace.protocol.arrays import assembly
 from tailrace.protocol.arrays.declaration import Block
 from tailrace.protocol.arrays.summaries import LEVELS, SummarySpec
 from tailrace.protocol.control.jobs import Read, Steps
@@ -51,10 +52,11 @@ class Driven:
     """Rank 1 of 2, with the primary "old", the standby "spare", and yes votes on the offers."""
 
     def __init__(self, terms=(WHOLE,), offers=(0,), buffer_bytes=None):
-        self.rank = Rank(m.Join("one", "", 1, 2, BLOCKS, buffer_bytes, 0.2))
+        self.rank = Rank(m.Join("one", "", 1, 2, assembly.pack(BLOCKS), buffer_bytes, 0.2), BLOCKS)
+        self.rank.lookup.learn(["lobby"])
         self.links, self.actions, self.epoch, self.serial = {}, [], 1, 0
         self.flush()
-        self.hear("scheduler", m.Directions("run", 1, ["old", "spare"]))
+        self.hear("lobby", m.Directions("run", 1, ["old", "spare"]))
         self.flush()
         self.hear("old", m.Assignment(1, 1, list(terms)), Schedule(offers=list(offers)))
         self.flush()
@@ -315,9 +317,7 @@ def test_a_step_is_cut_for_a_new_job_only_once_the_rank_has_voted_for_that():
 def test_a_wider_contract_starts_after_the_step_that_the_simulation_has_been_promised(promise):
     other = replace(WHOLE, pipeline=3, reads=[Read("y", ((0, 1, 1),))])
     driven = Driven([WHOLE], offers=[0, 1])
-    driven.rank.join.blocks = driven.rank.session.buffers._blocks = BLOCKS | {
-        "y": Block((1,), (0,), (1,), "f4")
-    }
+    driven.rank.blocks = driven.rank.session.buffers._blocks = BLOCKS | {"y": Block((1,), (0,), (1,), "f4")}
     assert not driven.rank.wants("y") if promise == "not wanted" else driven.rank.lend("x") is not None
     driven.hear("old", m.Assignment(1, 2, [WHOLE, other]))
     latest = driven.sent(m.RankStatus)[-1]

@@ -11,8 +11,6 @@ from tailrace.protocol.wire import messages as m
 from tailrace.scheduler.leadership.entries import Roster
 from tailrace.scheduler.state_machine import Running, Sealing
 from tests.unit.machines import (
-    BLOCKS,
-    RUN,
     DrivenScheduler,
     Driver,
     job_document,
@@ -40,7 +38,8 @@ def test_workers_that_start_together_get_one_epoch_and_a_whole_simulation_the_ne
     assert (phase(cluster), cluster.serving, cluster.machine.epochs) == (Running, "abc", 1)
     assert cluster.machine.waiting_for == "a simulation"
     cluster.start_run()
-    (directions,) = cluster.take("rank1", m.Directions)
+    answers = cluster.take("worker a", m.LobbyAnswers)[-1].answers
+    (directions,) = [answer for answer, ranks in answers if 1 in ranks]
     assert directions.holders == [cluster.placement.members[w].address for w in cluster.placement.holders(1)]
     assert cluster.machine.waiting_for == "a job"
 
@@ -128,7 +127,7 @@ def test_no_epoch_begins_without_both_coordinators_until_they_are_known_to_be_de
     (survivor,) = set("abc") - {coordinator.id for coordinator in coordinators}
     cluster.report(survivor)
     # A rank that gets through shows that no firewall stands between the scheduler and all other machines.
-    cluster.hear("lost rank", m.Join(RUN.instances[0], "", 0, 2, BLOCKS[0], None, 0.2, "sim"))
+    cluster.join(survivor, 0)
     cluster.tick(TIMEOUTS.calm)
     for coordinator in coordinators:
         assert (phase(cluster), coordinator.name in cluster.machine.waiting_for) == (Sealing, True)

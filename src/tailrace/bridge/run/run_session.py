@@ -10,6 +10,7 @@ from tailrace.bridge.arrays.statics import Statics
 from tailrace.bridge.outbox import Outbox, OutboxEntry
 from tailrace.bridge.run.links import Links
 from tailrace.bridge.run.voter import Voter
+from tailrace.protocol.arrays.declaration import Declaration
 from tailrace.protocol.control.progress_report import NO_REVISION
 from tailrace.protocol.control.run_state import Schedule
 from tailrace.protocol.state_machine import Link, Machine, Payload
@@ -37,11 +38,13 @@ class SolverState(NamedTuple):
 
 
 class RunSession:
-    def __init__(self, machine: Machine, join: m.Join, run: str, outbox: Outbox, statics: Statics) -> None:
+    def __init__(
+        self, machine: Machine, join: m.Join, blocks: Declaration, run: str, outbox: Outbox, statics: Statics
+    ) -> None:
         self.run = run
         self.links = Links(machine, run, join.rank)
         self.schedule = Schedule()
-        self.buffers = Buffers(join.blocks, join.buffer_bytes)
+        self.buffers = Buffers(blocks, join.buffer_bytes)
         self.voter = Voter(self.buffers, outbox)
         self.assignment = m.Assignment(0, NO_REVISION, [])
         self.sent_end_marker = False

@@ -10,7 +10,7 @@ from itertools import accumulate, groupby, pairwise
 from msgspec import Struct
 
 
-class Place(Struct, frozen=True, array_like=True):
+class Place(Struct, frozen=True, array_like=True, gc=False):
     process: int | None = None
     """The rank's own process, if the launcher says and no communicator narrows it down."""
     first: int | None = None

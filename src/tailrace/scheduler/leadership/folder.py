@@ -15,6 +15,7 @@ from pathlib import Path
 import msgspec
 
 from tailrace.errors import ClusterError
+from tailrace.net import contact
 from tailrace.scheduler.leadership.entries import Entry
 
 KEPT_ENTRIES = 16
@@ -22,7 +23,7 @@ KEPT_ENTRIES = 16
 
 class LogFolder:
     def __init__(self, contact_file: Path) -> None:
-        self.path = contact_file.with_name(f".{contact_file.name}.log")
+        self.path = contact.log_folder(contact_file)
 
     def read(self, *expected: int) -> Entry | None:
         """Returns the latest entry, if there is one. `expected` has numbers that a stale listing may lack."""

@@ -1,137 +1,216 @@
-"""Ranks that wait for the rest of their run, or are on their way to a worker.
+"""Ranks that wait for the rest of their run, or are on their way to their holders.
 
-They stay connected until a worker has taken them on, so a dead one drops out by itself.
+They wait in the workers' lobbies, and stay connected there until a primary has taken them on. So a dead rank
+drops out by itself, but the scheduler hears of that only with the lobby's next report. A rank of the next
+launch may be reported sooner, by another lobby. Therefore no cohort forms a run, or is told of a mistake,
+until all of its lobbies have answered a roll call that began after the cohort's last change.
 """
 
 from collections import defaultdict
-from collections.abc import Iterable
-from itertools import chain, islice
+from collections.abc import Callable, Collection, Iterable
+from dataclasses import dataclass, field
+from functools import partial
+from itertools import chain
 
-from tailrace.protocol.arrays.assembly import assemble
-from tailrace.protocol.arrays.declaration import name_ranks
+from msgspec.structs import replace
+
+from tailrace.protocol.control.placement import Member
 from tailrace.protocol.state_machine import Link, Machine
 from tailrace.protocol.timeouts import TIMEOUTS
+from tailrace.protocol.wire import messages as m
 from tailrace.protocol.wire.documents import Run
-from tailrace.protocol.wire.messages import SIMULATION_VARIABLE, Directions, Join, Wait
+from tailrace.scheduler.membership import cohorts
+from tailrace.scheduler.membership.cohorts import Origin
 
-_OTHER_LAUNCH = f"(if those that were launched apart belong to it, give all the same {SIMULATION_VARIABLE})"
+MOST_LOBBIES = 256
+"""Ranks are told of this many workers. With 65,536 ranks, each of those then has as many links as that."""
+_OTHER_LAUNCH = f"(if those that were launched apart belong to it, give all the same {m.SIMULATION_VARIABLE})"
+
+
+@dataclass(eq=False)
+class _Lobby:
+    """What a worker has reported. Its ranks go by the numbers of their links to it."""
+
+    worker: Link
+    joins: dict[Link, m.Join] = field(default_factory=dict)
+    directed: dict[Link, m.Join] = field(default_factory=dict)
+    """The ranks that have been told where their holders are."""
+    unanswered: frozenset[Link] = frozenset()
+    """The ranks whose machines have stopped answering. They may be dead, so no run is formed of them."""
+    told: dict[Link, bool] = field(default_factory=dict)
+    """The ranks that have been told to wait since the last reminder, and whether that was for a mistake."""
+    answered_call: int = 0
+    """The latest roll call that it has answered. They are numbered by the scheduler's ticks."""
+    owes_answer_since: int | None = None
+    is_silent: bool = False
+    """Whether that answer is overdue, so that its ranks count as unanswered."""
+
+
+@dataclass
+class _Cohort:
+    joins: list[m.Join] = field(default_factory=list)
+    links: dict[_Lobby, list[Link]] = field(default_factory=lambda: defaultdict(list))
+    instances: set[str] = field(default_factory=set)
+    verdict: Run | m.Wait | None = None
+    """None while the declarations are being checked."""
+    changed_at: int = 0
+
+    def judge(self, machine: Machine) -> None:
+        """The declarations are checked in the background, since each decomposition takes its time."""
+        self.changed_at, ordered = machine.ticks, cohorts.line_up(self.joins)
+        if isinstance(ordered, m.Wait):
+            self.verdict = ordered
+        else:
+            machine.delegate(partial(self._check_declarations, ordered))
+
+    def unconfirmed(self) -> list[_Lobby]:
+        """The lobbies whose answers to a roll call are needed before the verdict counts."""
+        if isinstance(self.verdict, m.Wait) and not self.verdict.fatal:
+            return []
+        return [lobby for lobby in self.links if lobby.answered_call < self.changed_at]
+
+    def _check_declarations(self, ordered: list[m.Join]) -> None:
+        self.verdict = cohorts.make_run(ordered)
 
 
 class Rendezvous:
     def __init__(self, machine: Machine) -> None:
-        self.joins: dict[Link, Join] = {}
-        self.state = Wait("a simulation")
-        self._waiting: list[Run] = []
-        """The whole simulations that are waiting."""
-        self._unanswered: set[Link] = set()
-        """The ranks whose machines have stopped answering. They may be dead, so no run is formed of them."""
-        self._directed: dict[Link, Join] = {}
-        """The ranks that have been told where their workers are."""
+        self.state = m.Wait("a simulation")
         self._machine = machine
-        self._told: dict[Link, tuple[bool, int]] = {}
-        self._judged: dict[tuple[str, str, int | None], tuple[list[Link], Run | Wait]] = {}
+        self._lobbies: dict[Link, _Lobby] = {}
+        self._cohorts: dict[Origin, _Cohort] = {}
+        self._has_news = False
+        """Whether the lobbies have changed since their ranks were sorted into cohorts."""
+        self._instances: set[str] = set()
+        self._machines: set[str] = set()
 
     def has_rival(self, run: Run | None) -> bool:
         """Whether another whole simulation is waiting. The run's own ranks come here too, if lost.
 
         A rival that is out of reach does not count, since it may then be this machine that is cut off.
         """
-        return any(run is None or each.instances != run.instances for each in self._waiting)
+        whole = (cohort.verdict for cohort in self._cohorts.values() if isinstance(cohort.verdict, Run))
+        return any(run is None or rival.instances != run.instances for rival in whole)
 
     def has_rank_of(self, run: Run) -> bool:
-        """Whether one of the run's ranks is still connected, and so may be alive with no link to a worker."""
-        return any(is_rank_of(run, join) for join in chain(self._directed.values(), self.joins.values()))
+        """Whether one of the run's ranks is in a lobby, and so may be alive with no link to a holder."""
+        return bool(self._instances) and not self._instances.isdisjoint(run.instances)
+
+    def has_new_launch(self) -> bool:
+        return any(not join.cohort for lobby in self._lobbies.values() for join in lobby.joins.values())
 
     def machines(self) -> set[str]:
-        return {join.machine for link, join in self.joins.items() if link not in self._unanswered}
+        """Those of the waiting ranks that are in reach."""
+        return self._machines
 
-    def note_unanswered(self, link: Link, is_unanswered: bool) -> None:
-        (self._unanswered.add if is_unanswered else self._unanswered.discard)(link)
+    def hear(self, worker: Link, report: m.LobbyReport) -> list[m.Join]:
+        """Returns the joins that are new, and come from machines in reach."""
+        lobby = self._lobbies.setdefault(worker, _Lobby(worker))
+        joins = report.joins()
+        for link in chain(joins, report.left):
+            for by_link in (lobby.joins, lobby.directed, lobby.told):
+                by_link.pop(link, None)
+        lobby.joins |= joins
+        self._has_news |= bool(joins or report.left) or report.unanswered != lobby.unanswered
+        lobby.unanswered = report.unanswered
+        if report.roll_call is not None:
+            lobby.answered_call, lobby.owes_answer_since = report.roll_call, None
+        return [join for link, join in joins.items() if link not in lobby.unanswered]
 
-    def enter(self, link: Link, join: Join) -> None:
-        self.joins[link] = join
+    def keep_only(self, workers: Collection[Link]) -> bool:
+        """Forgets the other workers' lobbies. Returns whether any rank was in one of those."""
+        lost = [self._lobbies.pop(worker) for worker in list(self._lobbies) if worker not in workers]
+        self._has_news |= bool(lost)
+        return any(lobby.joins or lobby.directed for lobby in lost)
 
-    def direct(self, link: Link, directions: Directions) -> None:
-        self._directed[link] = self.joins.pop(link)
-        self._told.pop(link, None)
-        self._machine.send(link, directions)
-
-    def leave(self, link: Link) -> None:
-        self.joins.pop(link, None)
-        self._directed.pop(link, None)
-        self._unanswered.discard(link)
-        self._told.pop(link, None)
+    def direct(self, run: Run, workers: Iterable[Link], directions: Callable[[m.Join], m.Directions]) -> None:
+        """Answers the run's ranks that wait at these workers."""
+        for lobby in filter(None, map(self._lobbies.get, workers)):
+            answers: dict[int, tuple[m.Directions | m.Wait, list[Link]]] = {}
+            for link in [link for link, join in lobby.joins.items() if is_rank_of(run, join)]:
+                lobby.directed[link] = join = lobby.joins.pop(link)
+                answer = directions(join)
+                answers.setdefault(id(answer), (answer, []))[1].append(link)
+            if answers:
+                self._has_news = True
+                self._send(lobby, list(answers.values()))
 
     def form_run(self, run_id: str, obstacle: str) -> Run | None:
         """Forms a run if one is complete and there is no obstacle. Tells the others why they wait."""
-        cohorts: dict[tuple[str, str, int | None], list[Link]] = defaultdict(list)
-        joins = {link: join for link, join in self.joins.items() if link not in self._unanswered}
-        firsts = _first_processes(joins.values())
-        for link, join in joins.items():
-            first = firsts.get((join.simulation, join.rank, join.place.process), join.place.first)
-            cohorts[join.cohort, join.simulation, first].append(link)
-        judged, self._judged = self._judged, {}
-        self.state, self._waiting = Wait("a simulation"), []
+        self._watch_lobbies()
+        if self._has_news:
+            self._sort_into_cohorts()
+        self.state = m.Wait("a simulation")
         # Ranks that come from a run go first. Of new simulations, the one that has waited longest does.
-        for cohort, links in sorted(cohorts.items(), key=lambda item: item[0][0], reverse=True):
-            known, verdict = judged.get(cohort, (None, self.state))
-            if known != links or (isinstance(verdict, Run) and not obstacle):
-                verdict = _judge(run_id, [self.joins[link] for link in links])
-            self._judged[cohort] = (links, verdict)
-            if isinstance(verdict, Run) and not obstacle:
-                return verdict
-            if isinstance(verdict, Run):
-                self._waiting.append(verdict)
-            self.state = Wait(obstacle) if isinstance(verdict, Run) else verdict
-            if isinstance(verdict, Wait) and any(other[1:] != cohort[1:] for other in cohorts):
-                self.state = verdict if verdict.fatal else Wait(f"{verdict.reason} {_OTHER_LAUNCH}")
-            for link in links:
-                fatal, told_at = self._told.get(link, (None, 0))
-                if fatal != self.state.fatal or self._machine.ticks - told_at >= TIMEOUTS.reminder:
-                    self._told[link] = (self.state.fatal, self._machine.ticks)
-                    self._machine.send(link, self.state)
+        for origin, cohort in sorted(self._cohorts.items(), key=lambda item: item[0].run, reverse=True):
+            verdict, unconfirmed = cohort.verdict, cohort.unconfirmed()
+            for lobby in unconfirmed:
+                if lobby.owes_answer_since is None:
+                    self._send(lobby, [])
+            if isinstance(verdict, m.Wait) and not unconfirmed:
+                has_hint = not verdict.fatal and any(other[1:] != origin[1:] for other in self._cohorts)
+                self._tell(cohort, m.Wait(f"{verdict.reason} {_OTHER_LAUNCH}") if has_hint else verdict)
+            elif isinstance(verdict, Run) and not (obstacle or unconfirmed):
+                return replace(verdict, id=run_id)
+            else:
+                obstacle = obstacle or "the run to form"  # No later cohort may overtake this one.
+                self._tell(cohort, m.Wait(obstacle))
         return None
 
+    def _watch_lobbies(self) -> None:
+        ticks = self._machine.ticks
+        for lobby in self._lobbies.values():
+            is_silent = ticks - (lobby.owes_answer_since or ticks) > TIMEOUTS.suspect
+            self._has_news |= is_silent != lobby.is_silent
+            lobby.is_silent = is_silent
+            if ticks % TIMEOUTS.reminder == 0:
+                lobby.told.clear()
 
-def is_rank_of(run: Run, join: Join) -> bool:
-    return join.rank < run.size and run.instances[join.rank] == join.instance
+    def _sort_into_cohorts(self) -> None:
+        lobbies = self._lobbies.values()
+        in_reach = {
+            lobby: [link for link in lobby.joins if link not in lobby.unanswered]
+            for lobby in lobbies
+            if not lobby.is_silent
+        }
+        joins = [lobby.joins[link] for lobby, links in in_reach.items() for link in links]
+        found: dict[tuple[str, str, int | None], _Cohort] = defaultdict(_Cohort)
+        with_origins = zip(joins, cohorts.origins(joins), strict=True)
+        for lobby, links in in_reach.items():
+            for link, (join, origin) in zip(links, with_origins, strict=False):
+                cohort = found[origin]
+                cohort.joins.append(join)
+                cohort.links[lobby].append(link)
+        before = self._cohorts
+        self._cohorts = {Origin(*origin): found[origin] for origin in (*before, *found) if origin in found}
+        for origin, cohort in self._cohorts.items():
+            cohort.instances = {join.instance for join in cohort.joins}
+            known = before.get(origin)
+            if known and known.instances == cohort.instances:  # Some ranks may have moved to other lobbies.
+                known.joins, known.links, self._cohorts[origin] = cohort.joins, cohort.links, known
+            else:
+                cohort.judge(self._machine)
+        self._machines, self._has_news = {join.machine for join in joins}, False
+        self._instances = {
+            join.instance for lobby in lobbies for join in (lobby.joins | lobby.directed).values()
+        }
+
+    def _tell(self, cohort: _Cohort, wait: m.Wait) -> None:
+        self.state = wait
+        for lobby, links in cohort.links.items():
+            if untold := [link for link in links if lobby.told.get(link) != wait.fatal]:
+                lobby.told |= dict.fromkeys(untold, wait.fatal)
+                self._send(lobby, [(wait, untold)])
+
+    def _send(self, lobby: _Lobby, answers: list[tuple[m.Directions | m.Wait, list[Link]]]) -> None:
+        lobby.owes_answer_since = lobby.owes_answer_since or self._machine.ticks
+        self._machine.send(lobby.worker, m.LobbyAnswers(answers, self._machine.ticks))
 
 
-def _first_processes(joins: Iterable[Join]) -> dict[tuple[str, int, int | None], int | None]:
-    """By launch, rank and process: where the communicator that lists such a rank begins."""
-    listing = {(join.simulation, join.place.first): join for join in joins if join.place.strides}
-    return {
-        (launch, rank, process): first
-        for (launch, first), join in listing.items()
-        for rank, process in enumerate(islice(join.place.processes(), join.size))
-    }
+def is_rank_of(run: Run, join: m.Join) -> bool:
+    return join.rank < len(run.instances) and run.instances[join.rank] == join.instance
 
 
-def _judge(run_id: str, joins: list[Join]) -> Run | Wait:
-    """Returns the run that these ranks form, or why they form none yet."""
-    by_rank: dict[int, Join] = {}
-    for join in joins:
-        if by_rank.setdefault(join.rank, join).instance != join.instance:
-            return Wait(
-                f"two processes claim to be rank {join.rank}: is another simulation running?", fatal=True
-            )
-    for field, words in (("size", "their number"), ("first_step", "first_step")):
-        opinions: dict[int, list[int]] = defaultdict(list)
-        for join in joins:
-            opinions[getattr(join, field)].append(join.rank)
-        if len(opinions) > 1:
-            sides = "; ".join(f"{value} on {name_ranks(ranks)}" for value, ranks in opinions.items())
-            return Wait(f"the ranks disagree on {words}: {sides}", fatal=True)
-    if max(by_rank) >= joins[0].size:
-        return Wait(f"rank {max(by_rank)} is not one of {joins[0].size} ranks", fatal=True)
-    if len(by_rank) < joins[0].size:
-        return Wait(f"{name_ranks(rank for rank in range(joins[0].size) if rank not in by_rank)} to join")
-    ordered = [join for _, join in sorted(by_rank.items())]
-    try:
-        layouts = assemble([join.blocks for join in ordered])
-    except ValueError as error:
-        return Wait(str(error), fatal=True)
-    budgets, timeout_s = [join.buffer_bytes for join in ordered], min(join.put_timeout_s for join in ordered)
-    instances, machines = [join.instance for join in ordered], [join.machine for join in ordered]
-    name = joins[0].simulation if joins[0].is_named else ""
-    return Run(run_id, layouts, instances, budgets, timeout_s, machines, joins[0].first_step, simulation=name)
+def lobby_addresses(members: Iterable[Member]) -> list[str]:
+    """The workers that ranks are told of. Ids are random, so those lie on all machines and racks."""
+    return [member.address for member in sorted(members, key=lambda member: member.id)[:MOST_LOBBIES]]

@@ -21,6 +21,7 @@ from tailrace.protocol.wire.messages.stand_ins import *
 Wire: TypeAlias = (
     AboutCopies
     | AboutJoining
+    | AboutLobbies
     | AboutRanks
     | AmongPeers
     | AboutMembers

@@ -1,11 +1,12 @@
-"""Between a rank and the scheduler."""
+"""How a rank finds its run. It asks a worker, which passes the questions on to the scheduler in batches."""
 
 from typing import Annotated, TypeAlias
 
 from msgspec import Meta
+from msgspec.structs import replace
 
-from tailrace.protocol.arrays.declaration import Block
-from tailrace.protocol.state_machine import Message
+from tailrace.protocol.arrays.assembly import Packed
+from tailrace.protocol.state_machine import Link, Message
 from tailrace.protocol.wire.messages.bounds import (
     MAX_RANKS,
     RankNumber,
@@ -14,13 +15,23 @@ from tailrace.protocol.wire.messages.bounds import (
 from tailrace.protocol.wire.places import Place
 
 
+class ListWorkers(Message):
+    """From a rank to the scheduler, if it knows no worker that answers."""
+
+
+class WorkerList(Message):
+    """Answers `ListWorkers`."""
+
+    addresses: list[str]
+
+
 class Join(Message):
     instance: str
     cohort: str
     """The rank's latest run. Only ranks that come from the same run form a new one together."""
     rank: RankNumber
     size: Annotated[int, Meta(gt=0, le=MAX_RANKS)]
-    blocks: dict[str, Block | list[Block]]
+    declared: Packed
     buffer_bytes: int | None
     put_timeout_s: float
     machine: str = ""
@@ -56,4 +67,44 @@ class Wait(Message):
         return f"a mistake to be mended: {self.reason}" if self.fatal else self.reason
 
 
-AboutJoining: TypeAlias = Join | Directions | Wait
+JoinsByOutline: TypeAlias = list[tuple[bytes, dict[Link, Join]]]
+"""The outline is most of a declaration and the same on most ranks, so a batch has each only once."""
+
+
+class LobbyReport(Message):
+    """From a worker to the scheduler: the ranks that have come and gone since its last such report."""
+
+    came: JoinsByOutline
+    left: list[Link] = []
+    unanswered: frozenset[Link] = frozenset()
+    """All the links whose machines have stopped answering."""
+    roll_call: int | None = None
+    """The one that this report answers."""
+
+    def joins(self) -> dict[Link, Join]:
+        return {
+            link: _with_outline(join, outline) for outline, joins in self.came for link, join in joins.items()
+        }
+
+
+class LobbyAnswers(Message):
+    """From the scheduler to a worker: answers, each with the links that it is for."""
+
+    answers: list[tuple[Directions | Wait, list[Link]]]
+    roll_call: int
+    """The worker returns this number at once, in a report."""
+
+
+def by_outline(joins: dict[Link, Join]) -> JoinsByOutline:
+    grouped: dict[bytes, dict[Link, Join]] = {}
+    for link, join in joins.items():
+        grouped.setdefault(join.declared.outline, {})[link] = _with_outline(join, b"")
+    return list(grouped.items())
+
+
+def _with_outline(join: Join, outline: bytes) -> Join:
+    return replace(join, declared=replace(join.declared, outline=outline))
+
+
+AboutJoining: TypeAlias = ListWorkers | WorkerList | Join | Directions | Wait
+AboutLobbies: TypeAlias = LobbyReport | LobbyAnswers

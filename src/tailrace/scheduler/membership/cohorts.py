@@ -1,0 +1,77 @@
+"""Which of the waiting ranks belong together, and whether they make a run."""
+
+from collections import defaultdict
+from collections.abc import Iterable
+from itertools import islice
+from typing import NamedTuple
+
+from tailrace.protocol.arrays.assembly import assemble_packed
+from tailrace.protocol.arrays.declaration import name_ranks
+from tailrace.protocol.wire.documents import Run
+from tailrace.protocol.wire.messages import Join, Wait
+
+
+class Origin(NamedTuple):
+    """What the ranks of one cohort have in common."""
+
+    run: str
+    """The run that they come from, if any."""
+    simulation: str
+    first_process: int | None
+
+
+def origins(joins: list[Join]) -> Iterable[tuple[str, str, int | None]]:
+    """Each rank's `Origin`, as a plain tuple, which is several times as quick to make."""
+    listing = {(join.simulation, join.place.first): join for join in joins if join.place.strides}
+    firsts = {
+        (launch, rank, process): first
+        for (launch, first), join in listing.items()
+        for rank, process in enumerate(islice(join.place.processes(), join.size))
+    }
+    for join in joins:
+        first, process = join.place.first, join.place.process
+        if process is not None:
+            first = firsts.get((join.simulation, join.rank, process), first)
+        yield join.cohort, join.simulation, first
+
+
+def line_up(joins: list[Join]) -> list[Join] | Wait:
+    """Returns one join for each rank, in their order, or why these are not a whole simulation."""
+    by_rank: dict[int, Join] = {}
+    for join in joins:
+        if by_rank.setdefault(join.rank, join).instance != join.instance:
+            return Wait(
+                f"two processes claim to be rank {join.rank}: is another simulation running?", fatal=True
+            )
+    for field, words in (("size", "their number"), ("first_step", "first_step")):
+        opinions: dict[int, list[int]] = defaultdict(list)
+        for join in joins:
+            opinions[getattr(join, field)].append(join.rank)
+        if len(opinions) > 1:
+            sides = "; ".join(f"{value} on {name_ranks(ranks)}" for value, ranks in opinions.items())
+            return Wait(f"the ranks disagree on {words}: {sides}", fatal=True)
+    size = joins[0].size
+    if max(by_rank) >= size:
+        return Wait(f"rank {max(by_rank)} is not one of {size} ranks", fatal=True)
+    if len(by_rank) < size:
+        return Wait(f"{name_ranks(rank for rank in range(size) if rank not in by_rank)} to join")
+    return [by_rank[rank] for rank in range(size)]
+
+
+def make_run(ordered: list[Join]) -> Run | Wait:
+    """Returns the run of a whole simulation, still without an id, or the mistake in its declarations."""
+    try:
+        layouts = assemble_packed([join.declared for join in ordered])
+    except (ValueError, IndexError) as error:  # The latter comes only from numbers that no bridge has packed.
+        return Wait(str(error), fatal=True)
+    return Run(
+        "",
+        layouts,
+        [join.instance for join in ordered],
+        [join.buffer_bytes for join in ordered],
+        min(join.put_timeout_s for join in ordered),
+        [join.machine for join in ordered],
+        ordered[0].first_step,
+        is_sequel=bool(ordered[0].cohort),
+        simulation=ordered[0].simulation if ordered[0].is_named else "",
+    )
