@@ -72,7 +72,7 @@ class Shell(Generic[M]):
         """The links whose peers' machines are watched, each with its state at the last check."""
         self._damaged_on_closed_links = 0
         self._accepted = count(1)
-        self._tasks: set[asyncio.Task[None]] = set()
+        self._tasks: set[asyncio.Task[object]] = set()
         self._flush_due = False
         self._timer: asyncio.TimerHandle | None = None
 
@@ -178,7 +178,7 @@ class Shell(Generic[M]):
             self._locator.failed()
         self._close(link)
 
-    def spawn(self, work: Coroutine[Any, Any, None]) -> None:
+    def spawn(self, work: Coroutine[Any, Any, object]) -> None:
         task = self._loop.create_task(work)
         self._tasks.add(task)
         task.add_done_callback(self._tasks.discard)

@@ -15,7 +15,7 @@ import psutil
 import pytest
 
 import tailrace
-from tailrace.net import contact
+from tailrace.net import contact, loops
 from tailrace.net.handshake import GREETING, MAGIC
 from tailrace.net.loops import WARNING_SIGNALS
 from tests.cluster import commands
@@ -174,10 +174,28 @@ def test_too_few_file_descriptors_are_named(path):
         code, _, said = commands.run("worker", path, preexec_fn=few_files)
         assert code
         assert "`ulimit -n` is 100, and a worker needs 256" in said
-        bridge = tailrace.Bridge(path, rank=0, size=500, arrays=ARRAYS)
-        with pytest.raises(ValueError, match="`ulimit -n` is 100, and this run needs 564"):
-            bridge.wait_for_analysis(60)
-        bridge.close(timeout=0)
+
+
+@pytest.mark.parametrize("by_file", [True, False], ids=["contact file", "tcp"])
+def test_a_run_may_have_more_ranks_than_the_scheduler_has_file_descriptors(path, by_file, monkeypatch):
+    size = 120
+    loops.raise_file_limit()
+    with (
+        Command("scheduler", "--contact-file", path, preexec_fn=few_files),
+        Command("worker", path),
+        tailrace.Client(path) as client,
+        ExitStack() as bridges,
+    ):
+        eventually(lambda: contact.read_workers(contact.read(path)))
+        scheduler = contact.read(path)
+        monkeypatch.setenv(contact.TOKEN_VARIABLE, scheduler.token)
+        for rank in range(size):
+            arrays = {"u": tailrace.Block((size,), (rank,), (1,), "f4")}
+            bridge = tailrace.Bridge(
+                path if by_file else scheduler.address, rank=rank, size=size, arrays=arrays
+            )
+            bridges.callback(bridge.close, timeout=0)
+        assert client.array("u", timeout=60).shape[1] == size
 
 
 def test_a_worker_runs_under_a_sites_limits_and_through_its_warning_signals(path):

@@ -23,7 +23,7 @@ from tailrace.protocol.arrays.declaration import Block
 from tailrace.protocol.arrays.summaries import LEVELS, SummarySpec
 from tailrace.protocol.control.jobs import Read, Steps
 from tailrace.protocol.control.run_state import Offer, Schedule
-from tailrace.protocol.state_machine import DeferredTask, Dial, Ending, Hangup, Send, Use
+from tailrace.protocol.state_machine import TICK_S, DeferredTask, Dial, Ending, Hangup, Send, Use
 from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire import messages as m
 from tailrace.protocol.wire.tiles import Term
@@ -75,11 +75,11 @@ class Driven:
         return Offer(step, step, tuple(term.pipeline for term in terms if step in term.steps))
 
     def flush(self, kind=m.Copy, deferred_tasks=True):
-        actions = latest = self.rank.flush(0.0)
+        actions = latest = self.rank.flush(self.rank.ticks * TICK_S)
         while deferred_tasks and (due := [action for action in latest if isinstance(action, DeferredTask)]):
             for deferred_task in due:
                 deferred_task.work()
-            actions = actions + (latest := self.rank.flush(0.0))
+            actions = actions + (latest := self.rank.flush(self.rank.ticks * TICK_S))
         for dial in (action for action in actions if isinstance(action, Dial)):
             self.links[f"{dial.address} bulk" if dial.use is Use.BULK else dial.address] = dial.link
             self.rank.opened(dial.link)
