@@ -8,6 +8,7 @@ from tailrace.protocol.state_machine import Link, Message, Payload
 from tailrace.protocol.wire import messages as m
 from tailrace.protocol.wire import tasks
 from tailrace.worker.execution.task_driver import PeekDriver, Services, TaskDriver
+from tailrace.worker.results.commit_tree import CommitTree
 from tailrace.worker.results.coordinator import Coordinator
 from tailrace.worker.results.store import ResultStore
 from tailrace.worker.storage.programs import LOST
@@ -16,16 +17,17 @@ from tailrace.worker.view import View
 
 
 class Pipelines:
-    """Both dictionaries are by pipeline. Drivers outlive an epoch, so that their executors stay loaded."""
+    """Its parts are kept by pipeline. Drivers outlive an epoch, so that their executors stay loaded."""
 
     def __init__(self, services: Services, results: ResultStore, view: View) -> None:
         self.drivers: dict[int, TaskDriver] = {}
         self.coordinators: dict[int, Coordinator] = {}
+        self._trees: dict[int, CommitTree] = {}
         self._services, self._results, self._view = services, results, view
         self._executors: dict[Link, TaskDriver] = {}
 
     def seal(self) -> None:
-        self.coordinators = {}
+        self.coordinators, self._trees = {}, {}
 
     def start(self, view: View, *, afresh: bool) -> None:
         """Gives each running pipeline its coordinator and task driver. A new epoch starts them `afresh`."""
@@ -38,9 +40,15 @@ class Pipelines:
             for pipeline, coordinator in self.coordinators.items()
             if pipeline in open_pipelines
         }
+        self._trees = {
+            pipeline: self._trees.get(pipeline) or CommitTree(view, analysis, self._services.tell)
+            for pipeline, analysis in view.analyses.items()
+        }
         for pipeline, analysis in view.analyses.items():
             if analysis.pipeline.coordinators[0] == view.me and pipeline not in self.coordinators:
-                self.coordinators[pipeline] = Coordinator(self._services, self._results, view, analysis)
+                self.coordinators[pipeline] = Coordinator(
+                    self._services, self._results, view, analysis, self._trees[pipeline]
+                )
         for pipeline, analysis in view.analyses.items():
             # Rank 0's primary always has a driver, which reports a lost timestamp.
             partitions = {*analysis.spec.partitions, *analysis.spec.reads, 0}
@@ -76,6 +84,8 @@ class Pipelines:
             driver.stuck = message.stuck
 
     def from_worker(self, message: m.Routed | m.NextState | m.Ended | m.Saved, payload: Payload) -> None:
+        if message.pipeline in self._trees and not isinstance(message, m.Routed):
+            self._trees[message.pipeline].receive(message, payload)
         match message:
             case m.Routed() if message.pipeline in self.drivers:
                 self.drivers[message.pipeline].value(message.step, payload)
@@ -83,7 +93,7 @@ class Pipelines:
                 for driver in self.drivers.values():
                     if driver.state_pipeline == message.pipeline:
                         driver.start_from(message.watermark)
-            case m.Ended() | m.Saved() if message.pipeline in self.coordinators:
+            case m.Ended() if message.pipeline in self.coordinators:
                 self.coordinators[message.pipeline].receive(message, payload)
 
     def closed(self, link: Link) -> None:
@@ -116,6 +126,8 @@ class Pipelines:
     def follow_run_state(self) -> None:
         for driver in self.drivers.values():
             driver.follow_run_state()
+        for tree in self._trees.values():
+            tree.forget_committed()
 
     def on_timestamp(self, timestamp: Timestamp) -> None:
         for driver in self.drivers.values():
@@ -125,7 +137,10 @@ class Pipelines:
         for driver in self.drivers.values():
             driver.added(item)
 
-    def state_replicated(self) -> None:
+    def replicated(self, key: m.Key) -> None:
+        """A state or a shard is now on two workers."""
+        if key.pipeline in self._trees:
+            self._trees[key.pipeline].note_replicated(key)
         for driver in self.drivers.values():
             driver.replicated()
 

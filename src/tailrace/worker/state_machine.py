@@ -544,10 +544,8 @@ class Store(Machine):
     def _replicated(self, key: m.Key) -> None:
         self._dirty = True
         if key.kind in (m.Kind.STATE, m.Kind.SHARD):
-            saved = m.Saved(key.pipeline, key.step, key.partition, shard=key.kind is m.Kind.SHARD)
-            self._tell(self.view.pipelines[key.pipeline].coordinators[0], saved, b"")
             if self.running:
-                self.pipelines.state_replicated()
+                self.pipelines.replicated(key)
         elif key.kind is not m.Kind.RESULT:
             self._ranks.replicated(key)
 

@@ -110,7 +110,9 @@ class View:
         """The ranks of the pipeline's own run whose primary this worker is."""
         if pipeline.draining is None:
             return self.ranks
-        return [rank for rank in range(self.run_of(pipeline).size) if self.primary(rank, pipeline) == self.me]
+        in_turn, size = self.placement.primaries_in_turn(pipeline.ranks), self.run_of(pipeline).size
+        turns = [turn for turn, primary in enumerate(in_turn) if primary == self.me]
+        return sorted(rank for turn in turns for rank in range(turn, size, len(in_turn)))
 
     def is_draining(self, key: Key) -> bool:
         """Whether it is a tile of an earlier run."""

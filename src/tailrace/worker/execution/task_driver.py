@@ -265,7 +265,7 @@ class TaskDriver:
         ):
             reason = "no copy is left of the carried state, which starts again after this step"
             self._tell(
-                self._pipeline.coordinators[0],
+                self._view.me,
                 m.Ended(self._pipeline.id, due, "lost", reason, restart=True),
                 b"",
             )
@@ -423,7 +423,7 @@ class TaskDriver:
         ended = m.Ended(
             self._pipeline.id, step, status, reason, numbers=numbers, state_time=state_time, reads=reads
         )
-        self._tell(self._pipeline.coordinators[0], ended, payload)
+        self._tell(self._view.me, ended, payload)
 
 
 class PeekDriver(TaskDriver):
@@ -465,4 +465,4 @@ class PeekDriver(TaskDriver):
 
     def _give_up(self, step: int, reason: str) -> None:
         self._finished.add(step)
-        self._tell(self._pipeline.coordinators[0], m.Ended(self._pipeline.id, step, "lost", reason), b"")
+        self._tell(self._view.me, m.Ended(self._pipeline.id, step, "lost", reason), b"")

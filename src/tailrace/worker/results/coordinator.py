@@ -25,6 +25,7 @@ from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire import messages as m
 from tailrace.worker.cluster.peers import channel_for
 from tailrace.worker.execution.task_driver import Services
+from tailrace.worker.results.commit_tree import CommitTree
 from tailrace.worker.results.log import ITEM_BYTES
 from tailrace.worker.results.store import ResultStore
 from tailrace.worker.view import Analysis, View
@@ -43,7 +44,9 @@ def _with_reads(watermark: Watermark, past: RestoreSource, step_reads: bytes) ->
 
 
 class Coordinator:
-    def __init__(self, services: Services, results: ResultStore, view: View, analysis: Analysis) -> None:
+    def __init__(
+        self, services: Services, results: ResultStore, view: View, analysis: Analysis, tree: CommitTree
+    ) -> None:
         self.committed: Watermark | None = None
         self.setting: Setting | None = None
         """Its latest committed steering value, until the run state has that."""
@@ -51,17 +54,14 @@ class Coordinator:
         self.error = ""
         """Why every step fails, if the analysis can no longer run at all."""
         self._services, self._results, self._view = services, results, view
-        self._pipeline = analysis.pipeline
+        self._pipeline, self._tree = analysis.pipeline, tree
         self._timestamps = services.timestamps.of(self._pipeline)
         if self._pipeline.draining:  # It must not steer a run that it has never seen.
             self._steers = ""
-        self._state_partitions = set(analysis.spec.state_bytes)
-        self._has_scans = bool(self._state_partitions and analysis.spec.states.slots)
+        self._has_state = bool(analysis.spec.state_bytes)
+        self._has_scans = bool(self._has_state and analysis.spec.states.slots)
         self._states = analysis.spec.states
         self._follows_clock = self._has_scans and analysis.spec.states.follows_clock
-        self._state_workers = sorted(
-            {view.primary(partition, self._pipeline) for partition in self._state_partitions}
-        )
         self._written = self._pipeline.resume
         self._unsent: deque[tuple[m.Record, Payload]] = deque()
         """The records that are written, and that have yet to be stored and sent to the standby."""
@@ -69,20 +69,13 @@ class Coordinator:
         """The channel that the latest record was sent on."""
         self._outcomes: dict[int, tuple[m.Ended, Payload]] = {}
         self._losses: dict[int, m.Ended] = {}
-        self._saved: dict[int, set[int]] = {}
-        self._sharded: dict[int, set[int]] = {}
-        """By step, the partitions whose shard is on two workers. `_saved` has the same for their state."""
         self._held_up_at: int | None = None
         """The tick since which the next result has been waiting for a recorder."""
 
-    def receive(self, message: m.Ended | m.Saved, payload: Payload) -> None:
+    def receive(self, message: m.Ended, payload: Payload) -> None:
         if message.step < self._written.step:
             return
-        if isinstance(message, m.Saved):
-            (self._sharded if message.shard else self._saved).setdefault(message.step, set()).add(
-                message.partition
-            )
-        elif message.status != "lost":
+        if message.status != "lost":
             self._outcomes.setdefault(message.step, (message, payload))
         elif message.restart or message.step not in self._losses:
             self._losses[message.step] = message
@@ -172,7 +165,7 @@ class Coordinator:
         elif ended and time is not None and self._is_safe(ended, payload):
             if self._past and self._past.awaits:  # Only its origin can say which steps the state covers.
                 return False
-            state_version = step if self._state_partitions else None
+            state_version = step if self._has_state else None
         elif self.error and step < self._run_state.schedule.reached:
             ended, payload = m.Ended(self._pipeline.id, step, "failed", self.error), b""
         elif step in self._losses:
@@ -187,7 +180,7 @@ class Coordinator:
         capture_index, reason = self._index_capture(ended)
         if self._awaits_recorder(capture_index):
             return False
-        for waiting in (self._outcomes, self._losses, self._saved, self._sharded):
+        for waiting in (self._outcomes, self._losses):
             waiting.pop(step, None)
         watermark = self._noting_checkpoints(replace(self._written, step=step), step)
         if ended.state_time is not None:
@@ -213,8 +206,7 @@ class Coordinator:
         watermark = self._noting_checkpoints(watermark, step)
         status = None if unsure else ended.status
         self._write(watermark, status, reason, time, payload, ended.numbers if self._steers else None)
-        for worker in self._state_workers:
-            self._services.tell(worker, m.NextState(self._pipeline.id, self._written), b"")
+        self._services.tell(self._view.me, m.NextState(self._pipeline.id, self._written), b"")
         return True
 
     def _turns(self, step: int, cursor: Cursor) -> tuple[Turn, ...]:
@@ -273,12 +265,10 @@ class Coordinator:
         would add a round trip to every step, and steps with state cannot overlap.
         A step has shards only if its outcome has numbers.
         """
-        sharding = self._shards.size_bytes.keys() if self._shards and ended.numbers else set[int]()
-        saved, sharded = self._saved.get(ended.step, set()), self._sharded.get(ended.step, set())
         own = m.Key(m.Kind.STATE, ended.step, COORDINATOR, self._pipeline.id)
-        if self._services.replicas.goes_ahead_of(own, value):
-            saved = saved | {COORDINATOR}
-        return saved >= self._state_partitions and sharded >= sharding
+        ahead = [COORDINATOR] if self._services.replicas.goes_ahead_of(own, value) else []
+        are_shards_safe = not ended.numbers or self._tree.is_saved(ended.step, m.Kind.SHARD)
+        return are_shards_safe and self._tree.is_saved(ended.step, m.Kind.STATE, ahead)
 
     def _index_capture(self, ended: m.Ended) -> tuple[CaptureIndex | None, str]:
         """The capture index after the step, and the reason for the step's record."""

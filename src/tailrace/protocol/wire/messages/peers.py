@@ -7,6 +7,7 @@ from tailrace.protocol.control.jobs import ResultStatus
 from tailrace.protocol.control.placement import Watermark
 from tailrace.protocol.control.steering import Numbers
 from tailrace.protocol.state_machine import Message
+from tailrace.protocol.wire.messages.copies import Kind
 
 
 class Channel(IntEnum):
@@ -55,16 +56,17 @@ class Routed(Message):
 
 
 class Saved(Message):
-    """To the coordinator: a partition's state after the step is on two workers, or its shard of a capture."""
+    """Up a pipeline's tree: a subtree's states or shards of the step are all on two workers."""
 
     pipeline: int
     step: int
-    partition: int
-    shard: bool = False
+    kind: Kind
+    worker: int
+    """The sender, which is the top of that subtree."""
 
 
 class Ended(Message):
-    """To the coordinator: how a step came out. Payload: its value, if ok."""
+    """Up a pipeline's tree: how a step came out. Payload: its value, if ok."""
 
     pipeline: int
     step: int
@@ -79,7 +81,7 @@ class Ended(Message):
 
 
 class NextState(Message):
-    """From the coordinator: which state the next step starts from."""
+    """Down a pipeline's tree: which state the next step starts from."""
 
     pipeline: int
     watermark: Watermark
