@@ -1,7 +1,8 @@
 """The production client and dashboard on real sockets, against a scripted scheduler and scripted workers.
 
 Those show the placement of a `ScriptedCluster`. Every worker has a port of its own, and a few processes play
-them all. They answer with fixed figures for every pipeline, and so spend no time on measuring any.
+them all. They probe each other with the production code. But they answer with fixed figures for every
+pipeline, and so spend no time on measuring any.
 """
 
 import asyncio
@@ -31,6 +32,7 @@ from tailrace.protocol.control.status import SchedulerStatistics
 from tailrace.protocol.state_machine import SCHEDULER, Ending, Link, Machine, Message, Payload
 from tailrace.protocol.wire import messages as m
 from tailrace.protocol.wire.messages.reading import ExecutorStats
+from tailrace.worker.cluster.surveys import Surveys
 
 WORKERS_PER_PROCESS = 512
 REPEATS = 5
@@ -41,7 +43,7 @@ class Scripted(Machine):
 
     def __init__(self, member: str, placement: Placement, run_state: RunState, run: Payload) -> None:
         super().__init__()
-        self._placement, self._run = placement, run
+        self._placement, self._run, self._surveys = placement, run, Surveys(self)
         executor = ExecutorStats(0.1, 0.1, 0.01, 0.0, 1 << 27, 1 << 29, 16)
         stats = m.WorkerStats(True, run_state, 0.0, 10**12, 3 * 10**9, 1e4, member, placement.version)
         self._stats = replace(stats, executors=dict.fromkeys(placement.pipelines(), executor))
@@ -50,6 +52,10 @@ class Scripted(Machine):
         match message:
             case m.Probe():
                 self.send(link, self._stats)
+            case m.ProbeGroup():
+                self._surveys.begin(link, message, self._placement.members)
+            case m.WorkerStats():
+                self._surveys.hear(link, message)
             case m.Describe(version):
                 placement = self._placement
                 self.send(link, m.Overview(None if version else placement, placement.run, "", "", []))
@@ -59,10 +65,10 @@ class Scripted(Machine):
                 self.send(link, m.Counted(SchedulerStatistics(0, 0, 0, 0, 1, 0)))
 
     def closed(self, link: Link, ending: Ending) -> None:
-        pass
+        self._surveys.closed(link)
 
     def watch(self, heard: Set[Link]) -> None:
-        pass
+        self._surveys.watch()
 
     def advance(self, now: float) -> None:
         pass

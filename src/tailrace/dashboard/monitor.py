@@ -8,14 +8,15 @@ from typing import Self
 
 from tailrace.client import Client
 from tailrace.client.status.survey import Survey
-from tailrace.dashboard.model.board import Board
+from tailrace.dashboard.model.board import WORKERS_SILENT_S, Board
 from tailrace.dashboard.readers import POLL_S, TROUBLE, PanelReader, start
 from tailrace.dashboard.views.sheets import Sheet, Viewpoint
 from tailrace.dashboard.views.snapshots import BoardSnapshot
 from tailrace.net import loops
 
 PROBES_PER_S = 256
-"""A status asks every worker, so a large cluster is polled less often."""
+"""A status costs every worker a little, so a large cluster is polled less often."""
+LONGEST_PAUSE_S = WORKERS_SILENT_S / 4
 SCHEDULER_POLL_S = 2.0
 
 log = logging.getLogger("tailrace")
@@ -63,7 +64,7 @@ class Monitor:
                 log.debug("No status: %s", error)
                 self._board.workers_heard_at = -math.inf
             workers = len(self._board.status.workers) if self._board.status else 0
-            self._closed.wait(max(POLL_S, workers / PROBES_PER_S))
+            self._closed.wait(min(max(POLL_S, workers / PROBES_PER_S), LONGEST_PAUSE_S))
 
     def _poll_scheduler(self) -> None:
         """A status comes from the workers alone, so it would not show that the scheduler has died.

@@ -19,6 +19,7 @@ _ONLY_ENCRYPTED = (
     | m.Register
     | m.Fetch
     | m.Poll
+    | m.ProbeGroup
     | m.Take
     | campaigns.Propose
     | campaigns.Pin

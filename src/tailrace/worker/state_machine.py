@@ -26,6 +26,7 @@ from tailrace.worker.cluster.reconnection import Reconnection
 from tailrace.worker.cluster.relay import Relay
 from tailrace.worker.cluster.scheduler_link import SchedulerLink
 from tailrace.worker.cluster.stand_in_link import StandInLink
+from tailrace.worker.cluster.surveys import Surveys
 from tailrace.worker.execution.helpers import HelperManager
 from tailrace.worker.execution.task_driver import Services
 from tailrace.worker.ingest.control_links import ControlLinks
@@ -70,6 +71,7 @@ class Store(Machine):
         """By its name, the `Difference` that began this epoch."""
         self._timestamps = Timestamps()
         self._peers = Peers(self)
+        self._surveys = Surveys(self)
         self._reconnection = Reconnection(self)
         self._indirect_probe = IndirectProbe(self)
         self._replicas = Replicas(
@@ -151,6 +153,8 @@ class Store(Machine):
             self._lobby.receive(link, message)
         elif self.pipelines.owns(link):
             self.pipelines.from_executor(link, message, payload)
+        elif link in self._surveys.links and isinstance(message, m.WorkerStats):
+            self._surveys.hear(link, message)
         elif self._helpers.owns(link):
             self._helpers.receive(link, message, payload)
         elif link in self._peers.workers:
@@ -183,6 +187,7 @@ class Store(Machine):
         self._results.closed(link)
         self._helpers.closed(link)
         self._downloads.closed(link)
+        self._surveys.closed(link)
         self.stand_in.closed(link, ending)
 
     def watch(self, heard: Set[Link]) -> None:
@@ -206,6 +211,7 @@ class Store(Machine):
         self._ranks.watch(heard, self._stale)
         self._replicas.watch()
         self._helpers.watch()
+        self._surveys.watch()
         if self.running:
             self.pipelines.load_fetched()
         if self.running and self.ticks % TIMEOUTS.beat == 0:
@@ -376,6 +382,8 @@ class Store(Machine):
                 self._ranks.attach(link, message)
             case m.Pull():
                 self._downloads.request(link, message)
+            case m.ProbeGroup():
+                self._surveys.begin(link, message, self.view.workers)
             case m.Poll():
                 self._results.poll(link, message)
             case campaign_messages.Recorded():

@@ -4,6 +4,7 @@ import asyncio
 import time
 from collections import Counter
 from contextlib import suppress
+from math import ceil
 from typing import Literal
 
 from msgspec.structs import replace
@@ -12,7 +13,7 @@ from tailrace.client.directory import Directory
 from tailrace.client.status.diagnosis import Measurements, steps_behind
 from tailrace.errors import ClusterError
 from tailrace.protocol.control.failure_groups import failure_groups, with_both_copies, worst_loss
-from tailrace.protocol.control.placement import Campaign, JobEntry, Member, Pipeline, Placement
+from tailrace.protocol.control.placement import Campaign, JobEntry, Pipeline, Placement
 from tailrace.protocol.control.run_state import RunState
 from tailrace.protocol.control.status import (
     AnalysisStatus,
@@ -26,6 +27,9 @@ from tailrace.protocol.control.status import (
 from tailrace.protocol.state_machine import TICK_S
 from tailrace.protocol.wire import messages as m
 from tailrace.protocol.wire.documents import Run
+
+MOST_GROUPS = 64
+"""A client asks no more workers than this. In a larger cluster, each of them answers for a group."""
 
 
 class Survey:
@@ -63,10 +67,11 @@ class Survey:
                 stats = await self._probe(placement)
         if absent is not None:
             placement = _without_the_dead(placement, absent)
-        current = [each for each in stats if each and each.run_state.schedule.epoch == placement.epoch]
-        if current:
-            latest = max((each.run_state for each in current), key=lambda each: each.schedule.serial)
-            self._last_seen = placement.run, latest
+        current = [each for each in stats if each and each.version[0] == placement.epoch]
+        if run_states := [
+            own.run_state for own in current if own.run_state.schedule.epoch == placement.epoch
+        ]:
+            self._last_seen = placement.run, max(run_states, key=lambda run_state: run_state.schedule.serial)
         run_state = self._last_seen[1] if self._last_seen[0] == placement.run else RunState()
         stall_s = max((each.stall_s for each in current), default=0.0)
         measured, run = Measurements(placement, stats), None
@@ -98,12 +103,29 @@ class Survey:
         )
 
     async def _probe(self, placement: Placement) -> list[m.WorkerStats | None]:
-        async def probe(member: Member) -> m.WorkerStats | None:
-            with suppress(ClusterError):
-                return await self._directory.probe(member.address)
-            return None
+        addresses = [member.address for member in placement.members + placement.benched]
+        size = ceil(len(addresses) / MOST_GROUPS) or 1
+        groups = (addresses[first : first + size] for first in range(0, len(addresses), size))
+        return [
+            stats for answers in await asyncio.gather(*map(self._probe_group, groups)) for stats in answers
+        ]
 
-        return await asyncio.gather(*map(probe, placement.members + placement.benched))
+    async def _probe_group(self, addresses: list[str]) -> list[m.WorkerStats | None]:
+        """Asks the first for all. A worker is unreachable only if it does not answer this client either."""
+        answers: dict[str, m.WorkerStats] = {}
+
+        async def probe(address: str) -> None:
+            with suppress(ClusterError):
+                answers[address] = await self._directory.probe(address)
+
+        if len(addresses) > 1:
+            with suppress(ClusterError):
+                group, _ = await self._directory.caller.ask(
+                    addresses[0], m.ProbeGroup(addresses), m.GroupStats
+                )
+                answers |= group.answers
+        await asyncio.gather(*(probe(address) for address in addresses if address not in answers))
+        return [answers.get(address) for address in addresses]
 
 
 def _without_the_dead(placement: Placement, silent: list[Silence]) -> Placement:

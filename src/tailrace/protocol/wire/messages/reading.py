@@ -140,4 +140,19 @@ class WorkerStats(Message):
     """As in `Report`."""
 
 
-AboutReading: TypeAlias = Poll | Records | Upload | Uploaded | Take | Slice | Probe | WorkerStats
+class ProbeGroup(Message):
+    """Asks a worker to probe these workers, and to pass their answers on."""
+
+    addresses: list[str]
+
+
+class GroupStats(Message):
+    """Answers `ProbeGroup` after a heartbeat's time at the latest, without the workers that are slower."""
+
+    answers: dict[str, WorkerStats]
+    """By address. Only the answer with the latest run state keeps that."""
+
+
+AboutReading: TypeAlias = (
+    Poll | Records | Upload | Uploaded | Take | Slice | Probe | WorkerStats | ProbeGroup | GroupStats
+)
