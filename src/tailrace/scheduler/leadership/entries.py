@@ -7,6 +7,7 @@ with the shared file system as its master. `tests/model/leadership.py` checks it
 """
 
 from collections.abc import Mapping, Sequence
+from functools import cached_property
 
 from msgspec import Struct
 from msgspec.structs import replace
@@ -36,7 +37,7 @@ class Leader(Struct, frozen=True):
     """Whether a worker keeps it. It has the options of the scheduler that it replaced."""
 
 
-class Roster(Struct, frozen=True):
+class Roster(Struct, frozen=True, dict=True):
     """The workers of one epoch. `Placement` explains the fields."""
 
     epoch: int = 0
@@ -44,6 +45,11 @@ class Roster(Struct, frozen=True):
     benched: list[Member] = []
     standbys: list[int] = []
     run: str = ""
+
+    @cached_property
+    def stand_in_hosts(self) -> list[Member]:
+        """It is asked for on every tick, and sorts all workers."""
+        return stand_in_hosts(self.members)
 
     def never_began(self, installed: Mapping[str, int]) -> bool:
         """Whether the epoch cannot have published or confirmed anything, now or later.

@@ -9,7 +9,6 @@ from collections.abc import Set
 from tailrace.protocol.state_machine import Ending, Link, Machine, Message, Payload
 from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire.messages import Leading
-from tailrace.scheduler.leadership.entries import stand_in_hosts
 from tailrace.scheduler.leadership.log import Log
 
 
@@ -33,11 +32,7 @@ class Heartbeats(Machine):
         ticks = self._scheduler.ticks
         self._hung_ticks = self._hung_ticks + 1 if ticks == self._scheduler_ticks else 0
         self._scheduler_ticks = ticks
-        hosts = (
-            stand_in_hosts(self._log.latest.roster.members)
-            if self._hung_ticks < TIMEOUTS.hung_scheduler
-            else []
-        )
+        hosts = self._log.latest.roster.stand_in_hosts if self._hung_ticks < TIMEOUTS.hung_scheduler else []
         addresses = [host.address for host in hosts]
         for address in sorted(self._links.keys() - addresses):
             self.hangup(self._links.pop(address))

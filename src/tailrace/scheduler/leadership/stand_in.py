@@ -17,7 +17,7 @@ from tailrace.protocol.control.placement import Member
 from tailrace.protocol.state_machine import Ending, Link, Machine, Message, Payload
 from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire.messages import Probe, Vacancy, WorkerStats
-from tailrace.scheduler.leadership.entries import Entry, Leader, stand_in_hosts
+from tailrace.scheduler.leadership.entries import Entry, Leader
 from tailrace.scheduler.leadership.log import Log
 from tailrace.scheduler.leadership.sides import is_majority, lacks_half
 
@@ -153,7 +153,7 @@ class WorkersStandIn(StandIn):
         roster = self.log.latest.roster
         if self._vacancy is None or roster.epoch < self._vacancy.epoch:
             return False
-        return any(host.id == self._worker.id for host in stand_in_hosts(roster.members))
+        return any(host.id == self._worker.id for host in roster.stand_in_hosts)
 
     def _claim_after(self, canvass: Canvass) -> Entry | None:
         assert self._vacancy
