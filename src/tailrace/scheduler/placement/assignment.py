@@ -2,6 +2,7 @@
 
 from collections import Counter
 from collections.abc import Hashable, Mapping, Sequence, Set
+from itertools import pairwise
 from statistics import median
 from typing import TypeAlias
 
@@ -25,6 +26,7 @@ PEER_SHARE = 0.5
 """Of the workers that must stand by for another group, those with this share of the most memory do so."""
 TOLERANCE = 0.05
 """Loads that differ by less than this share of the mean are even enough."""
+UNPLACED = -1
 
 
 def with_limits(members: Sequence[Member]) -> list[Member]:
@@ -34,11 +36,13 @@ def with_limits(members: Sequence[Member]) -> list[Member]:
         sizes = {"machine": member.machine_bytes, **member.ceilings}
         return {(member.machine, name): size_bytes for name, size_bytes in sizes.items()}
 
-    everybody = Counter(pool for member in members for pool in pools(member))
-    sharing = Counter(pool for member in members if not member.memory_limit_bytes for pool in pools(member))
-    claimed: Counter[tuple[str, str]] = Counter()
+    pools_by_id = {member.id: pools(member) for member in members}
+    everybody, sharing, claimed = (Counter[tuple[str, str]]() for _ in range(3))
     for member in members:
-        claimed.update(dict.fromkeys(pools(member), min(member.memory_limit_bytes or 0, member.most_bytes)))
+        for pool in pools_by_id[member.id]:
+            everybody[pool] += 1
+            sharing[pool] += not member.memory_limit_bytes
+            claimed[pool] += min(member.memory_limit_bytes or 0, member.most_bytes)
 
     def share_of(pool: tuple[str, str], size_bytes: int) -> int:
         usable_bytes = int(MACHINE_SHARE * size_bytes)
@@ -46,7 +50,7 @@ def with_limits(members: Sequence[Member]) -> list[Member]:
         return max(1, least_bytes, (usable_bytes - claimed[pool]) // sharing[pool])
 
     def share(member: Member) -> int:
-        return min(share_of(pool, size_bytes) for pool, size_bytes in pools(member).items())
+        return min(share_of(pool, size_bytes) for pool, size_bytes in pools_by_id[member.id].items())
 
     return [
         replace(member, memory_limit_bytes=member.memory_limit_bytes or share(member)) for member in members
@@ -216,30 +220,35 @@ def primaries(
     """Evens out the bytes by weight, and keeps neighbouring ranks together, as they exchange the most."""
     floor = 1 + sum(piece_bytes) // (16 * max(1, len(piece_bytes)))  # A rank with no data still votes.
     sizes = [size + floor for size in piece_bytes]
-    workers = [worker for worker, weight in enumerate(weights) if weight > 0]
     mean = sum(sizes) / sum(weights)
-    held: dict[int, list[int]] = {worker: [] for worker in workers}
     works = np.array(weights) > 0
     divisors = np.where(works, weights, 1.0)
-    loads = np.zeros(len(weights))
-    """By worker, the bytes of its ranks divided by its weight."""
-
-    def give(rank: int, worker: int) -> None:
-        held[worker].append(rank)
-        loads[worker] += sizes[rank] / weights[worker]
 
     def allowed(rank: int) -> Mask:
         reached = works & ~_mask(avoided[rank], len(works)) if rank in avoided else works
         return reached if reached.any() else works
 
-    unplaced = []
-    for rank, old in enumerate(before):
-        if old in held and (old not in avoided.get(rank, ()) or allowed(rank)[old]):
-            give(rank, old)
-        else:
-            unplaced.append(rank)
+    # Most ranks stay where they are, so NumPy handles those.
+    owners = np.array([UNPLACED if old is None else old for old in before], int)
+    owners[
+        [rank for rank in avoided if before[rank] in avoided[rank] and not allowed(rank)[owners[rank]]]
+    ] = UNPLACED
+    owners[~works[owners]] = UNPLACED
+    staying = np.flatnonzero(owners != UNPLACED)
+    staying = staying[owners[staying].argsort(kind="stable")]
+    starts = np.searchsorted(owners[staying], range(len(weights) + 1)).tolist()
+    held: list[list[int]] = [staying[start:end].tolist() for start, end in pairwise(starts)]
+    loads = np.zeros(len(weights))
+    """By worker: its ranks, and their bytes divided by its weight."""
+    np.add.at(loads, owners[staying], np.array(sizes)[staying] / divisors[owners[staying]])
+
+    def give(rank: int, worker: int) -> None:
+        held[worker].append(rank)
+        owners[rank] = worker
+        loads[worker] += sizes[rank] / weights[worker]
+
     worker = _least(loads, works)
-    for rank in sorted(unplaced, key=lambda rank: -sizes[rank]):
+    for rank in sorted(np.flatnonzero(owners == UNPLACED).tolist(), key=lambda rank: -sizes[rank]):
         if loads[worker] + sizes[rank] / weights[worker] > mean or worker in avoided.get(rank, ()):
             worker = _least(loads + sizes[rank] / divisors, allowed(rank))
         give(rank, worker)
@@ -261,8 +270,7 @@ def primaries(
             takers[light] = False
         else:
             givers[heavy] = False
-    owner = {rank: worker for worker, ranks in held.items() for rank in ranks}
-    return [owner[rank] for rank in range(len(sizes))]
+    return [*owners.tolist()]
 
 
 def standbys(
