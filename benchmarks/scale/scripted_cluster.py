@@ -13,6 +13,14 @@ from benchmarks.scale.workload import WORKERS_PER_MACHINE
 from tailrace.protocol.arrays.assembly import pack
 from tailrace.protocol.control.jobs import JobSpec
 from tailrace.protocol.control.placement import Member, Placement
+from tailrace.protocol.control.progress_report import (
+    ContractSummary,
+    PipelineSummary,
+    ProgressReport,
+    RankSummary,
+    Votes,
+)
+from tailrace.protocol.control.run_state import RunState
 from tailrace.protocol.state_machine import SCHEDULER, Dial, Ending, Link, Message, Payload, Send
 from tailrace.protocol.wire import documents, fragments
 from tailrace.protocol.wire import messages as m
@@ -26,6 +34,7 @@ BATCH = 256
 """The scheduler gets this many messages in one turn of its event loop."""
 MOST_TICKS = 300
 ANALYST_LINK, CALLER_LINK = 1 << 22, 1 << 23
+ROUNDS_TO_START = 3
 LIMIT_BYTES = 256 << 30
 
 
@@ -92,7 +101,9 @@ class ScriptedCluster:
         spec, apart = fragments.split(spec)
         self._fragments |= dict(enumerate(apart, job))
         self._play([(ANALYST_LINK, m.Submit(job), documents.pack(spec))])
-        assert job in self.worker.machine.view.analyses
+        for _ in range(ROUNDS_TO_START):
+            self._report_progress()
+        assert job in self.worker.machine.view.run_state.cursors
 
     def lose_workers(self, count: int) -> None:
         """Workers in the middle of the placement crash."""
@@ -100,6 +111,22 @@ class ScriptedCluster:
         for link in victims:
             del self.members[link]
         self._play(lost=dict.fromkeys(victims, Ending.CLOSED))
+
+    def _report_progress(self) -> None:
+        """The root says that every worker and rank has taken up the jobs, and has voted for every offer."""
+        placement, run_state = self.placement, self.worker.machine.view.run_state
+        watermarks = {pipeline: cursor.watermark for pipeline, cursor in run_state.cursors.items()}
+        progress = ProgressReport(
+            placement.epoch,
+            run_state.schedule.serial,
+            placement.revision,
+            low=0,
+            ranks=RankSummary(putting=True, active=True),
+            votes=Votes(frozenset(offer.id for offer in run_state.schedule.offers)),
+            contracts=ContractSummary(placement.revision, placement.revision),
+            pipelines=PipelineSummary(watermarks),
+        )
+        self._play([(self.scheduler.machine.phase.root, progress, b"")])
 
     def _play(self, arrivals: Sequence[Arrival] = (), lost: Mapping[Link, Ending] = {}) -> None:
         """Gives the scheduler some events, and lets time pass until all workers run its epoch."""
@@ -142,12 +169,12 @@ class ScriptedCluster:
             if isinstance(message, m.Answer) and message.refusal:
                 raise tailrace.JobRefused(message.refusal)
             if isinstance(message, m.Probe | m.Seal | m.Fetch):
-                if (question := repr(message)) not in known:
+                if (question := "probe" if isinstance(message, m.Probe) else repr(message)) not in known:
                     known[question] = self._ask_worker(message, payload)
                 answers += [(link, *answer) for answer in known[question]]
             elif isinstance(message, m.LobbyAnswers):
                 answers.append((link, m.LobbyReport([], roll_call=message.roll_call), b""))
-            elif link == self._real_link:
+            elif link == self._real_link or isinstance(message, RunState):
                 self._ask_worker(message, payload)
         return answers
 

@@ -1,5 +1,6 @@
 """In a large cluster, a client asks a few workers for the status of all."""
 
+import psutil
 import pytest
 
 import tailrace
@@ -18,17 +19,19 @@ def asked_directly(monkeypatch):
     return addresses
 
 
-def test_only_a_silent_worker_is_unreachable_even_if_it_was_to_answer_for_its_group(asked_directly):
+def test_a_silent_worker_hides_none_of_the_group_that_it_was_to_answer_for(asked_directly):
     with tailrace.LocalCluster(workers=4) as cluster, tailrace.Client(cluster.address) as client:
+        asked_directly.clear()
         status = client.status()
         assert (status.state, asked_directly) == ("healthy", [])
         assert [worker.memory_bytes > 0 and worker.cpu_s > 0 for worker in status.workers] == [True] * 4
-        cluster.scheduler.kill()  # The placement then keeps its workers.
-        for process in cluster.workers[:3]:  # Any three include both the first and the second of some group.
-            process.pause()
-            states = [worker.state for worker in client.status().workers]
-            process.resume()
-            assert sorted(states) == ["serving"] * 3 + ["unreachable"]
+        first, *others = (worker.address for worker in status.workers)
+        psutil.Process(
+            next(worker.pids[0] for worker in cluster.workers if worker.address == first)
+        ).suspend()
+        assert {worker.address for worker in client.status().workers if worker.state == "serving"} == {
+            *others
+        }
 
 
 def test_the_dashboard_polls_a_cluster_of_any_size_before_it_would_call_that_down(monkeypatch):

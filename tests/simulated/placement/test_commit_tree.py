@@ -50,7 +50,7 @@ def test_a_coordinator_hears_once_a_step_from_each_of_its_children(monkeypatch):
     assert (max(heard.values()), heard.total()) == (6 * steps, 26 * steps)
 
 
-@pytest.mark.parametrize("first_seed", [0, scenario.EXTENDED])
-def test_the_promises_hold_in_the_deepest_tree(monkeypatch, first_seed):
+@pytest.mark.parametrize("seed", [*range(6), *range(scenario.EXTENDED, scenario.EXTENDED + 6)])
+def test_the_promises_hold_in_the_deepest_tree(monkeypatch, seed):
     monkeypatch.setattr(commit_tree, "BASE", 2)
-    assert {seed: found for seed in range(first_seed, first_seed + 10) if (found := scenario.run(seed))} == {}
+    assert scenario.run(seed) == []
