@@ -36,10 +36,9 @@ def with_limits(members: Sequence[Member]) -> list[Member]:
         sizes = {"machine": member.machine_bytes, **member.ceilings}
         return {(member.machine, name): size_bytes for name, size_bytes in sizes.items()}
 
-    pools_by_id = {member.id: pools(member) for member in members}
     everybody, sharing, claimed = (Counter[tuple[str, str]]() for _ in range(3))
     for member in members:
-        for pool in pools_by_id[member.id]:
+        for pool in pools(member):
             everybody[pool] += 1
             sharing[pool] += not member.memory_limit_bytes
             claimed[pool] += min(member.memory_limit_bytes or 0, member.most_bytes)
@@ -50,7 +49,7 @@ def with_limits(members: Sequence[Member]) -> list[Member]:
         return max(1, least_bytes, (usable_bytes - claimed[pool]) // sharing[pool])
 
     def share(member: Member) -> int:
-        return min(share_of(pool, size_bytes) for pool, size_bytes in pools_by_id[member.id].items())
+        return min(share_of(pool, size_bytes) for pool, size_bytes in pools(member).items())
 
     return [
         replace(member, memory_limit_bytes=member.memory_limit_bytes or share(member)) for member in members
