@@ -5,9 +5,32 @@ State: partly fixed. Harm: promise. Known in 0.5.0, and shown by the record test
 ## Since [the ledger](../ledger.md)
 
 The refusal is now a **changed promise**, and no fix: promise 6 covers running jobs, and a new one without room for its reservation is told which job to cancel. A higher job no longer takes a lower one's room, so the lower one never starves.
-`test_a_job_without_room_for_its_reservation_is_told_which_job_to_cancel` in `tests/simulated/jobs/test_memory.py` has replaced the expected failure. The two delays, on slow links and for long tasks, remain a bug.
+`test_a_job_without_room_for_its_reservation_is_told_which_job_to_cancel` in `tests/simulated/jobs/test_memory.py` has replaced the expected failure.
 
-The sections below tell how things stood before that.
+## Long tasks
+
+A task now keeps its priority until its analysis is suspended, which is where promise 6 draws the line. This had been rejected, because a job of a few steps is never suspended, and its endless loop would then starve the lower ones on that core.
+That is still so. But no promise protects a lower priority from a higher one, and a `deadline` ends such a loop.
+
+## Slow links
+
+Four workers' links carried a quarter of what a lower job read, for 49 steps of 1 s. A higher job summed a strided slice. Each row is one run.
+
+| The higher job reads | Design | Its skips | Its median delay (s) |
+|---|---|---|---|
+| 1/128 | One bulk link for each rank | 35 | 5.8 |
+| 1/128 | A bulk link for each priority (lanes) | 23 | 0.89 |
+| 1/128 | That, and three small buffers beside the slots | 0 | 0.73 |
+| 1/24 | The same | 0 | 1.4 |
+| 1/8, or half of the link | One bulk link | 35 | 6.5 |
+| 1/8 | Lanes, with pieces too large for a small buffer | 26 | 2.8 |
+
+We expected lanes to be enough. But each small step still took a whole slot, and the lower job's pieces held three of the four while they drained.
+A worker also reads large tiles by priority now, which these pieces were too small to show.
+
+**What remains** is the last row: a higher job that reads over a sixteenth of a rank's piece, on links too slow for the lower one. It needs the rank to count bytes in place of slots, and the worker to stop reading the lower lane meanwhile.
+
+The sections below tell how things stood before all that.
 
 ## How it showed
 

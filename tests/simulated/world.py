@@ -166,7 +166,7 @@ class World:
         """Pipelines with their own pace, those that hang, and each worker with one that it cannot load."""
         self.pipeline_load_s = {}
         """For the pipelines that are slow to load, how long each new executor takes over that."""
-        self.bulk_s = 0.0
+        self.bulk_s = self.bulk_s_per_byte = 0.0
         """How long each tile takes up a rank's bulk link."""
         self.copy_s = 0.0
         """How long each tile takes up a link between two workers."""
@@ -449,7 +449,7 @@ class World:
             and type(item) is tuple
             and item[1]
         ):
-            end.due += self.bulk_s
+            end.due += self.bulk_s + self.bulk_s_per_byte * len(item[1])
         elif end.use is Use.PLAIN and type(item) is tuple and isinstance(item[0], TileCopy):
             end.due += self.copy_s
         end.inbox.append((end.due, item))

@@ -336,7 +336,7 @@ class Rank(Machine):
                 links.routed(link, epoch, holders)
             case m.Ping():
                 links.answer_ping(link)
-            case m.Assignment() if links.assigned(link, message.epoch):
+            case m.Assignment() if links.assigned(link, message):
                 if message.revision:  # A cluster that has had a job keeps its own run.
                     self._forget_parked()
                 session.assign(message)

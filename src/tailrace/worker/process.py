@@ -236,7 +236,7 @@ class _StoreShell(Shell[Store]):
     def allocate(self, link: Link, message: Message, size_bytes: int) -> memoryview:
         if isinstance(message, TileCopy):
             self.connections[link].fillers = self._fillers
-            self._intake.begin(link, message.key, size_bytes)
+            self._intake.begin(link, message.key, size_bytes, self.machine.view.priority_of(message.key))
             return self._take_buffer(link, size_bytes)
         if isinstance(message, Blob):
             self.connections[link].fillers = self._fillers

@@ -114,6 +114,11 @@ class View:
         turns = [turn for turn, primary in enumerate(in_turn) if primary == self.me]
         return sorted(rank for turn in turns for rank in range(turn, size, len(in_turn)))
 
+    def priority_of(self, key: Key) -> int:
+        """The highest among a tile's readers."""
+        analyses = self.analyses
+        return max((analyses[reader].priority for reader in key.readers if reader in analyses), default=0)
+
     def is_draining(self, key: Key) -> bool:
         """Whether it is a tile of an earlier run."""
         run = self.placement.run

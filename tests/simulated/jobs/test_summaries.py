@@ -178,3 +178,32 @@ def test_a_summary_of_the_same_priority_passes_the_transfer():
     leads_s = [totals[got.step] - got.at for got in story.results if got.step in totals]
     assert len(leads_s) > 10 and min(leads_s) > 0.5 * PERIOD_S
     assert story.finish() == []
+
+
+def two_lanes():
+    """A job that reads little above one that reads all, and the workers' ends of the upper one's lanes."""
+    story = Story(analysis="corner", period_s=PERIOD_S, buffer_bytes=4 * PIECE_BYTES + 1000)
+    story.submit(200, "total", priority=-1)
+    story.world.run(5)
+    attached = ((node, node.machine._ranks._bulk) for node in story.cluster.workers)
+    return story, [node.ends[link] for node, links in attached for link in links if links[link].lane]
+
+
+def test_elements_of_a_higher_priority_overtake_those_of_a_lower_one_on_slow_links():
+    with users.rows_by_rank(PIECE_BYTES // 8):
+        story, _ = two_lanes()
+        story.world.bulk_s_per_byte = 4 * PERIOD_S / PIECE_BYTES
+        story.world.run(60 * PERIOD_S)
+        assert {got.status for got in story.results} == {"ok"}
+        assert story.results[-1].step >= story.simulation.position - 2
+        assert story.scheduler.registry.admission.run_state.latest_skip.reason.startswith("overload")
+
+
+@pytest.mark.parametrize("fault", ["reset", "silence"])
+def test_a_lane_that_fails_is_replaced(fault):
+    with users.rows_by_rank(PIECE_BYTES // 8):
+        story, (lane, *_) = two_lanes()
+        getattr(story.world, fault)(lane)
+        story.world.run(30)
+        assert story.results[-1].step >= story.simulation.position - 2
+        assert story.finish() == []

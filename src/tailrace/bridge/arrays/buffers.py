@@ -29,6 +29,11 @@ SLACK_SHARE = 0.05
 """Buffers may be too large by this share, so that they are not all replaced when a small job ends."""
 SPARE_SHARE, MOST_SPARE_BYTES = 1 / 64, 1 << 20
 """New buffers have this much to spare, so that they are not all replaced when a small job begins."""
+SMALL_SHARE, SMALL_STEPS = 1 / 16, 3
+"""While all slots are taken, this many steps that need no more than this share of one get their own memory.
+
+So a higher priority that reads little goes on while a slow link drains the large pieces of a lower one.
+"""
 
 
 class Reservation(NamedTuple):
@@ -105,11 +110,17 @@ class Buffers:
         return self.pool.current_bytes + self.particles.pool.current_bytes
 
     def reserve(
-        self, step: int, readers: frozenset[int], promise: Promise | None = None, *, has_slot: bool = True
+        self,
+        step: int,
+        readers: frozenset[int],
+        promise: Promise | None = None,
+        *,
+        has_slot: bool = True,
+        may_be_small: bool = False,
     ) -> bool:
         """Whether the step now has a buffer for these pipelines. If not, it keeps any that it had.
 
-        Without a free slot, only a step that sends no elements gets one.
+        Without a free slot, only a step that sends no elements gets one, or few if it `may_be_small`.
         """
         held = self.reserved.get(step)
         if (cut := self.contract.known(readers, self.lent)) is None:
@@ -117,9 +128,10 @@ class Buffers:
             return False
         if promise and not promise.allows(cut):
             return False
-        if cut.takes_slot and not has_slot:
+        is_small = may_be_small and not cut.particles and cut.size_bytes <= SMALL_SHARE * self.pool.size_bytes
+        if (takes_slot := cut.takes_slot and not is_small) and not has_slot:
             return False
-        if not cut.bulk_bytes:
+        if is_small or not cut.bulk_bytes:
             piece = memoryview(bytearray(cut.size_bytes))
         elif held and cut.size_bytes <= len(held.piece):
             piece = held.piece
@@ -135,7 +147,7 @@ class Buffers:
             self.deferred_task = self.deferred_task or self._grow
             return False
         receipt = Receipt(step, "pending", cut.nbytes, cut.distinct_bytes)
-        entry = OutboxEntry(receipt, takes_slot=cut.takes_slot, buffer_bytes=cut.bulk_bytes)
+        entry = OutboxEntry(receipt, takes_slot=takes_slot, buffer_bytes=cut.bulk_bytes)
         self.reserved[step] = Reservation(cut, piece, readers, entry, self.particles, [])
         return True
 

@@ -3,13 +3,19 @@
 The rank never closes an open control link. A holder can therefore take a close as proof that the rank has
 died, however long the rank's thread goes without running. The control link to the standby also brings the
 address of a new primary, so that a failover needs neither the scheduler nor the contact file.
+
+A tile cannot overtake another on its link. So if several priorities read elements, the higher ones get bulk
+links of their own, called *lanes*. The bulk links are replaced together, and all is then offered again.
 """
 
+from collections.abc import Sequence
 from dataclasses import dataclass
 
 from tailrace.protocol.state_machine import Ending, Link, Machine, Message, Payload, Use
 from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire import messages as m
+from tailrace.protocol.wire.messages.ranks import LANES
+from tailrace.protocol.wire.tiles import Term
 
 
 @dataclass(slots=True)
@@ -35,6 +41,12 @@ class Links:
         self._machine, self._run, self._rank = machine, run, rank
         self._control_links: dict[Link, ControlLink] = {}
         self._bulk_is_open = False
+        self._lane_of: dict[int, int] = {}
+        """By pipeline. Lane 0 is `bulk`."""
+        self._lanes: list[Link] = []
+        """The links of the further lanes."""
+        self._open_lanes: dict[int, Link] = {}
+        """By number, those that the primary has answered, and so would miss if they fell silent."""
         self._awaits_answer = False
         """Whether the primary has yet to say which of the offered copies it wants."""
         self._asked_at = 0
@@ -78,6 +90,11 @@ class Links:
         """Whether only the scheduler can say where the rank should go."""
         return self.refused or self._unheard_ticks >= TIMEOUTS.failover or self._stale_ticks >= TIMEOUTS.stall
 
+    @property
+    def _open_bulk_links(self) -> list[Link]:
+        first = [self.bulk] if self.bulk is not None and self._bulk_is_open else []
+        return [*first, *self._open_lanes.values()]
+
     def follow(self, epoch: int, holders: list[str]) -> None:
         if epoch < self.epoch:
             return
@@ -101,10 +118,11 @@ class Links:
             self._control_links[link].route_due_at = 0
         self.follow(epoch, holders)
 
-    def assigned(self, link: Link, epoch: int) -> bool:
+    def assigned(self, link: Link, assignment: m.Assignment) -> bool:
         """Returns whether the assignment is that of the present primary."""
-        if epoch != self.epoch or not self.is_primary(link):
+        if assignment.epoch != self.epoch or not self.is_primary(link):
             return False
+        self._lane_of = _lanes_by_pipeline(assignment.terms)
         if link != self.primary:  # Whatever stalled the old control link will have stalled the bulk link too.
             self._drop_bulk()
             self.primary, self._disconnected = link, False
@@ -119,6 +137,9 @@ class Links:
         return link in self._control_links and self._control_links[link].address == self.holders[0]
 
     def heard(self, link: Link, beat: m.Beat) -> None:
+        if link in self._lanes:
+            self._open_lanes[1 + self._lanes.index(link)] = link
+            return
         self._unheard_ticks = 0
         if not beat.stale:
             self._stale_ticks = 0
@@ -138,9 +159,9 @@ class Links:
 
     def closed(self, link: Link, ending: Ending) -> None:
         control_link = self._control_links.pop(link, None)
-        was_open = control_link.is_open if control_link else link == self.bulk and self._bulk_is_open
-        if link == self.bulk:
-            self.bulk, self._bulk_is_open = None, False
+        was_open = control_link.is_open if control_link else link in self._open_bulk_links
+        if link == self.bulk or link in self._lanes:
+            self._drop_bulk(but_for=link)
         elif link == self.primary:
             self.primary, self._disconnected = None, True
         if control_link and ending is Ending.REFUSED:
@@ -171,8 +192,9 @@ class Links:
             # After a long cut, TCP may take minutes to try an old connection again.
             for address in self.holders:
                 self._dial(address)
-        if ticks % TIMEOUTS.bulk_beat == 0 and self._bulk_is_open:
-            self.ship(m.Beat())
+        if ticks % TIMEOUTS.bulk_beat == 0:
+            for link in self._open_bulk_links:
+                self._machine.send(link, m.Beat())
         if ticks % TIMEOUTS.beat == 0:
             self.dial_missing()
             self.tell(m.Beat())
@@ -190,6 +212,9 @@ class Links:
         if self.primary is not None and self.bulk is None:
             self.bulk, self._asked_at = self._machine.dial(self.holders[0], Use.BULK), self._machine.ticks
             self.ship(m.Attach(self._run, self.epoch, self._rank, bulk=True))
+        while self.bulk is not None and len(self._lanes) < max(self._lane_of.values(), default=0):
+            self._lanes.append(link := self._machine.dial(self.holders[0], Use.BULK))
+            self._machine.send(link, m.Attach(self._run, self.epoch, self._rank, True, len(self._lanes)))
 
     def tell(self, message: Message, payload: Payload = b"") -> None:
         if self.primary is not None:
@@ -200,7 +225,7 @@ class Links:
         self._tell_others(message)
 
     def ship(self, message: Message, payload: Payload = b"") -> None:
-        """Sends on the bulk link, behind the pieces that are already on their way.
+        """Sends on a bulk link, behind the pieces that are already on their way there.
 
         Summaries, timestamps and empty copies pass those, on the control link. So does a request for second
         copies, which frees a buffer. If the control link breaks, the bulk link is replaced with it, and so
@@ -209,7 +234,9 @@ class Links:
         if _is_urgent(message):
             self.tell(message, payload)
         elif self.bulk is not None:
-            self._machine.send(self.bulk, message, payload)
+            readers = message.key.readers if isinstance(message, m.TileCopy) else ()
+            lane = max((self._lane_of.get(pipeline, 0) for pipeline in readers), default=0)
+            self._machine.send(self._open_lanes.get(lane, self.bulk), message, payload)
 
     def offer(self, have: m.Have) -> None:
         self.ship(have)
@@ -248,10 +275,19 @@ class Links:
         else:
             self._machine.hangup(link)
 
-    def _drop_bulk(self) -> None:
-        if self.bulk is not None:
-            self._machine.hangup(self.bulk)
-        self.bulk, self._bulk_is_open = None, False
+    def _drop_bulk(self, but_for: Link | None = None) -> None:
+        """Hangs up on the bulk links, except for one that has closed already."""
+        for link in (self.bulk, *self._lanes):
+            if link is not None and link != but_for:
+                self._machine.hangup(link)
+        self.bulk, self._bulk_is_open, self._lanes, self._open_lanes = None, False, [], {}
+
+
+def _lanes_by_pipeline(terms: Sequence[Term]) -> dict[int, int]:
+    """The highest priorities that read elements get a lane each, and the rest share lane 0."""
+    bulky = [term for term in terms if not all(read.summary for read in term.reads)]
+    highest = sorted({term.priority for term in bulky})[-LANES:]
+    return {term.pipeline: highest.index(term.priority) for term in bulky if term.priority in highest}
 
 
 def _is_urgent(message: Message) -> bool:

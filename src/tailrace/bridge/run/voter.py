@@ -10,7 +10,7 @@ slot, holds up only the later offers of its own step. Those are for lower priori
 from collections.abc import Sequence
 from typing import NamedTuple
 
-from tailrace.bridge.arrays.buffers import Buffers, Promise
+from tailrace.bridge.arrays.buffers import SMALL_STEPS, Buffers, Promise
 from tailrace.bridge.outbox import Outbox
 from tailrace.protocol.control.run_state import Offer, Schedule
 from tailrace.protocol.wire.documents import MOST_STEPS
@@ -51,7 +51,10 @@ class Voter:
             needs_slot = not (held and held.entry.takes_slot) and buffers.may_take_slot(readers)
             steps, slots = steps - (held is None), slots - needs_slot
             its_promise, has_slot = promise if offer.step == position else None, not needs_slot or slots >= 0
-            if (held or steps >= 0) and buffers.reserve(offer.step, readers, its_promise, has_slot=has_slot):
+            may_be_small = not has_slot and self._small_steps() < SMALL_STEPS
+            if (held or steps >= 0) and buffers.reserve(
+                offer.step, readers, its_promise, has_slot=has_slot, may_be_small=may_be_small
+            ):
                 self._promised[offer.step] = readers
             else:
                 waiting.add(offer.step)
@@ -73,6 +76,13 @@ class Voter:
 
     def _has_voted_for(self, offer: Offer) -> bool:
         return offer.step in self._promised and self._promised[offer.step].issuperset(offer.readers)
+
+    def _small_steps(self) -> int:
+        """How many steps hold elements without a slot."""
+        entries = [*self._outbox.entries.values(), *(held.entry for held in self._buffers.reserved.values())]
+        return sum(
+            entry.buffer_bytes > 0 and not entry.takes_slot and entry.copies != {} for entry in entries
+        )
 
     def _is_link_behind(self) -> bool:
         """Whether steps that are on their way to the workers take half of the slots, besides the latest."""

@@ -24,6 +24,7 @@ UNREADY = (
 )
 RECOVERY = "recovery: the cluster was changing its placement"
 CROWDED_OUT = "suspended: the hung analyses of its job hold all of the job's memory. Cancel the job."
+GAVE_WAY = "overload: a rank kept its link or its buffers for a higher priority"
 NO_MEMORY = "overload: the workers' memory is taken up by other steps"
 
 
@@ -90,6 +91,7 @@ class Reasons:
         """Notes a reason for each pipeline that has missed a step between these two run states."""
         cursors, latest, reached = dict(after.cursors), after.latest_skip, after.schedule.reached
         passed = [offer for offer in declined if offer.step < reached]
+        gave_way = {offer.step for offer in passed if offer.gives_way}.intersection(after.schedule.admitted)
         for job in sorted(
             jobs, key=lambda job: job.priority
         ):  # The status shows the highest priority's skip.
@@ -104,6 +106,7 @@ class Reasons:
                         missed.add(step)
                 if missed:
                     reason = self._why(min(missed), pipeline.id, job.priority, cursor)
+                    reason = GAVE_WAY if reason == LATE_OFFER and min(missed) in gave_way else reason
                     skip = Skip(min(missed), max(missed) + 1, reason)
                     cursors[pipeline.id] = replace(cursor, skips=with_skip(cursor.skips, skip))
                     # A slow rank may decline an old step long after the fastest has skipped later ones.

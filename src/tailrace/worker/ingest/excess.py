@@ -51,7 +51,7 @@ class Excess:
         room_bytes, by_readers = self._room_bytes(), Counter[tuple[int, ...]]()
         for key, size_bytes in self._held.items():
             by_readers[key.readers] += size_bytes
-        for key in sorted(self._waiting, key=lambda key: (-self._priority(key), key.step)):
+        for key in sorted(self._waiting, key=lambda key: (-view.priority_of(key), key.step)):
             link, size_bytes = self._waiting[key]
             is_next = any(
                 _is_running(c) and not _is_behind(c, key.step) for c in map(view.cursor, key.readers)
@@ -79,10 +79,6 @@ class Excess:
             memory.particle_room(placement.members[worker].memory_limit_bytes) // (1 + served[worker])
             for worker in (me, placement.standbys[me])
         )
-
-    def _priority(self, key: m.Key) -> int:
-        analyses = self._view.analyses
-        return max((analyses[reader].priority for reader in key.readers if reader in analyses), default=0)
 
     def _may_get_room(self, key: m.Key, is_next: bool) -> bool:
         """Whether a commit of an earlier step is still to come, and will bring the tile's turn or free room.

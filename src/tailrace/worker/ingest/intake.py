@@ -1,7 +1,8 @@
 """Taking large pieces in a few at a time, so that tasks start on the first while the rest still come.
 
 Read all at once, they would all be complete at the last moment, with the executors idle until then. More are
-let in whenever those few do not fill the link. The earliest step goes first.
+let in whenever those few do not fill the link. The highest priority goes first, and then the
+earliest step.
 
 Their senders, ranks and workers alike, may have only as much under way as keeps the link busy. Any more would
 lie in the network's queues, in front of summaries, partial results and heartbeats.
@@ -32,6 +33,7 @@ class _Arrival(NamedTuple):
     connection: Connection
     began_at: float
     read_before_bytes: int
+    priority: int
 
     @property
     def read_bytes(self) -> int:
@@ -78,11 +80,13 @@ class Intake:
         self._took_s = deque(maxlen=2 * len(sizes))
         self._least_s = sum(size for size in sizes if size >= LARGE_BYTES) / BEST_BYTES_PER_S
 
-    def begin(self, link: Link, key: Key, size_bytes: int) -> None:
+    def begin(self, link: Link, key: Key, size_bytes: int, priority: int = 0) -> None:
         connection, now = self._connections[link], self._clock()
         if not self._arrivals:
             self._busy_since, self._completed = now, True
-        self._arrivals[link] = _Arrival(key, size_bytes, connection, now, connection.traffic.bytes_in)
+        self._arrivals[link] = _Arrival(
+            key, size_bytes, connection, now, connection.traffic.bytes_in, priority
+        )
         if size_bytes >= LARGE_BYTES:
             self._throttle()
             self._limit_windows([link])
@@ -156,8 +160,12 @@ class Intake:
             self._ended_s += self._clock() - self._busy_since
 
     def _throttle(self) -> None:
-        large = [link for link, arrival in self._arrivals.items() if arrival.size_bytes >= LARGE_BYTES]
-        held = set(sorted(large, key=lambda link: self._arrivals[link].key.step)[self._at_once :])
+        turns = {
+            link: (-arrival.priority, arrival.key.step)
+            for link, arrival in self._arrivals.items()
+            if arrival.size_bytes >= LARGE_BYTES
+        }
+        held = set(sorted(turns, key=turns.__getitem__)[self._at_once :])
         self._unready = {link: ready for link, ready in self._unready.items() if not ready.done()}
         held.update(self._unready)
         changed, self._held = (held ^ self._held) & self._connections.keys(), held

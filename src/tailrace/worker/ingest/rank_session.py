@@ -24,8 +24,8 @@ class RankSession:
     link: Link | None = None
     """The control link on which the rank has its assignment."""
     silent_ticks: int = 0
-    unmatched_beats: int = 0
-    """The heartbeats that have come on its control link since anything came on its bulk link."""
+    unmatched_beats: dict[int, int] = field(default_factory=lambda: {0: 0})
+    """By lane: the heartbeats that have come on its control link since anything came on that bulk link."""
     disconnected: bool = False
     """Whether the rank has no control link here, and its machine has closed one."""
     was_cut_off: bool = False
@@ -61,7 +61,7 @@ class RankSession:
     @property
     def is_bulk_silent(self) -> bool:
         """It goes by the rank's own clock, which stands still while a solver holds the GIL."""
-        return self.unmatched_beats * TIMEOUTS.beat >= TIMEOUTS.stall - TIMEOUTS.suspect
+        return max(self.unmatched_beats.values()) * TIMEOUTS.beat >= TIMEOUTS.stall - TIMEOUTS.suspect
 
     def cannot_supply(self, step: int) -> bool:
         status = self.status

@@ -83,13 +83,18 @@ class Ranks:
 
     def attach(self, link: Link, attach: m.Attach) -> None:
         if attach.bulk:
-            for older in [
-                older for older, its in self._bulk.items() if its.rank == attach.rank and older < link
-            ]:
+            alike = [
+                other
+                for other, its in self._bulk.items()
+                if (its.rank, its.lane) == (attach.rank, attach.lane)
+            ]
+            for older in (other for other in alike if other < link):
                 self._machine.hangup(older)
                 self.closed(older, Ending.UNKNOWN)
                 self._replicas.closed(older)
             self._bulk[link] = attach
+            if attach.lane:
+                self._machine.send(link, m.Beat())
             return
         link = self._control_links.attach(link, attach)
         if not self._view.is_sealed:
@@ -119,7 +124,7 @@ class Ranks:
             case _ if session.gone or self._outlives_run(message):
                 self._dismiss(session)
             case m.Beat() if link == session.link:
-                session.unmatched_beats += 1
+                session.unmatched_beats = {lane: count + 1 for lane, count in session.unmatched_beats.items()}
             case m.RankStatus() if link == session.link and message.epoch == self._view.epoch:
                 before, session.status = session.status, message
                 self.has_news = self.has_news or is_news(self._sessions, before, message)
@@ -139,8 +144,10 @@ class Ranks:
                 self._replicate(session)
 
     def closed(self, link: Link, ending: Ending) -> None:
-        if self._bulk.pop(link, None):
+        if attach := self._bulk.pop(link, None):
             self._excess.closed(link)
+            if attach.lane and attach.rank in self._sessions:  # The rank may have no more use for that lane.
+                self._sessions[attach.rank].unmatched_beats.pop(attach.lane, None)
             return
         rank = self._control_links.attached[link].rank
         self._control_links.closed(link, ending)
@@ -188,9 +195,11 @@ class Ranks:
                 self._replicate(session)
 
     def watch(self, heard: Set[Link], stale: bool) -> None:
+        for link, attach in self._bulk.items():
+            if session := self._sessions.get(attach.rank):
+                unmatched = session.unmatched_beats
+                unmatched[attach.lane] = 0 if link in heard else unmatched.get(attach.lane, 0)
         heard_now = {attach.rank for link, attach in self._bulk.items() if link in heard}
-        for rank in heard_now & self._sessions.keys():
-            self._sessions[rank].unmatched_beats = 0
         heard_now |= {rank for rank, session in self._sessions.items() if session.link in heard}
         self._heard |= heard_now
         for rank, session in self._sessions.items():

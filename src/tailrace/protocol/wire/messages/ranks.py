@@ -16,6 +16,9 @@ from tailrace.protocol.wire.messages.copies import (
 )
 from tailrace.protocol.wire.tiles import Term
 
+LANES = 3
+"""The most bulk links that a rank has. Those after the first carry only the tiles of higher priorities."""
+
 
 class Attach(Message):
     """A rank's first message on a control link or a bulk link."""
@@ -24,6 +27,8 @@ class Attach(Message):
     epoch: int
     rank: RankNumber
     bulk: bool = False
+    lane: Annotated[int, Meta(ge=0, lt=LANES)] = 0
+    """Which of its bulk links it is. The worker answers with a `Beat` on each but the first."""
 
 
 class Detach(Message):
