@@ -87,6 +87,9 @@ class _Species(Sequence["_Table"]):
             return np.empty(0, dtype)
         records = iteration.particles[self._name]
         values = self._series.load(records[key][part]).astype(dtype, copy=False)
+        if records[key][part].constant:  # FBPIC gives its charge and mass the length 1.
+            (_, position), *_ = records["position"].items()
+            values = np.broadcast_to(values[:1], position.shape)
         has_offset = key == "position" and _OFFSET in records
         return values + self._series.load(records[_OFFSET][part]) if has_offset else values
 

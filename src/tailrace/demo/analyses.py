@@ -18,7 +18,7 @@ WINDOW_STEPS = 40
 PADDED_STEPS = 256
 """Padding a window with zeros gives its spectrum finer steps in frequency."""
 FREQUENCIES = 64
-FASTEST_ION = 12.0
+FASTEST_ION = 9.0
 
 
 def submit(client: tailrace.Client) -> tailrace.Job:
@@ -43,8 +43,8 @@ def submit(client: tailrace.Client) -> tailrace.Job:
 
 def phase_space(ions: VirtualArray) -> VirtualArray:
     """The number of ions by their radial position and velocity. Only those two columns leave the ranks."""
-    limits = (0, POINTS * SPACING), (-FASTEST_ION, FASTEST_ION)
-    return cast(VirtualArray, np.histogram2d(ions["x"], ions["vx"], bins=96, range=limits)[0])
+    limits = (-FASTEST_ION, FASTEST_ION), (0, POINTS * SPACING)
+    return cast(VirtualArray, np.histogram2d(ions["vx"], ions["x"], bins=96, range=limits)[0])
 
 
 def spectrum(field: VirtualArray) -> VirtualArray:

@@ -8,7 +8,8 @@ import numpy as np
 from tailrace.demo.solver import POINTS, SPACING, Field
 
 WIDTH = POINTS * SPACING
-SOURCE_X = 0.6 * WIDTH
+SOURCE_X = WIDTH / 2
+SOURCE_WIDTH = 1.5
 BEAM_VELOCITY = -5.0
 GYROFREQUENCY = 0.5
 INJECTED_A_STEP = 1200
@@ -31,7 +32,8 @@ class Ions:
         """Each ion gyrates about the drift in its cell of the whole potential `phi`."""
         slope_x, slope_y = ((np.roll(phi, -1, n) - np.roll(phi, 1, n)) / (2 * SPACING) for n in (0, 1))
         count = self._random.poisson(self._rate)
-        position = np.append(self._position, SOURCE_X + 1j * self._random.uniform(0, WIDTH, count))
+        born = self._random.normal(SOURCE_X, SOURCE_WIDTH, count) + 1j * self._random.uniform(0, WIDTH, count)
+        position = np.append(self._position, born)
         velocity = np.append(self._velocity, self._random.normal(BEAM_VELOCITY, 0.3, count))
         cells = tuple(np.rint(part / SPACING).astype(int) % POINTS for part in (position.real, position.imag))
         drift = 1j * slope_x[cells] - slope_y[cells]

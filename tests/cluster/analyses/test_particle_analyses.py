@@ -124,6 +124,8 @@ def write_series(path):
             species, rows = iteration.particles["ions"], len(columns["x"])
             position, offset = species["position"]["x"], species["positionOffset"]["x"]
             position.unit_SI = 0.5
+            species["mass"].reset_dataset(openpmd_api.Dataset(np.dtype(float), [1]))  # FBPIC writes it so.
+            species["mass"].make_constant(2.0)
             for component, values in (
                 (position, columns["u"]),
                 (offset, columns["x"]),
@@ -144,6 +146,7 @@ def test_replay_plays_the_particles_of_an_openpmd_series(name, cluster, client, 
     assert code == 0, errors
     for result, step in zip(job.latest().results("rows", timeout=PATIENCE_S), STEPS, strict=True):
         order = np.argsort(step["id"])
+        assert result.value["mass"].tolist() == [2] * len(order)
         assert result.time == 0.5 * result.step
         assert_array_equal(result.value["id"], step["id"][order], strict=True)
         assert_array_equal(result.value["position/x"], (step["x"] + step["u"] / 2)[order])
