@@ -1,6 +1,7 @@
 """Analyses of particles against NumPy on each step's whole table, however the ranks share its rows."""
 
 import inspect
+from functools import partial
 
 import numpy as np
 import pytest
@@ -8,11 +9,14 @@ from numpy.testing import assert_allclose, assert_array_equal
 
 import tailrace
 from examples.analyses.beam import analyses as beam
+from tailrace.campaign.identity.definitions import Definitions
+from tailrace.campaign.identity.digests import Digests
 from tailrace.client.tables import to_pandas, to_xarray
 from tailrace.dashboard.views.plots import draw
 from tailrace.executor.kernels.quantiles import METHODS
 from tailrace.graph import compile_job
 from tailrace.graph.rules.calls import FUNCTIONS
+from tailrace.protocol.state.public_calls import observed_by
 from tests.unit.harness import Simulation
 
 pytestmark = pytest.mark.filterwarnings("ignore::RuntimeWarning")
@@ -155,6 +159,7 @@ def test_a_step_without_particles_has_an_answer():
 
 def test_only_the_columns_and_rows_that_are_read_are_sent():
     e = simulation()["e"]
+    assert not compile_job("job", {"a": e["x"].sum()}, None).read_bytes, "their size is not known"
     assert sent(e.count()) == {("",)}
     assert sent(e[e["u"] > 3].count()) == {("", "u greater 3.0")}
     assert sent(e[np.less(3, e["u"]) & (e["x"] > e["w"])]["kind"].sum()) == {
@@ -231,6 +236,24 @@ def test_evaluate_takes_the_types_from_the_first_rows_and_names_a_step_that_diff
     for wrong in {"x": [0.5]}, {"x": [0.5], "n": [0.5]}, {"x": [0.5], "n": [1, 2]}:
         with pytest.raises(ValueError, match="at step 2"):
             total([*steps, wrong])
+
+
+def test_a_state_is_defined_by_the_columns_that_it_uses_and_their_order():
+    def definition(recipe, columns):
+        sim = Simulation({"e": [{name: table(1)[name] for name in columns}]}, (len(columns),))
+        definitions, e = Definitions(Digests, {}, 0, 0, bytes), sim["e"]
+        definitions.add_source(e, sim.layouts["e"])
+        with observed_by(definitions):
+            defined = definitions.of(recipe(e))
+        assert not defined.doubt
+        return defined.exact
+
+    def of_chosen(e):
+        return tailrace.time_average(np.histogramdd(e[["x", "u"]])[1][0])
+
+    of_all = partial(tailrace.incremental_pca, n_components=1)
+    assert definition(of_chosen, "xu") == definition(of_chosen, "uwx")
+    assert definition(of_all, "xu") != definition(of_all, "ux")
 
 
 def test_the_example():

@@ -14,6 +14,7 @@ from typing import Any, NamedTuple
 
 from tailrace.campaign.identity.digests import Digests, Texts, digest
 from tailrace.graph import VirtualArray
+from tailrace.graph.api.particles import VirtualParticles
 from tailrace.graph.api.reactions import Reaction
 from tailrace.protocol.arrays.declaration import Layout
 
@@ -23,6 +24,8 @@ LOOKING_BACK = {"lag", "window", "derivative"}
 RUN_IN_STEPS = {"apply", "map_blocks"}
 """The calls whose functions do their work in each step, and not while the recipe is traced."""
 WITH_FUNCTIONS = {*RUN_IN_STEPS, "map", "scan"}
+WITHOUT_COLUMNS = {"__getitem__", "count", "time"}
+"""Any other call that is given particles uses all of their chosen columns, in their order."""
 
 
 @dataclass(frozen=True)
@@ -126,7 +129,7 @@ class Definitions:
         reads = {self._take_reads()} - {b""} if version is None else set()
         if state:
             states[len(self._made)] = replace(state, reads=state.reads | reads)
-        for number, x in enumerate(result if isinstance(result, tuple | list) else [result]):
+        for number, x in enumerate(_flattened(result)):
             if isinstance(x, VirtualArray | Reaction):
                 exact = digest(made.exact, number)
                 definition = replace(
@@ -178,6 +181,8 @@ class Definitions:
 
         def of_virtual(x: VirtualArray) -> str:
             inputs.append(self.of(x))
+            if isinstance(x, VirtualParticles) and name not in WITHOUT_COLUMNS:
+                return digest(of_input(inputs[-1]), x.columns)
             return of_input(inputs[-1])
 
         arguments = self._digests(self._texts, of_virtual)
@@ -186,6 +191,11 @@ class Definitions:
         found = arguments.of(dict(given))
         doubt = arguments.doubt or next((x.doubt for x in inputs if x.doubt and of_input(x)), "")
         return _Call(digest(name, found, self._cluster if doubt else None), arguments, inputs, doubt)
+
+
+def _flattened(result: Any) -> list[Any]:
+    """A call may return several arrays, and `np.histogramdd` has a list among them."""
+    return [x for item in result for x in _flattened(item)] if isinstance(result, tuple | list) else [result]
 
 
 def _given(name: str, arguments: BoundArguments) -> dict[Any, Any]:

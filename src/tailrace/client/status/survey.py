@@ -216,7 +216,12 @@ def _silent(absent: list[Silence], workers: list[WorkerStatus], stats: list[m.Wo
 
 
 def _run(run: Run, run_state: RunState, stall_s: float, period_s: float) -> RunStatus:
-    arrays = [ArrayStatus(layout.name, layout.shape, layout.dtype) for layout in run.layouts.values()]
+    arrays = [
+        ArrayStatus(layout.name, (), "particles")
+        if layout.columns
+        else ArrayStatus(layout.name, layout.shape, layout.dtype)
+        for layout in run.layouts.values()
+    ]
     schedule = run_state.schedule
     state: Literal["running", "ended", "aborted"] = "ended" if run_state.has_ended else "running"
     if schedule.aborted:

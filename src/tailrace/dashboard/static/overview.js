@@ -35,7 +35,8 @@ export function showStates({ banner, cluster, run }) {
 
 export function showFlow({ status, counts, verdicts, skip_reason }) {
   const run = status?.run;
-  const arrays = run?.arrays.map((array) => `${array.name} ${array.shape.join("×")}`).join(", ");
+  const size = (array) => (array.dtype === "particles" ? "(particles)" : array.shape.join("×"));
+  const arrays = run?.arrays.map((array) => `${array.name} ${size(array)}`).join(", ");
   const from = run?.first_step ? ` from step ${run.first_step}` : "";
   write(byId("run"), run ? `run of ${clock(run.started)}${from} · ${counted(run.ranks, "rank")} · ${arrays}` : "");
   byId("run").title = run ? `run ${run.id}` : "";

@@ -79,10 +79,12 @@ def size_of(sent: Sequence[Sent], layout: Layout) -> int:
 
 
 def bytes_read(specs: Sequence[AnalysisSpec], layouts: Mapping[str, Layout]) -> int:
-    """What all ranks together send for one step of a job's pipelines, while no other job runs."""
+    """What all ranks send of the fields for one step of a job's pipelines, while no other job runs."""
     readers = readers_of(specs)
     by_array = Traffic(readers, layouts).sent_for(readers)
-    return sum(size_of(sent, layouts[array]) for array, sent in by_array.items())
+    return sum(
+        size_of(sent, layouts[array]) for array, sent in by_array.items() if not layouts[array].columns
+    )
 
 
 def _part_of(tile: tiles.Tile, wanted: Mapping[int, list[Read]]) -> Iterator[Read]:
