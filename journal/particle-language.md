@@ -60,6 +60,10 @@ So the histogram costs 1.3 such loops, or 4 bare reads.
 A sparse product picks the element for each entry, multiplies, and sums by `groupby`. So the workers need no SciPy, and the contract has only the columns with entries.
 Each chunk's partial sum has an entry for every row of the matrix, so the elements are joined first where that sends less.
 
+A five-point operator on 490,000 nodes first took 190 to 250 ms a step in the tests' harness, loading included. Of that, `np.add.at` in `groupby` took 146 ms.
+NumPy takes its fast loop only for its own instance of a dtype, and an executor's dtypes are all unpickled copies. With NumPy's instance that call takes 5 ms, and the step 72.
+Every `groupby` had been on the slow loop.
+
 `matrix @ x` gives way to `x` only if NumPy converts `x` into an object array without axes. A virtual array's `__array__` raises, on purpose, and SciPy offers no other hook.
 So it looks at its caller's name, for this one case. A test notices if SciPy renames that function.
 

@@ -29,8 +29,10 @@ class ByLabel:
         # Negative labels all go to one more entry, which is cheaper than leaving their elements out.
         places = np.maximum(labels.astype(np.intp, copy=False), -1).ravel()
         totals = self._empty((prod(leading), (self.groups or max(0, highest + 1)) + 1))
-        for row, line in zip(totals, values.reshape(len(totals), -1), strict=True):
-            self.ufunc.at(row, places, line.astype(self.dtype, copy=False))
+        # `at` takes its fast loop only for NumPy's own instance of a dtype, and not for an unpickled one.
+        own_dtype = np.dtype(self.dtype.type)
+        for row, line in zip(totals.view(own_dtype), values.reshape(len(totals), -1), strict=True):
+            self.ufunc.at(row, places, line.astype(own_dtype, copy=False).view(own_dtype))
         return totals[:, :-1].reshape(*leading, totals.shape[1] - 1)
 
     def merge(self, *partials: Array) -> Array:
