@@ -28,7 +28,7 @@ analysis=${1:?usage: sbatch side_by_side.sbatch ANALYSIS.py SIMULATION [ARGUMENT
 simulation=${2:?name the simulation after the analysis script}
 arguments=("$@")
 shift 2
-: "${INTERFACE:=ib0}" "${ANALYSIS_NODES:=1}" "${WORKERS_PER_NODE:=4}" "${WORKER_MEMORY:=4GB}"
+: "${INTERFACE:=ib0}" "${ANALYSIS_NODES:=1}" "${WORKERS_PER_NODE:=4}" "${WORKER_MEMORY:=4GB}" "${LOCAL_DIR:=}"
 : "${RANKS_PER_NODE:=4}" "${CHECKPOINT_S:=60}" "${FINISH_S:=120}" "${KEEP:=}" "${LINKS:=1}" "${PLAN:=}"
 
 plan() {
@@ -295,6 +295,21 @@ else
 fi >>"analysis-$SLURM_JOB_ID.out"
 analyst=$!
 
+# With LOCAL_DIR, C and Fortran ranks load Python from a bundle on their own node, and not from a shared folder.
+on_every_node() {
+    step --mpi=none --job-name=bundle --nodes="$(about_job %D)" --ntasks="$(about_job %D)" --ntasks-per-node=1 \
+        bash -c "$1"
+}
+if [[ $LOCAL_DIR ]]; then
+    TAILRACE_BUNDLE=$(mktemp --dry-run "$LOCAL_DIR/tailrace-XXXXXXXX")
+    export TAILRACE_BUNDLE
+    archive=$PWD/.${contact##*/}.tar
+    tailrace bundle "$archive"
+    on_every_node 'mkdir -p -m 700 "$TAILRACE_BUNDLE" && [[ -O $TAILRACE_BUNDLE ]]'
+    sbcast --force "$archive" "$TAILRACE_BUNDLE/ranks.tar"
+    on_every_node 'cd "$TAILRACE_BUNDLE" && flock . tar -xf ranks.tar' # A few nodes may share their storage.
+fi
+
 step --job-name=simulation --kill-on-bad-exit=1 --nodelist="$(commas "${simulation_nodes[@]}")" \
     --nodes="${#simulation_nodes[@]}" --ntasks=$((${#simulation_nodes[@]} * RANKS_PER_NODE)) \
     "$simulation" "$contact" "$@" &
@@ -305,6 +320,7 @@ ranks=$!
 while kill -0 "$ranks" 2>/dev/null; do wait "$ranks" || true; done
 wait "$ranks" && simulation_code=0 || simulation_code=$?
 say "the simulation has ended with exit code $simulation_code"
+if [[ $LOCAL_DIR ]]; then on_every_node 'rm -rf "$TAILRACE_BUNDLE"' || true; fi
 
 # The last results come after the last step, but a stuck script must not hold the allocation.
 give_up_at=$((SECONDS + FINISH_S))

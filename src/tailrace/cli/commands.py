@@ -482,3 +482,12 @@ def config(cflags: bool, libs: bool, fortran_module: bool, cmake_dir: bool) -> N
     if not any(wanted.values()):
         raise click.UsageError("choose from --cflags, --libs, --fortran-module and --cmake-dir")
     print(*(answer() for answer, asked in wanted.items() if asked))
+
+
+@app.command("bundle")
+@click.argument("archive", type=click.Path(dir_okay=False, path_type=Path))
+def write_bundle(archive: Path) -> None:
+    """Pack all that a C or Fortran rank loads, to be unpacked on each node as TAILRACE_BUNDLE."""
+    from tailrace.native import build, bundle
+
+    bundle.write(archive, build.libpython())

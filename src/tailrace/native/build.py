@@ -15,6 +15,7 @@ from pathlib import Path
 from tempfile import TemporaryDirectory
 
 from tailrace import __version__
+from tailrace.native import bundle
 
 PACKAGE = Path(__file__).resolve().parent
 SOURCES = ("tailrace", "interpreter", "descriptor")
@@ -75,11 +76,22 @@ def _environment_header() -> str:
     reached = [*os.environ.get("PYTHONPATH", "").split(os.pathsep), site.getusersitepackages()]
     paths = [path for path in map(os.path.abspath, filter(None, reached)) if path in sys.path]
     bootstrap = (
-        f"import sys; sys.path[:0] = {paths!r}\n"
+        "import os, sys\n"
+        "if is_bundled:\n"
+        "    folder = os.path.abspath(os.environ['TAILRACE_BUNDLE'])\n"
+        f"    with open(folder + '/{bundle.entry_name()}/paths', 'rb') as file:\n"
+        "        sys.path[:] = [folder + path for path in os.fsdecode(file.read()).splitlines()]\n"
+        f"else: sys.path[:0] = {paths!r}\n"
         "from tailrace.native.embedded import install\n"
         f"install({__version__!r}, calls, report)"
     )
-    values = {"PYTHON": sys.executable, "LIBPYTHON": str(libpython()), "BOOTSTRAP": ascii(bootstrap)}
+    values = {
+        "PYTHON": sys.executable,
+        "LIBPYTHON": str(libpython()),
+        "BOOTSTRAP": ascii(bootstrap),
+        "BUNDLED_HOME": f"{bundle.entry_name()}/home",
+        "BUNDLED_LIBPYTHON": f"{bundle.entry_name()}/lib/{os.path.basename(libpython())}",
+    }
     return "".join(f"#define TAILRACE_{name} {_c_string(value)}\n" for name, value in values.items())
 
 

@@ -1,9 +1,11 @@
 """The C library and the Fortran module, inside hosts that know nothing of Python."""
 
 import os
+import re
 import signal
 import subprocess
 import sys
+import sysconfig
 
 import numpy as np
 import pytest
@@ -231,3 +233,26 @@ def test_a_missing_compiler_is_named(tmp_path):
     )
     assert (done.returncode, done.stdout) == (1, "")
     assert "no-such-cc" in done.stderr and "Traceback" not in done.stderr
+
+
+@pytest.mark.parametrize("is_unpacked", [True, False])
+def test_a_rank_with_a_bundle_hardly_touches_the_python_environment(tmp_path, is_unpacked):
+    need_to_link("strace", "tar")
+    program, trace = build(HERE / "host.c", tmp_path), tmp_path / "trace"
+    (folder := tmp_path / "node's own").mkdir()
+    if is_unpacked:
+        run(BIN / "tailrace", "bundle", archive := tmp_path / "ranks.tar")
+        run("tar", "-xf", archive, "-C", folder)
+    traced = ("strace", "--seccomp-bpf", "-f", "-s0", "-e", "trace=%file", "-o", trace, program)
+    with (
+        tailrace.LocalCluster(workers=1) as cluster,
+        running(*traced, cluster.address, env=BARE | {"TAILRACE_BUNDLE": str(folder)}) as host,
+        tailrace.Client(cluster.address) as client,
+    ):
+        result = first(watch(client, "field"), "field")
+        host.communicate("\n", timeout=PATIENCE_S)
+
+    np.testing.assert_array_equal(result.value, np.arange(200).reshape(5, 8, 5)[1:-1, 2:-2])
+    shared = (sys.prefix, sysconfig.get_path("stdlib"), os.path.dirname(tailrace.__file__))
+    looked_up = [path for path in re.findall(r'"(/[^"]*)"', trace.read_text()) if path.startswith(shared)]
+    assert len(looked_up) < 10 if is_unpacked else len(looked_up) > 1000

@@ -1,6 +1,7 @@
 """The example's batch script under a real Slurm."""
 
 import os
+import re
 import shutil
 import tempfile
 from pathlib import Path
@@ -9,6 +10,7 @@ import numpy as np
 import pytest
 
 import tailrace
+from tests.cluster import native
 from tests.cluster.slurm import Slurm
 from tests.system import BIN, ROOT, eventually
 
@@ -175,6 +177,26 @@ def test_the_results_of_a_simulation_that_fails_are_kept_and_one_that_finishes_e
     assert "ExitCode=7:0" in slurm.run("scontrol", "show", "job", failing)
     assert (folder / f"analysis-{failing}.out").read_text() == "inf\n"
     assert not list(folder.glob("tailrace-*"))
+
+
+def test_a_c_simulation_loads_python_from_its_nodes_own_storage(slurm, folder, tmp_path):
+    program = native.build(native.HERE / "host.c", folder)
+    (local := tmp_path / "local").mkdir()
+    (folder / "save.py").write_text(
+        SAVES_AT_THE_END.replace('"x").max(axis=1)', '"field").max(axis=(1, 2, 3))')
+    )
+    (folder / "traced.sh").write_text(
+        f'#!/bin/sh\nLD_DEBUG=files LD_DEBUG_OUTPUT=loaded ./{program.name} "$1"\n'
+    )
+    (folder / "traced.sh").chmod(0o755)
+    variables = LOCAL | {"RANKS_PER_NODE": "1", "LOCAL_DIR": str(local)}
+    command = ("side_by_side.sbatch", "save.py", "./traced.sh")
+    job = slurm.run("sbatch", "--parsable", "--nodes=1", *command, cwd=folder, **variables)
+    slurm.wait_for("COMPLETED")
+    assert float((folder / f"analysis-{job}.out").read_text()) == 149
+    (loaded,) = folder.glob("loaded.*")
+    assert re.search(rf"calling init: {local}/\S*libpython", loaded.read_text())
+    assert not list(local.iterdir())
 
 
 def test_a_chain_whose_recipe_would_be_refused_ends_before_the_simulation_starts(slurm, folder):
