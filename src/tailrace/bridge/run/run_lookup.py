@@ -26,7 +26,7 @@ class RunLookup:
         self._unanswering = ""
         """The first worker that has been dialled since the latest answer."""
         self._is_stuck = False
-        """Whether that worker has failed to answer in time."""
+        """Whether a link has closed since then without an answer, or two answers are overdue."""
         self._fresh_until = self._retry_at = 0
         self._pause_ticks = TIMEOUTS.retry
 
@@ -53,6 +53,7 @@ class RunLookup:
     def learn(self, addresses: list[str]) -> None:
         if addresses and addresses != self._addresses.known:
             if self.needs_addresses:
+                self._addresses.hang_up()
                 self._unanswering, self._is_stuck = "", False
                 self._retry_at, self._pause_ticks = 0, TIMEOUTS.retry
             self._addresses.learn(addresses)
@@ -66,7 +67,8 @@ class RunLookup:
         ticks, link, self._directing = self._machine.ticks, self._directing, None
         if link is None:
             address = self._addresses.take(silent)
-            self._is_stuck, self._unanswering = bool(self._unanswering), self._unanswering or address
+            self._unanswering = self._unanswering or address
+            self._is_stuck |= len(self._heard_at) > 1
             link = self._machine.dial(address, Use.LOOKUP)
         self._heard_at[link], self._fresh_until = ticks, ticks + TIMEOUTS.retry
         self._retry_at = ticks + TIMEOUTS.uneasy * len(self._heard_at)
