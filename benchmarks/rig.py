@@ -62,32 +62,22 @@ class Phase:
         return delays[~np.isnan(delays)]
 
 
-class Run:
-    """Make one with `running`. Its steps count from 0."""
+class Analyst:
+    """Reads the jobs' results as they come, and checks them against what the simulation has put."""
 
-    def __init__(self, simulation: Simulation, cluster: Any, client: Any, analyses: Callable) -> None:
-        self.simulation, self.cluster, self.client = simulation, cluster, client
+    def __init__(self, simulation: Simulation, client: Any) -> None:
+        self.simulation, self.client = simulation, client
         self.checker = Checker(simulation.field, simulation.reference)
-        self.roles = {
-            "ranks": simulation.pids,
-            "workers": [worker.pids[0] for worker in cluster.workers],
-            "scheduler": cluster.scheduler.pids[:1],
-        }
-        import_module("tailrace.graph")  # Loading Dask is no part of the ranks' joining.
-        began = time.monotonic()
-        simulation.join(str(cluster.address))
-        self.array = client.array("x", timeout=PATIENCE_S)
-        joined = time.monotonic()
-        self.job = client.submit(analyses(simulation.field.select(self.array)), name="main")
-        simulation.wait_for_analysis()
-        self.join_s, self.submit_s = joined - began, time.monotonic() - joined
-        self._inboxes = {name: queue.SimpleQueue() for name in self.job.analyses}
-        for name in self._inboxes:
-            threading.Thread(target=self._read, args=(name,), daemon=True).start()
+        self._inboxes: dict[str, queue.SimpleQueue] = {}
 
-    def _read(self, analysis: str) -> None:
+    def follow(self, job: Any) -> None:
+        for name in job.analyses:
+            self._inboxes[name] = queue.SimpleQueue()
+            threading.Thread(target=self._read, args=(job, name), daemon=True).start()
+
+    def _read(self, job: Any, analysis: str) -> None:
         try:
-            for result in self.job.results(analysis, start=0):
+            for result in job.results(analysis, start=0):
                 self._inboxes[analysis].put((result, time.monotonic()))
         except Exception as error:
             self._inboxes[analysis].put(error)
@@ -133,6 +123,31 @@ class Run:
             "worst_error": float(f"{checker.worst_error:.2g}"),
             "first_wrong": [error[:150] for error in checker.errors[:2]],
         }
+
+
+class Run(Analyst):
+    """Make one with `running`. Its steps count from 0."""
+
+    def __init__(self, simulation: Simulation, cluster: Any, client: Any, analyses: Callable) -> None:
+        super().__init__(simulation, client)
+        self.cluster, self.roles = cluster, roles_of(simulation, cluster)
+        import_module("tailrace.graph")  # Loading Dask is no part of the ranks' joining.
+        began = time.monotonic()
+        simulation.join(str(cluster.address))
+        self.array = client.array("x", timeout=PATIENCE_S)
+        joined = time.monotonic()
+        self.job = client.submit(analyses(simulation.field.select(self.array)), name="main")
+        simulation.wait_for_analysis()
+        self.join_s, self.submit_s = joined - began, time.monotonic() - joined
+        self.follow(self.job)
+
+
+def roles_of(simulation: Simulation, cluster: Any) -> usage.Roles:
+    return {
+        "ranks": simulation.pids,
+        "workers": [worker.pids[0] for worker in cluster.workers],
+        "scheduler": cluster.scheduler.pids[:1],
+    }
 
 
 @contextmanager

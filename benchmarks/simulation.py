@@ -6,6 +6,7 @@ import time
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
+from functools import partial
 from multiprocessing.connection import Connection, wait
 from typing import Any, Self
 
@@ -84,11 +85,20 @@ class _Ranks:
         pairs = zip(self.ranks, self.chunks, strict=True)
         return Reference.merge(Reference.of(self.field, rank, variants) for rank, variants in pairs)
 
-    def join(self, address: str) -> None:
+    def join(self, address: str, first_step: int, arrays: int) -> None:
+        names = ["x", *(f"unread{number}" for number in range(1, arrays))]
+        connect = partial(self.connect, address, size=self.field.ranks, first_step=first_step)
         self.bridges = [
-            self.connect(address, rank=rank, size=self.field.ranks, arrays={"x": self.field.block(rank)})
-            for rank in self.ranks
+            connect(rank=rank, arrays=dict.fromkeys(names, self.field.block(rank))) for rank in self.ranks
         ]
+
+    def wait_for_primaries(self) -> None:
+        deadline = time.monotonic() + PATIENCE_S
+        for bridge in self.bridges:
+            while not (awaited := bridge.statistics().waiting_for).startswith("a job"):
+                if time.monotonic() > deadline:
+                    raise TimeoutError(f"rank {bridge.rank} is waiting for {awaited}")
+                time.sleep(0.05)
 
     def wait_for_analysis(self) -> None:
         for bridge in self.bridges:
@@ -211,9 +221,12 @@ class Simulation:
             process.join()
             pipe.close()
 
-    def join(self, address: str) -> None:
-        self._step = 0
-        self._call("join", address)
+    def join(self, address: str, first_step: int = 0, arrays: int = 1) -> None:
+        self._step = first_step
+        self._call("join", address, first_step, arrays)
+
+    def wait_for_primaries(self) -> None:
+        self._call("wait_for_primaries")
 
     def wait_for_analysis(self) -> None:
         self._call("wait_for_analysis")

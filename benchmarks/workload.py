@@ -5,7 +5,7 @@ first row of features is then stamped with values that depend on the rank and th
 answer is the variant's, computed once, plus the stamps', so a piece of another step changes it.
 """
 
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 from functools import cached_property
 from itertools import product
@@ -110,6 +110,21 @@ def main_job(x: Any) -> dict[str, Any]:
 
 def alert_job(x: Any) -> dict[str, Any]:
     return {"alert": main_job(x)["alert"]}
+
+
+def ten_jobs() -> dict[str, Callable[[Any], Any]]:
+    """Each has one analysis, of the job's name."""
+    space = (1, 2, 3)
+    return {
+        **{name: lambda x, name=name: main_job(x)[name] for name in ("alert", "growth", "modes")},
+        "average": lambda x: tailrace.time_average(x).sum(axis=space),
+        "maximum": lambda x: x.max(axis=space),
+        "total": lambda x: x.sum(axis=space),
+        "energy": lambda x: (x * x).sum(axis=space),
+        "over": lambda x: (x > THRESHOLD).sum(axis=space),
+        "feature": lambda x: x[..., 0].sum(axis=(1, 2)),
+        "product": lambda x: (x[..., 0] * x[..., -1]).sum(axis=(1, 2)),
+    }
 
 
 def pod_thinning(shape: tuple[int, ...]) -> tuple[int, int, int]:
@@ -231,7 +246,18 @@ class Checker:
             change = max(bulk, np.abs(stamps - self._stamps(previous)).max())
             growth = change / (time_of(step) - time_of(previous))
         self._used.append(step)
-        return {"growth": growth, "modes": self._total, "alert": now, "maximum": now.peak[0]}
+        return {
+            "growth": growth,
+            "modes": self._total,
+            "alert": now,
+            "maximum": now.peak[0],
+            "average": self._total.sums.sum() / len(self._used),
+            "total": now.sums.sum(),
+            "energy": now.gram.trace(),
+            "over": now.over,
+            "feature": now.sums[0],
+            "product": now.gram[0, -1],
+        }
 
     def _snapshots(self) -> Snapshots:
         """By the method of snapshots, from the inner products between the used steps."""
