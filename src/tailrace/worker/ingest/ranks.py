@@ -5,7 +5,7 @@ control link and no worker has another, or once the run state says that ranks li
 """
 
 from collections import defaultdict
-from collections.abc import Set
+from collections.abc import Iterable, Set
 
 from tailrace.protocol.control.progress_report import ProgressReport
 from tailrace.protocol.control.run_state import GivenUp
@@ -66,7 +66,7 @@ class Ranks:
         self._find_proven_votes()
         for link in list(self._control_links.attached):
             self._route(link)
-        self._find_disconnected()
+        self._find_disconnected(self._sessions)
 
     def delivered_steps(self) -> frozenset[int]:
         """The steps of this run of which the worker holds a replicated copy. Only admitted ones have one."""
@@ -99,7 +99,7 @@ class Ranks:
         link = self._control_links.attach(link, attach)
         if not self._view.is_sealed:
             self._route(link)
-            self._find_disconnected()
+            self._find_disconnected([attach.rank])
 
     def receive(self, link: Link, message: Message, payload: Payload, stale: bool) -> None:
         attach = self._bulk.get(link) or self._control_links.attached[link]
@@ -158,7 +158,7 @@ class Ranks:
 
     def take_link_report(self, worker: int, report: m.LinkReport) -> None:
         self._link_reports[worker] = report
-        self._find_disconnected()
+        self._find_disconnected(self._sessions)
 
     def lost_witness(self, worker: int) -> None:
         """Forgets the open control links of a benched worker that has gone silent."""
@@ -293,8 +293,9 @@ class Ranks:
         is_reached = any(rank in each.open and rank not in each.unanswered for each in reports)
         return not (is_reached or self._control_links.reaches(rank))
 
-    def _find_disconnected(self) -> None:
-        for rank, session in self._sessions.items():
+    def _find_disconnected(self, ranks: Iterable[int]) -> None:
+        for rank in filter(self._sessions.__contains__, ranks):
+            session = self._sessions[rank]
             closed = self._control_links.was_closed(rank) or any(
                 rank in s.closed for s in self._link_reports.values()
             )
@@ -308,7 +309,7 @@ class Ranks:
         if session is None or session.link not in (link, None):
             return False
         session.link = None
-        self._find_disconnected()
+        self._find_disconnected([rank])
         return True
 
     def _outlives_run(self, message: Message) -> bool:
