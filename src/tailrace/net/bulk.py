@@ -42,6 +42,7 @@ class BulkConnection(Connection):
         super()._digest(size_bytes)
 
     def _start_writing(self) -> None:
+        sockets.retry_promptly(self._socket)
         try:
             asyncio.get_running_loop().add_reader(_sender.start(_NATIVE_CHECKSUM), _sender.release)
             _sender.attach(self._native, self._fd)

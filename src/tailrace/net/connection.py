@@ -389,6 +389,7 @@ class Connection(asyncio.BufferedProtocol):
         if size_bytes <= segments.COPIED_BYTES:
             self._transport.write(b"".join(parts))
         else:
+            sockets.retry_promptly(self._socket)
             self._transport.writelines(parts)
 
     def _deliver(self, message: Message, payload: Payload) -> None:

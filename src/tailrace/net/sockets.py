@@ -13,6 +13,8 @@ DEAD_PEER_S = 30
 CONTROL_LINK_TIMEOUT_MS = 2**31 - 1
 """The longest that the kernel takes, which is 24 days."""
 CONTROL_LINK_RETRY_MS = 2000
+LEAST_RETRY_US = 12_000
+"""The shortest wait before a packet of a large payload is sent again. The kernel's own is 200 ms."""
 PROBE_S = 1
 QUEUE_S = 0.02
 """How long the bytes of a link with a limited window may keep other packets waiting in the network."""
@@ -29,6 +31,7 @@ IP_RECVERR = 11
 IPV6_RECVERR = 25
 TCP_THIN_LINEAR_TIMEOUTS = 16
 TCP_RTO_MAX_MS = 44
+TCP_RTO_MIN_US = 45
 TCP_CLOSE_WAIT = 8
 SINCE_HEARD_MS = struct.Struct("52xII")
 """The start of `tcp_info`, which ends with the times since the last data and the last acknowledgement."""
@@ -47,6 +50,15 @@ def tune(sock: socket.socket) -> None:
     sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, DEAD_PEER_S // 2)
     sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, 1)
     sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPCNT, DEAD_PEER_S // 2)
+
+
+def retry_promptly(sock: socket.socket) -> None:
+    """Lets TCP's timeout follow the measured round trip, on a link that sends large payloads.
+
+    Some losses show only by that timeout, and a piece of thousands of packets meets many of them.
+    """
+    with suppress(OSError):  # Before Linux 6.15, only a route's `rto_min` can do this.
+        sock.setsockopt(socket.IPPROTO_TCP, TCP_RTO_MIN_US, LEAST_RETRY_US)
 
 
 def limit_retries(sock: socket.socket) -> None:
