@@ -85,6 +85,16 @@ def test_ranks_whose_machines_lost_power_hold_their_run_open_until_an_operator_g
     assert "vanished" in story.aborted
 
 
+def test_a_run_with_a_dead_rank_ends_within_a_minute_although_the_machine_of_another_is_silent():
+    story = Story()
+    silent, *others = story.simulation.nodes
+    story.world.lose_power(silent)
+    for node in others:
+        story.world.kill(node)
+    assert story.world.run(60, lambda: story.reader.done)
+    assert "vanished" in story.aborted
+
+
 def is_in_run(story, simulation):
     return story.scheduler.registry.run.instances[0] == simulation.nodes[0].machine.join.instance
 

@@ -14,6 +14,8 @@ class SilentRanks:
         self._machine, self._rendezvous, self._rank_timeout_ticks = machine, rendezvous, rank_timeout_ticks
         self._giving_up_until = 0
         """An operator has given up the ranks that are silent, and the workers have until this tick to act."""
+        self._open_at = 0
+        """The latest tick at which the run had not been aborted."""
 
     def begin_run(self) -> None:
         self._giving_up_until, self.is_run_forming = 0, True
@@ -22,10 +24,16 @@ class SilentRanks:
         self._giving_up_until = self._machine.ticks + self._rank_timeout_ticks + TIMEOUTS.failover
 
     def given_up(self, run: Run | None, *, is_aborted: bool) -> GivenUp:
-        """Only an operator can end a run whose ranks are all alive."""
+        """Only an operator can end a run whose ranks are all alive.
+
+        Once a run is aborted, a rank that is cut off gets a while to bring its pending steps.
+        """
+        if not is_aborted:
+            self._open_at = self._machine.ticks
         has_rival = self._rendezvous.has_rival(run)
         if self._machine.ticks < self._giving_up_until or (has_rival and is_aborted):
             return GivenUp.SILENT
         if run and (has_rival or self.is_run_forming) and not self._rendezvous.has_rank_of(run):
             return GivenUp.UNREACHABLE
-        return GivenUp.NONE
+        is_overdue = self._machine.ticks - self._open_at > TIMEOUTS.abandon
+        return GivenUp.UNREACHABLE if is_overdue else GivenUp.NONE
