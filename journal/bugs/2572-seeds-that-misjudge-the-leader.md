@@ -1,6 +1,6 @@
 # 2572: Some seeds with stand-ins misjudge who should lead
 
-State: open. Harm: tests. Found by the seeds with [racks](../racks.md), of which 5 in about 480 failed.
+State: fixed. Harm: tests. Found by the seeds with [racks](../racks.md), of which 5 in about 480 failed.
 
 ## How it showed
 
@@ -15,4 +15,7 @@ In 1990457 a stand-in that has already been replaced is the simulator's `cluster
 
 ## Fix
 
-None. The seeds and their demands are unchanged.
+Both faults were the simulator's. A claim that has already been replaced no longer takes the shared address, just as it would not keep the contact file.
+`Unattended` now accepts that the old scheduler goes on, but only if it has begun another epoch and every rank is dead.
+
+All five seeds pass with these two changes alone, on the code that they had failed on.

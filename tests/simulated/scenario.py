@@ -50,6 +50,7 @@ RANK_TIMEOUT_TICKS = 50
 MACHINE_BYTES = 1 << 40
 LONG_S = 45
 """Longer than every timeout but that of a draining `close`."""
+WAITED = "suspended: it was waiting for worker"
 ANALYSES = ("total", "chunked", "change", "rare", "corner", "salted")
 OF_SUMMARIES = ("peak", "climb", "peaks")
 
@@ -85,11 +86,14 @@ class Cluster:
 
     def _lead(self, claim):
         self._led.add(claim.leader.id)
-        self.scheduler = self.world.start("scheduler", machine := Scheduler(claim))
+        # The name "scheduler" stands for the contact file, which one that is already replaced does not write.
+        is_latest = claim.number == max(self.world.folder.files)
+        node = self.world.start("scheduler" if is_latest else claim.leader.id, machine := Scheduler(claim))
+        self.scheduler = self.world.nodes["scheduler"]
         machine.unix_time = UNIX_TIME + self.world.now + self.draw_skew_s()
         if self.has_stand_ins:
-            self.world.start_thread(self.scheduler, "heartbeats", Heartbeats(machine, machine.log, ""))
-        return self.scheduler
+            self.world.start_thread(node, "heartbeats", Heartbeats(machine, machine.log, ""))
+        return node
 
     def _follow_log(self, node):
         world, machine = self.world, node.machine
@@ -295,6 +299,8 @@ class _Scenario:
         self.invariants = Invariants(self.cluster, self.simulation, self.storm)
         self.cut_short = False
         """Whether the run ended amid a fault that may outlast `close`, or with a rank dead."""
+        self.had_long_partition = False
+        """Whether a lasting cut had arbitrary sides, and so may have silenced both holders of something."""
         self.faults = Faults(self.cluster, self.simulation)
         self.outages = Outages(self.cluster, self.simulation)
         self.names = ("even", "slope") if with_sparse else tuple(sorted(rng.sample(ANALYSES, 3)))
@@ -371,6 +377,9 @@ class _Scenario:
         # A lost step was admitted, so a lag counts it, even if no rank lived to hear that.
         lost = {got.step for reader in readers for got in reader.reading.results if got.status == "lost"}
         excuses = Excuses(lost=self.storm, failed=frozenset(self.names if self.storm else ()))
+        if self.storm or self.had_long_partition:
+            waiting = (r for r in record.readings for got in r.results if WAITED in (got.reason or ""))
+            excuses = replace(excuses, suspended=frozenset(reading.analysis for reading in waiting))
         # Nobody is left who knows such a step's verdict, or its rank left it for a run on new workers.
         unknown = self.storm and all(
             step < simulation.unknown_before[rank] < FOREVER or step in self.invariants.left_behind[rank]
@@ -476,6 +485,7 @@ class _Scenario:
         name, undo = self.faults.draw()
         self.note(self.world.now, None, name)
         lasting_s = self.rng.choice([0.05, 1.5, 4] * 3 + [LONG_S]) * self.rng.uniform(0.7, 1.5)
+        self.had_long_partition |= name.startswith("fault_partition") and lasting_s > LONG_S / 2
         self.world.run(lasting_s)
         self.note(self.world.now, None, f"end of {name}")
         if undo:

@@ -36,6 +36,7 @@ class Unattended(Successions):
         lost = machine_with_scheduler(cluster, rng)[1][: rng.choice([1, None])]
         workers, old = len(cluster.live_workers()), cluster.scheduler
         position = max(node.machine.position for node in self.ranks)
+        epochs = old.machine.epochs
         undo = befall(world, lost, rng.choice(WAYS))
 
         def has_recovered():
@@ -43,7 +44,9 @@ class Unattended(Successions):
             is_ending = any(node.machine.closing or not node.alive for node in self.ranks)
             committed = min((cursor.watermark.step for cursor in run_state.cursors.values()), default=None)
             has_gone_on = is_ending or committed is None or world.hung or committed > position
-            return cluster.scheduler is not old and cluster.scheduler.machine.epochs and has_gone_on
+            if cluster.scheduler is old:  # Without any rank, the scheduler's half of a cut goes on.
+                return old.machine.epochs > epochs and not any(node.alive for node in self.ranks)
+            return cluster.scheduler.machine.epochs and has_gone_on
 
         assert world.run(40, has_recovered), (
             f"no stand-in has gone on: {cluster.scheduler.machine.waiting_for}"

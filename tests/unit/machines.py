@@ -270,7 +270,17 @@ class DrivenScheduler(Driver):
         placement, run_state = self.placement, self.machine.registry.admission.run_state
         for name in names:
             seal = self.take(f"worker {name}", m.Seal)[-1]
-            self.hear(f"worker {name}", m.Report(seal.epoch, placement, run_state, {}, [], list(suspects)))
+            self.hear(
+                f"worker {name}",
+                m.Report(
+                    seal.epoch,
+                    placement,
+                    run_state,
+                    {},
+                    [],
+                    m.Reach(name, 0, dict.fromkeys(suspects, TIMEOUTS.suspect)),
+                ),
+            )
 
     def join(self, worker, *ranks):
         """The worker reports these ranks, each on the link of its own number."""

@@ -5,6 +5,9 @@ A timeout may move work to another worker. It never gives up data, ends a run or
 
 from dataclasses import astuple, dataclass
 
+ROUND_TRIPS = 3
+"""Timeouts for a silent worker grow by this many of its round trips, as TCP needs to replace a packet."""
+
 
 @dataclass(frozen=True)
 class Timeouts:
@@ -15,37 +18,37 @@ class Timeouts:
     regroup: int = 2
     """A new worker waits this long for others that join with it, so that one epoch serves them all."""
     suspect_report: int = 3
-    """A seal waits this long for a worker that another has accused."""
+    """A seal waits this long for a worker that another has found silent."""
     beat: int = 4
     """Between two heartbeats on a link."""
     witness: int = 7
-    """A worker whose peer has been silent for this long dials a third, to show which of them is cut off."""
+    """A worker whose peer has been silent for this long probes others, to show which is cut off."""
     report: int = 8
     """A seal stops waiting once no report has come for this long."""
     download: int = 8
     """A worker that hears nothing from the peer that it downloads from asks the scheduler instead."""
     uneasy: int = 10
-    """A silence that is too short for an accusation, but long enough to bear out another worker's."""
+    """A worker reports a silence of this length. It moves no work, but bears out a longer one."""
     root_beat: int = 10
     """Between two heartbeats from the root of the relay tree to the scheduler."""
     suspect: int = 15
-    """A peer that has been silent for this long is reported, and its work moves."""
+    """A silence of this length moves work."""
     bulk_beat: int = 20
     """Between two heartbeats on a rank's bulk link."""
+    round_trip: int = 20
+    """The longest round trip that the timeouts allow for."""
     log_read: int = 20
     """Between two reads of the leadership log, by which a scheduler learns that it has been replaced."""
     failover: int = 30
     """A failover has normally ended by now, so a rank that has heard of none asks the scheduler."""
     silent_rank: int = 30
     """The status names a rank that has been silent for this long."""
-    first_term: int = 30
-    """The first time that a worker is benched, or that ranks are kept away from it, lasts this long."""
+    hold_down: int = 30
+    """A worker that was lost gets no work for this long, and ranks keep away from one that they lost."""
     reminder: int = 30
     """Between two answers to a rank that waits for its run, and at most between two of its questions."""
     install: int = 50
     """A worker sends heartbeats for this long to a peer that has the next placement before it does."""
-    storm: int = 60
-    """Evictions that follow each other within this time, with no result between them, are a storm."""
     stall: int = 75
     """One link is silent, while others to the same peer are heard. This allows TCP five timeouts in a row."""
     end_marker: int = 90
@@ -54,14 +57,16 @@ class Timeouts:
     """A waiting rank that has had no reminder for this long takes its link to the scheduler for dead."""
     rejoin: int = 100
     """A side that may itself be cut off leaves nobody out until no worker has returned for this long."""
+    minority: int = 160
+    """A side with less than half waits this long, by when a stand-in among the others would have led."""
     stuck: int = 200
     """An analysis whose task has run or slept for this long may be suspended."""
     abandon: int = 300
     """A closing rank that hears no worker gives up its pending steps."""
-    longest_term: int = 450
-    """The longest that a worker is benched, or that ranks are kept away from it, before another try."""
-    calm: int = 600
-    """The timeouts that a storm has lengthened return to normal after this."""
+    relapse: int = 450
+    """What is lost again within this time of its return is held down for twice as long."""
+    firewall: int = 600
+    """A replaced scheduler believes the refusals of most machines after this."""
     hung_scheduler: int = 600
     """A scheduler that has been busy with one event for this long lets a stand-in take over."""
     drain: int = 6000
@@ -71,6 +76,7 @@ class Timeouts:
         assert list(astuple(self)) == sorted(astuple(self))
         assert self.failover >= self.suspect + self.report + self.beat
         assert self.bulk_beat % self.beat == 0  # They share a wake-up.
+        assert self.stall >= self.suspect + ROUND_TRIPS * self.round_trip
         assert self.lookup >= 3 * self.reminder
         assert self.end_marker >= self.stall + self.suspect
 

@@ -32,15 +32,14 @@ class Running:
         self.deaf_ticks += 1
         self.lagging_ticks = self.lagging_ticks + 1 if is_lagging else 0
 
-    def has_lost_root(self, timeout_factor: int) -> bool:
+    def has_lost_root(self, allowance_ticks: int) -> bool:
         """Whether the root of the relay tree is silent, or does not hear the scheduler."""
-        return (
-            max(self.silent_ticks - TIMEOUTS.root_beat, self.deaf_ticks) > TIMEOUTS.suspect * timeout_factor
-        )
+        late_ticks = max(self.silent_ticks - TIMEOUTS.root_beat, self.deaf_ticks)
+        return late_ticks > TIMEOUTS.suspect + allowance_ticks
 
-    def has_lost_amendment(self, timeout_factor: int) -> bool:
+    def has_lost_amendment(self, allowance_ticks: int) -> bool:
         """Whether a change of the jobs does not arrive. It alone needs the link to every worker."""
-        return self.lagging_ticks > TIMEOUTS.stall * timeout_factor
+        return self.lagging_ticks > TIMEOUTS.stall + allowance_ticks
 
 
 @dataclass

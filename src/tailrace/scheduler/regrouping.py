@@ -24,22 +24,22 @@ class Regrouping:
         membership, absences, registry = self._membership, self._absences, self._registry
         ticks = self._machine.ticks
         absences.regroup(before, reports.keys())
-        serving, benched = membership.select(ticks, absences.pairs)
+        has_worked = registry.admission.run_state.complete
+        serving, benched = membership.select(before, absences.pairs, ticks, has_worked=has_worked)
         for worker in [worker for worker in membership.workers.values() if worker.report is None]:
-            self._machine.hangup(membership.workers.pop(worker.link).link)
+            self._machine.hangup(membership.remove(worker.link).link)
         members = [worker.member for worker in serving], [worker.member for worker in benched]
         placement = registry.place(
             before,
             entry.epoch,
             members,
             reports,
-            membership.blocklist.apply_detours(members[0], ticks),
+            membership.detours.apply(members[0], ticks),
+            {member.id for member in absences.absent},
         )
-        membership.shorten_terms_beside(placement, ticks)
         placement = replace(
             placement,
             rank_timeout_ticks=entry.leader.rank_timeout_ticks,
-            timeout_factor=membership.timeout_factor.factor(ticks),
             absent=absences.absent,
             departed=departed_workers(before, placement),
             former_holders=sorted(absences.pairs - placement.pairs()),

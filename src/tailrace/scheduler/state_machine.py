@@ -73,7 +73,9 @@ class Scheduler(Machine):
         )
         self._broadcast = Broadcast(self)
         self._takeover = Takeover(self, self.membership, self.registry, self._campaigns, self._broadcast)
-        self.phase: Sealing | Appending | Running = Sealing(self, self.membership, self.absences, self.log)
+        self.phase: Sealing | Appending | Running = Sealing(
+            self, self.membership, self.absences, self.log, is_first=True
+        )
         self.balance, self._boundaries = Balance(self.registry), StepBoundaries()
         self._applicants = Applicants(self)
         self._silent_ranks = SilentRanks(self, self._rendezvous, claim.leader.rank_timeout_ticks)
@@ -108,6 +110,8 @@ class Scheduler(Machine):
             self._register(*self._applicants.answered(link))
         elif self.absences.owns(link):
             self.absences.answered(link, message)
+        elif isinstance(message, m.Reach) and (worker := self.membership.find(message.member)):
+            worker.note(message, self.ticks)
         elif worker := self.membership.workers.get(link):
             self._from_worker(worker, message, payload)
         else:
@@ -120,8 +124,8 @@ class Scheduler(Machine):
             self._applicants.unanswered(link, ending)
         elif self.absences.owns(link):
             self.absences.closed(link, ending)
-        elif worker := self.membership.workers.pop(link, None):
-            self.membership.departed.add(worker.member.id)
+        elif link in self.membership.workers:
+            self.membership.departed.add(self.membership.remove(link).member.id)
             self.seal()
 
     def watch(self, heard: Set[Link]) -> None:
@@ -134,12 +138,11 @@ class Scheduler(Machine):
             case Running() as phase:
                 self._boundaries.watch(registry.admission.run_state.schedule, self.ticks)
                 self.balance.watch(self.placement, self.ticks)
-                self.membership.watch(registry.admission.run_state, self._awaited(), self.ticks)
                 is_lagging = self._request_handler.revision != self.placement.revision
                 phase.watch(heard, registry.admission, is_lagging=is_lagging)
-                if has_lost_root := phase.has_lost_root(self.placement.timeout_factor):
-                    self.membership.accuse("", [self.placement.members[self.placement.root].id])
-                if has_lost_root or self._should_regroup(phase):
+                if failure := self._failure(phase):
+                    self.membership.news.append(f"the epoch ends, because {failure}")
+                if failure or self._should_regroup(phase):
                     self.seal()
                     obstacle = self.waiting_for
                 elif not registry.may_make_way():
@@ -162,6 +165,8 @@ class Scheduler(Machine):
             return
         if isinstance(self.phase, Appending) and not self.log.pending:
             self._install(self.phase)
+        if isinstance(self.phase, Running) and self.absences.has_lost_coordinators(self.placement):
+            self.seal()
         if isinstance(self.phase, Running):
             self._run(self.phase, now)
         if isinstance(self.phase, Sealing) and not self.log.pending:
@@ -190,8 +195,6 @@ class Scheduler(Machine):
                 self.seal()
             case m.Report(epoch=self._epoch) as report, Sealing() as sealing:
                 sealing.hear(worker, report)
-            case m.Accuse(self._epoch, suspects), Sealing() as sealing:
-                sealing.add_suspects(worker, suspects)
             case m.LobbyReport() as lobby_report, _:
                 self._hear_lobby(worker, lobby_report)
             case m.Ping(), Sealing() as sealing:
@@ -208,14 +211,19 @@ class Scheduler(Machine):
                 self._campaigns.note_compiled(compiled, payload, name, self.placement.epoch)
             case campaign_messages.Unreadable(pipeline, error), Running():
                 self._campaigns.origins.note_unreadable(pipeline, error)
-            case m.Accuse(self._epoch, suspects, is_heard), Running():
-                self.membership.has_bad_link |= is_heard
-                self.membership.accuse(name, suspects)
+            case m.Broken(self._epoch, peers), Running():
+                self.membership.broken = {(name, peer) for peer in peers}
+                self.membership.news.append(
+                    f"the epoch ends, because worker {worker.member.name} has lost a link"
+                )
                 self.seal()
-            case m.Unreachable(self._epoch, primary, machines), Running():
+            case m.Unreachable(self._epoch, primary, machines, is_firm), Running() if (
+                is_firm
+                or not self.membership.allowance_ticks([self.placement.members[primary].id], self.ticks)
+            ):
                 witness = next((i for i, each in enumerate(self.placement.members) if each.id == name), None)
                 for machine in machines:
-                    self.membership.blocklist.detour(self.placement, machine, primary, witness, self.ticks)
+                    self.membership.detours.add(self.placement, machine, primary, witness, self.ticks)
             case m.Drained() as drained, _:
                 self.absences.drained(name)
                 self.send(worker.link, drained)
@@ -223,10 +231,6 @@ class Scheduler(Machine):
                 running.stalled.add(worker.link)
                 if any(each.id == name for each in self._awaited()):  # A new epoch dials the links again.
                     self.seal()
-            case m.CutOff(self._epoch), Running():
-                worker.is_cut_off = True
-            case m.Healed(self._epoch), Running():
-                self.membership.note_healed(worker, self.placement, self.ticks)
 
     def _from_anyone(self, link: Link, message: Message, payload: Payload) -> None:
         match message:
@@ -270,9 +274,8 @@ class Scheduler(Machine):
 
     def _register(self, link: Link, register: m.Register) -> None:
         if stale := self.membership.find(register.member.id):
-            self.hangup(self.membership.workers.pop(stale.link).link)
-        self.membership.workers[link] = Worker(link, register.member, register.leaving)
-        self.membership.departed.discard(register.member.id)
+            self.hangup(self.membership.remove(stale.link).link)
+        self.membership.add(Worker(link, register.member, register.leaving))
         self._workers_epoch = max(self._workers_epoch, register.epoch)
         if isinstance(self.phase, Sealing):
             self.phase.ask(self.membership.workers[link], self._epoch)
@@ -300,18 +303,28 @@ class Scheduler(Machine):
         def directions_for(join: m.Join) -> m.Directions:
             directions = directions_to(primary := placement.primaries[join.rank])
             if join.unreachable == directions.holders[0]:
-                self.membership.blocklist.detour(placement, join.machine, primary, None, self.ticks)
+                self.membership.detours.add(placement, join.machine, primary, None, self.ticks)
             return directions
 
         if self.registry.run:
             self._rendezvous.direct(self.registry.run, workers, directions_for)
 
+    def _failure(self, phase: Running) -> str:
+        """Names a path that the epoch needs, and that has been silent for too long."""
+        membership, placement = self.membership, self.placement
+        # A run state passes through every worker before the root answers it.
+        allowance_ticks = membership.allowance_ticks((member.id for member in placement.members), self.ticks)
+        if phase.has_lost_root(allowance_ticks) and not membership.is_network_slow(placement):
+            membership.broken = {("", placement.members[placement.root].id)}
+            return "the root of the relay tree does not answer"
+        if overdue := membership.overdue(placement, self.ticks):
+            return f"{name_workers(overdue)} do not all hear each other"
+        if membership.detours.has_begun(self.ticks):
+            return "some ranks do not reach their primary"
+        return "a change of the jobs does not arrive" if phase.has_lost_amendment(allowance_ticks) else ""
+
     def _should_regroup(self, phase: Running) -> bool:
-        """Whether to start a new epoch now. A planned change normally waits for a boundary between steps."""
-        if phase.has_lost_amendment(self.placement.timeout_factor):
-            return True
-        if self.membership.blocklist.has_detour_begun(self.ticks):
-            return True
+        """Whether to make a planned change now. It normally waits for a boundary between steps."""
         if self.log.is_stalled:  # A seal would stop all work until the file system answers.
             return False
         moving = self.balance.wants_move
@@ -319,8 +332,8 @@ class Scheduler(Machine):
             moving
             or self.registry.may_separate_copies()
             or (phase.regroup_at is not None and self.ticks >= phase.regroup_at)
-            or self.membership.would_change(self.placement, self.ticks)
-            or self.membership.blocklist.has_detour_ended(self.ticks)
+            or self.membership.would_change(self.placement, self.absences.holders(self.placement), self.ticks)
+            or self.membership.detours.has_ended(self.ticks)
         )
         at_boundary = self._boundaries.is_good_time(self.ticks)
         return planned and (at_boundary or bool(self._awaited()) or (moving and self.balance.is_behind))
@@ -328,19 +341,15 @@ class Scheduler(Machine):
     def _run(self, phase: Running, now: float) -> None:
         """Applies the progress reports and the analysts' requests, and sends a run state if one is due."""
         registry, admission = self.registry, self.registry.admission
-        cursors, awaited = admission.run_state.cursors, self._awaited()
+        awaited = self._awaited()
         admission.reasons.awaited = name_workers(awaited) if awaited else ""
+        admission.has_silent_holders = any(map(self.absences.is_long_gone, awaited))
         for progress in phase.progress_reports if registry.run else ():
             if admission.progress and progress.serial > admission.progress.serial:
                 phase.deaf_ticks = 0
             self.balance.hear(progress.timings, self.placement)
             admission.absorb(progress, now)
         phase.progress_reports.clear()
-        if any(
-            cursor.watermark != cursors.get(pipeline, cursor).watermark
-            for pipeline, cursor in admission.run_state.cursors.items()
-        ):
-            self.membership.timeout_factor.progressed()
         if admission.progress and admission.progress.settled and not admission.run_state.complete:
             self.absences.settle(self.placement)
             if not awaited:
@@ -377,6 +386,8 @@ class Scheduler(Machine):
             return
         if self._epoch < entry.epoch:
             self._ask_all(phase)
+        if not phase.is_worth_a_look():
+            return
         if (reports := self.membership.reports()) and (
             inherited := takeover.catch_up(reports, self.placement, self._run_state, entry)
         ):
@@ -405,7 +416,7 @@ class Scheduler(Machine):
     def _install(self, phase: Appending) -> None:
         """Begins the epoch that the log now has."""
         self.placement, self._run_state = phase.install.placement, phase.install.run_state
-        self.phase = phase.running
+        self.phase, self.membership.installed_at = phase.running, self.ticks
         self.epochs += 1
         self._broadcast.install(phase.install, self.registry.documents, phase.workers)
         if phase.is_outdated:

@@ -50,6 +50,8 @@ class Pipelines:
                     self._services, self._results, view, analysis, self._trees[pipeline]
                 )
         for pipeline, analysis in view.analyses.items():
+            if analysis.pipeline.silent_coordinators:
+                continue
             # Rank 0's primary always has a driver, which reports a lost timestamp.
             partitions = {*analysis.spec.partitions, *analysis.spec.reads, 0}
             has_ranks = not partitions.isdisjoint(view.ranks_of(analysis.pipeline))
@@ -166,11 +168,14 @@ class Pipelines:
         delays_start = self._services.helpers.delays_start
         loading = {pipeline for pipeline, driver in drivers if driver.is_loading or delays_start(pipeline)}
         stuck = {pipeline for pipeline, driver in drivers if driver.stuck}
+        lacking = {pipeline for pipeline, driver in drivers if driver.lacks_data or driver.fetching}
         return PipelineSummary(
             watermarks={pipeline: each.committed for pipeline, each in coordinators if each.committed},
             loading=frozenset(loading | uploading),
             load_errors={pipeline: driver.error for pipeline, driver in drivers if driver.error},
             stuck=frozenset(stuck | {pipeline for pipeline, each in coordinators if each.is_stuck}),
+            # A pipeline whose former coordinators are silent has no driver.
+            lacking=frozenset(lacking | (self.coordinators.keys() - self.drivers.keys())),
             stopped=frozenset(pipeline for pipeline, each in coordinators if each.has_stopped),
             settings={pipeline: each.setting for pipeline, each in coordinators if each.setting},
             held_up=frozenset(pipeline for pipeline, each in coordinators if each.is_held_up),

@@ -13,16 +13,15 @@ from tailrace.protocol.control.placement import Member, Placement, Watermark
 from tailrace.protocol.control.progress_report import ContractSummary, ProgressReport
 from tailrace.protocol.control.run_state import RunState
 from tailrace.protocol.control.step_timings import TimingSummary
-from tailrace.protocol.state_machine import Ending, Link, Machine, Message, Payload
+from tailrace.protocol.state_machine import TICK_S, Ending, Link, Machine, Message, Payload
 from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire import blobs, campaign_messages, differences, documents, tasks
 from tailrace.protocol.wire import messages as m
 from tailrace.protocol.wire.documents import Run
 from tailrace.worker.cluster.departure import Departure, irreplaceable_data
 from tailrace.worker.cluster.downloads import Downloads
-from tailrace.worker.cluster.indirect_probe import IndirectProbe
 from tailrace.worker.cluster.peers import Peers
-from tailrace.worker.cluster.reconnection import Reconnection
+from tailrace.worker.cluster.reachability import Reachability
 from tailrace.worker.cluster.relay import Relay
 from tailrace.worker.cluster.scheduler_link import SchedulerLink
 from tailrace.worker.cluster.stand_in_link import StandInLink
@@ -70,10 +69,9 @@ class Store(Machine):
         self._for_peers: dict[str, tuple[Message, Payload]] = {}
         """By its name, the `Difference` that began this epoch."""
         self._timestamps = Timestamps()
-        self._peers = Peers(self)
+        self._reachability = Reachability(self, member)
+        self._peers = Peers(self, self._reachability, self.view)
         self._surveys = Surveys(self)
-        self._reconnection = Reconnection(self)
-        self._indirect_probe = IndirectProbe(self)
         self._replicas = Replicas(
             self, self._peers, self.view, added=self._added, replicated=self._replicated
         )
@@ -88,8 +86,8 @@ class Store(Machine):
         self.pipelines = Pipelines(services, self._results, self.view)
         self._relay: Relay | None = None
         self._incoming: dict[Link, blobs.Incoming] = defaultdict(blobs.Incoming)
-        self._hears_ranks_until = 0
-        """The tick from which it counts as hearing no rank, unless it hears one before."""
+        self._flushed = (0, 0.0)
+        """The epoch and the time of the latest flush, by which the next one times an install."""
         self._dirty = False
         """Whether a message outside `_ROUTINE` has come since the last progress report, which is costly."""
 
@@ -143,10 +141,8 @@ class Store(Machine):
         self._dirty = self._dirty or not isinstance(message, _ROUTINE)
         if isinstance(message, m.Ping) and self._ranks.owns(link):
             self._scheduler_link.tell_once(message)
-        elif link in self._reconnection.links:
-            self._reconnection.answered()
-        elif link == self._indirect_probe.link:
-            self._indirect_probe.end()
+        elif link in self._reachability.probes:
+            self._reachability.answered(link)
         elif self._ranks.owns(link):
             self._ranks.receive(link, message, payload, isinstance(message, m.Complaint) and self._stale)
         elif link in self._lobby.links:
@@ -169,10 +165,8 @@ class Store(Machine):
         if link == self._scheduler_link.link:
             self._scheduler_link.closed()
             self._downloads.abandon()
-        elif link in self._reconnection.links:
-            self._reconnection.links.remove(link)
-        elif link == self._indirect_probe.link:
-            self._indirect_probe.end()
+        elif link == self._scheduler_link.spare:
+            self._scheduler_link.spare = None
         elif self._ranks.owns(link):
             self._ranks.closed(link, ending)
         elif link in self._lobby.links:
@@ -182,6 +176,7 @@ class Store(Machine):
         elif link in self._peers.workers:
             self._ranks.lost_witness(self._peers.workers[link])
         self._peers.closed(link)
+        self._reachability.probes.pop(link, None)
         self._incoming.pop(link, None)
         self._replicas.closed(link)
         self._results.closed(link)
@@ -192,22 +187,24 @@ class Store(Machine):
 
     def watch(self, heard: Set[Link]) -> None:
         self._dirty = True
-        self._scheduler_link.watch(self.running, owes_run_state=bool(self._unannounced_commits()))
+        self._scheduler_link.watch(
+            self.running,
+            owes_run_state=bool(self._unannounced_commits()),
+            has_lost_peer=bool(self._relay and self.suspects),
+        )
         if self._scheduler_link.is_dead:
             self._drop_scheduler_link()
         self._downloads.watch(heard)
         self.departure.watch(
             is_sending=not (self.is_drained or self.suspects or self._scheduler_link.stale_ticks)
         )
-        self._reconnection.watch()
-        if accusation := self._indirect_probe.watch(self.view.placement.timeout_factor):
-            self._scheduler_link.tell(accusation)
-        self.stand_in.watch(self.view.placement)
-        for link in self._peers.watch(heard):
+        self.stand_in.watch(self.view.placement, self._reachability.round_trip_ticks)
+        controls = self._control_links.attached.keys() & heard
+        has_piece = any(map(self._ranks.owns, heard - controls))
+        for link in self._peers.watch(heard, has_piece=has_piece, has_rank_beat=bool(controls)):
             self.hangup(link)
             self.closed(link, Ending.UNKNOWN)
-        if any(map(self._ranks.owns, heard)):
-            self._hears_ranks_until = self.ticks + TIMEOUTS.uneasy
+        self._scheduler_link.tell_reach(self._reachability.measured())
         self._ranks.watch(heard, self._stale)
         self._replicas.watch()
         self._helpers.watch()
@@ -220,6 +217,9 @@ class Store(Machine):
                 self._scheduler_link.tell(unreachable)
 
     def advance(self, now: float) -> None:
+        if self.view.epoch != self._flushed[0]:
+            self._reachability.install_ticks = round((now - self._flushed[1]) / TICK_S)
+        self._flushed = (self.view.epoch, now)
         if not self.refusal:
             self._scheduler_link.dial_if_due(self._registration())
         self._lobby.report()
@@ -235,18 +235,12 @@ class Store(Machine):
             # A scheduler seals when it loses a worker, so no further run state can come in this epoch.
             if not self._scheduler_link.is_answered and (watermarks := self._unannounced_commits()):
                 self._commit(m.Committed(self.view.committed | watermarks))
-        if self._relay and (suspects := self.suspects):
-            self._scheduler_link.tell_once(
-                m.Accuse(self.view.epoch, suspects, self._peers.hears_any(suspects))
-            )
-        elif self.leaving and self.suspects:
+        if self._relay and (broken := self._peers.broken()):
+            self._scheduler_link.tell_once(m.Broken(self.view.epoch, broken))
+        elif self.leaving and not self._relay and self.suspects:
             self._scheduler_link.tell_once(m.Stalled(self.view.epoch))
         if self.view.epoch and self.is_drained:
             self._scheduler_link.tell_once(m.Drained(self.view.epoch))
-        if self.running and self._reconnection.is_cut_off:
-            self._scheduler_link.tell_once(m.CutOff(self.view.epoch))
-        if self.running and self._reconnection.has_healed:
-            self._scheduler_link.tell_once(m.Healed(self.view.epoch))
         self._results.answer(self.running, self._stale)
 
     @property
@@ -262,19 +256,15 @@ class Store(Machine):
             case RunState() if self._relay:
                 self._follow(message)
             case m.Seal() if message.epoch >= self._sealed and message.epoch > self.view.epoch:
-                suspects = self._peers.suspects(TIMEOUTS.uneasy, broken=False)
-                in_touch = self._peers.in_touch()
-                self._reconnection.seal(suspects)
+                reach = self._reachability.measured()
                 self._seal(message.epoch)
-                self._scheduler_link.tell(self._report(message, suspects, in_touch))
+                self._scheduler_link.report(self._report(message, reach))
             case m.Difference() if message.base in ("", self.view.placement.name):
                 self._take_placement(message, payload)
             case m.LobbyAnswers():
                 self._lobby.hand_out(message)
             case m.Ping():
                 self._control_links.ping()
-            case m.LookFor():
-                self._indirect_probe.begin(message)
             case m.Wait(fatal=True):
                 self.refusal = message.reason
             case m.Wait():  # It applies again on a new link.
@@ -298,7 +288,7 @@ class Store(Machine):
                 self._encoded_placement = encoded
                 self._amend(placement)
 
-    def _report(self, seal: m.Seal, suspects: list[str], in_touch: list[str]) -> m.Report:
+    def _report(self, seal: m.Seal, reach: m.Reach) -> m.Report:
         placement, run_state = self.view.placement.heading, self.view.run_state
         watermarks, timestamps = self._results.watermarks(), self._held_timestamps()
         names, delivered = list(self._documents), self._ranks.delivered_steps()
@@ -309,13 +299,10 @@ class Store(Machine):
             run_state,
             watermarks,
             names,
-            suspects,
+            reach,
             timestamps,
             delivered,
             closed,
-            in_touch,
-            self._reconnection.is_cut_off,
-            self.ticks < self._hears_ranks_until,
             sent_bytes=self.pipelines.bytes_by_rank(),
         )
 
@@ -333,6 +320,8 @@ class Store(Machine):
                 self._incoming[link].add(message, payload)
             case m.Copy():
                 self._take_copy(link, message, payload)
+            case m.Beat():
+                self._peers.hear_beat(link, message)
             case m.Got():
                 self._replicas.confirm(worker, message.keys)
             case m.Have():
@@ -374,6 +363,8 @@ class Store(Machine):
         match message:
             case m.Hello():
                 self._peers.greet(link, message, self._sealed)
+            case m.Echo():
+                self.send(link, message, payload)
             case m.Leading():
                 self.stand_in.hear(link, message)
             case m.Join():
@@ -422,7 +413,7 @@ class Store(Machine):
             silent_ranks=self._ranks.silent(),
             checkpoint=self._timestamps.latest_checkpoint,
             heard_leader=self.stand_in.heard_leader,
-            hears_ranks=self.ticks < self._hears_ranks_until,
+            hears_ranks=self._reachability.hears_ranks,
             ending_run=self.view.placement.run if self._ranks.has_any_left else "",
         )
 
@@ -458,8 +449,9 @@ class Store(Machine):
         view = self.view = View(placement, install.run_state, self.member.id, runs, self._specs)
         self.timings = TimingSummary()
         self._timestamps.clear(new_run=placement.run != before.placement.run)
-        self._peers.install(view, before)
-        self._reconnection.install(view)
+        self._peers.install(view)
+        is_root = view.me == placement.root and placement.schedulers
+        self._scheduler_link.dial_spare(placement.schedulers[0] if is_root else None)
         self.departure.install()
         self._relay = Relay(self, self._peers, view) if view.serving else None
         self._replicas.install(view, fencing.rule(before, view))

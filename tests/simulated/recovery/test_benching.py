@@ -3,7 +3,7 @@
 import pytest
 
 from tailrace.client.status.survey import _tells_all
-from tailrace.worker.cluster.reconnection import Reconnection
+from tailrace.worker.cluster.reachability import Reachability
 from tests.simulated.story import SIZE, Story
 from tests.simulated.world import World, both_ways
 
@@ -106,7 +106,7 @@ def test_two_workers_that_are_cut_off_in_turn_are_not_tried_until_their_cuts_hea
 
 
 def test_two_workers_whose_trouble_no_probe_shows_do_not_recall_each_other_from_the_bench(monkeypatch):
-    monkeypatch.setattr(Reconnection, "is_cut_off", False)
+    monkeypatch.setattr(Reachability, "_probe", lambda self, name: self._silent_ticks.pop(name))
     story = Story(workers=2, machines=1)
     for machine in "cd":
         story.cluster.add_worker(machine=machine)
@@ -172,9 +172,9 @@ def test_a_benched_worker_returns_though_its_cut_heals_and_comes_back_before_the
     story = Story(workers=4)
     world, flapping = story.world, story.cluster.workers[-1]
     cut_from_peers(story, [flapping])
-    assert world.run(5, lambda: flapping.machine._reconnection.is_cut_off)
+    assert world.run(5, lambda: story.scheduler.placement.benched)
     world.heal(set(world.cuts))
-    assert world.run(2, lambda: flapping.machine._reconnection.has_healed)
+    assert world.run(2, lambda: not flapping.machine._reachability.measured().silent)
     cut_from_peers(story, [flapping])
     story.scheduler.seal()
     world.run(5)
@@ -183,7 +183,6 @@ def test_a_benched_worker_returns_though_its_cut_heals_and_comes_back_before_the
     assert world.run(15, story.cluster.is_repaired)
 
 
-@pytest.mark.xfail(strict=True, reason="bug 129")
 def test_links_that_are_too_full_for_the_heartbeats_evict_nobody(monkeypatch):
     story, post = Story(workers=4), World._post
 

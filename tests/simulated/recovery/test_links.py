@@ -6,12 +6,26 @@ from unittest import mock
 import pytest
 from msgspec.structs import replace
 
+from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire.messages import Kind
-from tailrace.scheduler.membership.timeout_factor import MAX_FACTOR, TimeoutFactor
+from tailrace.worker.cluster.reachability import Reachability
+from tailrace.worker.state_machine import Store
 from tailrace.worker.storage.replicas import Replicas
 from tests.simulated.story import RANK_TIMEOUT_S, SIZE, Story
 from tests.simulated.users import Simulation
 from tests.simulated.world import World, both_ways
+
+
+def has_longer_timeouts(story):
+    scheduler, names = story.scheduler, [node.name for node in story.cluster.workers]
+    is_slow = scheduler.membership.is_network_slow(scheduler.placement)
+    return is_slow or scheduler.membership.allowance_ticks(names, scheduler.ticks) > 0
+
+
+def with_round_trips(ticks):
+    """Every worker measures round trips of this length."""
+    note = Reachability.note_echo
+    return mock.patch.object(Reachability, "note_echo", lambda self, peer, at: note(self, peer, at - ticks))
 
 
 @pytest.mark.parametrize(("ways", "stall_s"), [((1,), 20), ((1, -1), 5)])
@@ -175,7 +189,7 @@ def test_two_workers_that_reach_no_peer_do_not_free_each_other_from_the_bench():
     world, workers = story.world, story.cluster.workers
     cuts = {pair[::way] for pair in product(workers[:2], workers) for way in (1, -1)}
     world.cuts |= cuts
-    assert not world.run(20, lambda: story.scheduler.placement.timeout_factor > 1)
+    assert not world.run(20, lambda: has_longer_timeouts(story))
     before = story.simulation.position
     world.run(60)
     used = [got for got in story.results if got.status == "ok" and got.step >= before]
@@ -200,9 +214,7 @@ def test_a_network_that_is_slower_than_the_timeouts_ends_in_longer_timeouts_and_
         world.run(35)
     assert membership.evictions == evictions
     assert any(got.status == "ok" for got in story.results[seen:])
-    assert world.run(
-        120, lambda: story.scheduler.placement.timeout_factor == 1 and story.cluster.is_repaired()
-    )
+    assert world.run(120, lambda: not has_longer_timeouts(story) and story.cluster.is_repaired())
     workers[0].paused = True
     assert world.run(3, lambda: len(story.scheduler.placement.members) == 3)
     assert story.finish() == []
@@ -219,9 +231,9 @@ def test_results_go_on_while_a_machine_with_several_workers_reaches_no_other_wor
     assert len(used) > 0.9 * (story.simulation.position - before)
 
 
-@pytest.mark.parametrize("factor", [1, 8, 16])
-def test_a_patient_primary_that_is_cut_off_does_not_give_up_on_its_rank(factor):
-    with mock.patch.object(TimeoutFactor, "factor", lambda *_: factor):
+@pytest.mark.parametrize("round_trip_ticks", [0, 10, TIMEOUTS.round_trip])
+def test_a_patient_primary_that_is_cut_off_does_not_give_up_on_its_rank(round_trip_ticks):
+    with with_round_trips(round_trip_ticks):
         story = Story(workers=4)
         world, rank, worker = story.world, story.simulation.nodes[2], story.primary(2)
         for end in [end for end in worker.ends.values() if end.other.node is rank]:
@@ -235,8 +247,8 @@ def test_a_patient_primary_that_is_cut_off_does_not_give_up_on_its_rank(factor):
         assert story.finish() == []
 
 
-def test_ranks_that_close_on_a_paused_primary_end_their_run_at_the_greatest_timeout_factor():
-    with mock.patch.object(TimeoutFactor, "factor", lambda *_: MAX_FACTOR):
+def test_ranks_that_close_on_a_paused_primary_end_their_run_at_the_longest_round_trips():
+    with with_round_trips(TIMEOUTS.round_trip):
         story = Story(workers=4)
         story.simulation.halted = set(range(SIZE))
         story.world.run(2)
@@ -247,9 +259,11 @@ def test_ranks_that_close_on_a_paused_primary_end_their_run_at_the_greatest_time
     assert not story.aborted
 
 
-@pytest.mark.parametrize(("factor", "evictions"), [(1, 1), (4, 0)])
-def test_a_patient_scheduler_bears_a_root_that_neither_it_nor_the_ranks_hear_for_a_while(factor, evictions):
-    with mock.patch.object(TimeoutFactor, "factor", lambda *_: factor):
+@pytest.mark.parametrize(("round_trip", "evictions"), [(0, 1), (20, 0)])
+def test_a_patient_scheduler_bears_a_root_that_neither_it_nor_the_ranks_hear_for_a_while(
+    round_trip, evictions
+):
+    with with_round_trips(round_trip):
         story = Story(workers=4)
         story.world.run(1)
         (root := story.primary(0)).paused = True
@@ -257,3 +271,30 @@ def test_a_patient_scheduler_bears_a_root_that_neither_it_nor_the_ranks_hear_for
         story.world.resume(root)
         assert story.finish() == []
     assert story.scheduler.membership.evictions == evictions
+
+
+@pytest.mark.parametrize("slow_workers", [1, 2, 4])
+@pytest.mark.parametrize("install_s", [1.2, 3, 5])
+def test_a_failover_ends_although_its_placement_takes_seconds_to_install(
+    install_s, slow_workers, monkeypatch
+):
+    story, install = Story(workers=5, period_s=1.0), Store._install
+    world, slow = story.world, story.cluster.workers[:slow_workers]
+
+    def slowly(store, message):
+        install(store, message)
+        if (node := world.nodes[store.member.address]) in slow:
+            node.paused = True
+            world.after(install_s, world.resume, node)
+
+    monkeypatch.setattr(Store, "_install", slowly)
+    epochs = story.scheduler.epochs
+    world.kill(story.cluster.workers[-1])
+    world.run(25)
+    assert story.cluster.is_repaired()
+    assert story.scheduler.epochs <= epochs + 4
+    epochs = story.scheduler.epochs  # The time is known by now, so the next change takes a single epoch.
+    story.cluster.add_worker()
+    world.run(15)
+    assert story.scheduler.epochs == epochs + 1
+    assert story.finish() == []

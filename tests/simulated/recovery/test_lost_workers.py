@@ -2,9 +2,11 @@
 
 import pytest
 
+from tailrace.scheduler.jobs.resumption import RETAINED_FENCES
 from tests.simulated.recovery.test_leaving import assert_results_kept, end_the_run, retire
 from tests.simulated.scenario import LONG_S
-from tests.simulated.story import Story
+from tests.simulated.story import SIZE, Story
+from tests.simulated.users import Simulation
 from tests.simulated.world import both_ways
 
 
@@ -75,3 +77,81 @@ def test_such_a_machine_forfeits_nothing_although_a_rank_has_died():
     story.world.run(3)
     take_over_from(story, [*dying, story.simulation.nodes[1]])
     assert not story.cluster.scheduler.machine.placement.pipelines()[100].forfeited
+
+
+def goes_on(story, reader, within_s=40):
+    """Whether the analysis gets to use ten steps in a row."""
+    position, results = story.simulation.position, reader.reading.results
+    return story.world.run(
+        within_s, lambda: sum(got.status == "ok" and got.step > position for got in results[-10:]) == 10
+    )
+
+
+def pause(story, places):
+    nodes = [story.world.nodes[story.scheduler.placement.members[place].address] for place in places]
+    for node in nodes:
+        node.paused = True
+    return nodes
+
+
+def with_a_silent_pair(pair):
+    """Job 100 has state on every worker. Returns the paused workers, and the reader of a job without any."""
+    story = Story(workers=6, analysis="chunked", period_s=0.5)
+    other, placement = story.submit(200, "corner"), story.scheduler.placement
+    story.world.run(2)
+    own, others = (placement.pipelines()[job].coordinators for job in (100, 200))
+    holders = (placement.holders(rank) for rank in range(1, SIZE))
+    of_state = next(places for places in holders if {*places} not in ({*own}, {*others}))
+    return story, pause(story, own if pair == "coordinators" else of_state), other
+
+
+@pytest.mark.parametrize("returning", [1, 2])
+@pytest.mark.parametrize("pair", ["holders of a state", "coordinators"])
+def test_only_the_analysis_that_needs_two_silent_workers_waits_and_it_loses_nothing(pair, returning):
+    story, silent, other = with_a_silent_pair(pair)
+    story.world.run(LONG_S)
+    seen = len(story.results)
+    for _ in range(RETAINED_FENCES + 1):
+        story.scheduler.seal()
+        story.world.run(1.5)
+    assert goes_on(story, other, 10)
+    assert len(story.results) == seen
+    for node in silent[:returning]:
+        story.world.resume(node)
+    story.world.after(10, story.world.resume, silent[-1])
+    assert goes_on(story, story.reader)
+    assert any("waiting for workers" in got.reason for got in story.results)
+    assert {got.status for got in story.results} == {"ok", "skipped"}
+    used = [got.step for got in story.results if got.status == "ok"]
+    (late,) = story.cluster.read(100, ("chunked",), "late")
+    story.world.run(2)
+    assert [got.value for got in late.reading.results[:seen]] == [got.value for got in story.results[:seen]]
+    assert [violation for violation in story.finish() if violation.step in used] == []
+
+
+@pytest.mark.parametrize("pair", ["holders of a state", "coordinators"])
+def test_that_analysis_starts_afresh_once_the_two_are_known_to_be_dead(pair):
+    story, silent, _ = with_a_silent_pair(pair)
+    story.world.run(10)
+    for node in silent:
+        story.world.kill(node)
+    assert goes_on(story, story.reader)
+
+
+@pytest.mark.parametrize("survivors", [0, 1])
+def test_new_workers_serve_new_jobs_and_the_next_run_after_the_others_have_lost_power(survivors):
+    story = Story(workers=4, analysis="chunked")
+    world = story.world
+    for node in story.cluster.workers[survivors:]:
+        world.lose_power(node)
+    world.run(5)
+    for _ in range(2):
+        story.cluster.add_worker()
+    world.run(20)
+    assert goes_on(story, story.submit(200, "total"))
+    story.simulation.last_step = story.simulation.position + 1
+    story.simulation = following = Simulation(world, SIZE, 0.2, name="second")
+    assert world.run(LONG_S, lambda: all(node.machine.session for node in following.nodes))
+    following.start()
+    assert goes_on(story, story.submit(300, "total"))
+    assert "lost" not in {got.status for got in story.results}

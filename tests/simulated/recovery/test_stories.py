@@ -108,7 +108,7 @@ def test_close_returns_promptly_when_the_run_ends_before_the_ranks_have_heard():
             case (Got(keys=[Key(kind=Kind.END_MARKER)]), _) if end.node in story.simulation.nodes:
                 stall({(end.node, end.other.node)})
                 if story.scheduler.placement.primaries == before:
-                    story.scheduler.membership.blocklist.detour(
+                    story.scheduler.membership.detours.add(
                         story.scheduler.placement, "sim0", 0, None, story.scheduler.ticks
                     )
                     story.scheduler.seal()

@@ -1,4 +1,4 @@
-"""Which workers serve, which one is blamed for a broken link, and which absent ones are waited for."""
+"""Which workers serve, by which rule the others do not, and which absent ones are waited for."""
 
 import pytest
 from msgspec.structs import replace
@@ -10,7 +10,8 @@ from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire import messages as m
 from tailrace.scheduler.leadership.entries import Leader
 from tailrace.scheduler.membership.absent_workers import AbsentWorkers, departed_workers
-from tailrace.scheduler.membership.fault_attribution import Blame
+from tailrace.scheduler.membership.outages import Outage
+from tailrace.scheduler.membership.serving import Candidate, who_is_benched
 from tailrace.scheduler.membership.workers import Membership, Worker
 from tests.unit.machines import Driver, Idle, job, member
 
@@ -21,97 +22,110 @@ def placed(names):
     return Placement(members=[member(name) for name in names], standbys=standbys, jobs=[job(1)])
 
 
-def blame(disputes, history=(), machines="abcd", newcomers="", contacts=()):
-    """The workers are a to d. A dispute such as "ab" says that a accuses b."""
-    disputes, history = [tuple(each) for each in disputes], [tuple(each) for each in history]
-    machines = {name: f"machine {machine}" for name, machine in zip("abcd", machines, strict=True)}
-    return Blame(
-        disputes, disputes + history, machines, set("abcd"), set(newcomers), (), map(tuple, contacts)
-    )
+def benched(
+    cuts="", hearing="", machines="abcd", holders="", serving="abcd", fed="", leaving="", outages=None
+):
+    """The workers are a to d. In `cuts`, "ab" says that a does not hear b, and in `hearing` that it does."""
+    members = {
+        name: replace(member(name), machine=place) for name, place in zip("abcd", machines, strict=True)
+    }
+    candidates = {
+        name: Candidate(
+            worker,
+            name in leaving,
+            m.Reach(heard=[peer for own, peer in hearing.split() if own == name], hears_ranks=name in fed),
+            (outages or {}).get(name, Outage()),
+        )
+        for name, worker in members.items()
+    }
+    placement = replace(placed(serving), members=[members[name] for name in serving])
+    cuts, holders = ([tuple(pair) for pair in pairs.split()] for pairs in (cuts, holders))
+    return who_is_benched(candidates, cuts, holders, placement, ticks=100)
 
 
 @pytest.mark.parametrize(
-    ("verdict", "culprit"),
+    ("measured", "losers", "criterion"),
     [
-        pytest.param(lambda: blame(["ba"]), "a", id="the accused, if nothing else is known"),
-        pytest.param(lambda: blame(["ab", "ac", "ad"]), "a", id="one that accuses everybody"),
-        pytest.param(lambda: blame(["ba"], history=["bc"]), "b", id="one that was in an earlier dispute"),
-        pytest.param(lambda: blame(["ba"], newcomers="b"), "b", id="a newcomer"),
+        ({"cuts": "ad", "hearing": "ab bc", "holders": "dx"}, "abc", "last copies on its side"),
+        ({"cuts": "ac ad ca da", "hearing": "ab"}, "cd", "machines on its side"),
+        ({"cuts": "ca", "hearing": "ab cd", "machines": "xxyz"}, "ab", "machines on its side"),
+        ({"cuts": "ad", "hearing": "ab bc", "machines": "xxxy", "fed": "d"}, "abc", "ranks on its side"),
+        ({"cuts": "ab", "hearing": "bc cd", "machines": "xyyy"}, "a", "workers on its side"),
+        ({"cuts": "ab", "hearing": "ac bc cd", "holders": "bx"}, "a", "last copies"),
+        ({"cuts": "ab", "hearing": "ac bc cd", "serving": "bcd"}, "a", "work in progress"),
+        ({"cuts": "ab ac", "hearing": "ad bd cd"}, "a", "machines in reach"),
+        ({"cuts": "ab", "outages": {"a": Outage(0, 30)}}, "a", "steadiness"),
+        ({"cuts": "ba"}, "b", "seniority"),
     ],
 )
-def test_the_culprit_is(verdict, culprit):
-    assert verdict().culprit == culprit
+def test_a_cut_benches_the_workers_of_lower_standing_and_says_why(measured, losers, criterion):
+    reasons = benched(**measured)
+    assert "".join(sorted(reasons)) == losers
+    assert all(reason.endswith(f"for its {criterion}") for reason in reasons.values())
 
 
-def test_workers_that_share_a_machines_bad_link_are_blamed_together():
-    verdict = blame(["ca", "da", "cb", "db"], machines="xxyz", contacts=["ab", "cd"])
-    assert {verdict.culprit, *verdict.accomplices()} == {"a", "b"}
+def test_workers_that_want_to_leave_serve_only_if_all_do():
+    assert (benched(leaving="a"), benched(leaving="abcd")) == ({"a": "retiring"}, {})
 
 
-def test_the_side_that_is_cut_off_goes_together_though_the_root_has_the_most_opponents():
-    verdict = blame(["ac", "ad", "ca", "da"], contacts=["ab"])
-    assert {verdict.culprit, *verdict.outsiders()} == {"c", "d"}
+def test_a_flapping_worker_returns_early_if_the_copies_need_it_unless_its_returns_come_to_nothing():
+    flapping = {"d": Outage(0, 240)}
+    assert benched(serving="abc", outages=flapping) == {"d": "flapping"}
+    assert benched(serving="abc", outages=flapping, machines="xxxy") == {}
+    assert benched(serving="abc", outages=flapping, holders="dx") == {}
+    assert benched(serving="abc", outages={"d": Outage(0, 240, false_starts=2)}, machines="xxxy") == {
+        "d": "flapping"
+    }
 
 
-def test_a_worker_is_cleared_only_if_the_culprit_explains_its_disputes():
-    verdict = blame(["ab", "ad"], history=["cb", "cd", "ax"])
-    assert (verdict.culprit, verdict.clears("b"), verdict.clears("c")) == ("a", True, False)
-
-
-@pytest.fixture
-def membership():
+class Sealed(Membership):
     """Workers a, b and c serve, and have answered a seal."""
-    membership = Membership()
-    for link, name in enumerate("abc"):
-        membership.workers[link] = Worker(
-            link, member(name), False, m.Report(1, Placement(), RunState(), {}, [], [])
-        )
-    assert serving(membership) == "abc"
-    return membership
+
+    def __init__(self):
+        super().__init__()
+        self.placement = placed("abc")
+        for link, name in enumerate("abc"):
+            self.add(
+                Worker(link, member(name), False, m.Report(1, Placement(), RunState(), {}, [], m.Reach()))
+            )
+
+    def serving(self, ticks=0):
+        serving, _ = self.select(self.placement, (), ticks, has_worked=True)
+        self.placement = placed(names := "".join(worker.member.id for worker in serving))
+        return names
 
 
-def serving(membership, ticks=0):
-    return "".join(worker.member.id for worker in membership.select(ticks)[0])
+def test_a_worker_that_is_lost_again_soon_is_held_down_for_twice_as_long():
+    membership, hold = Sealed(), TIMEOUTS.hold_down
+    membership.broken = {("a", "b")}
+    assert (membership.serving(), membership.evictions) == ("ac", 1)
+    assert (membership.serving(hold - 1), membership.serving(hold)) == ("ac", "abc")
+    membership.broken = {("c", "b")}
+    assert [membership.serving(ticks) for ticks in (hold, 3 * hold - 1, 3 * hold)] == ["ac", "ac", "abc"]
 
 
-def test_a_culprit_is_benched_for_a_term_that_is_longer_the_next_time(membership):
-    membership.accuse("a", ["b"])
-    assert (serving(membership), membership.evictions) == ("ac", 1)
-    term = TIMEOUTS.failover
-    assert (serving(membership, term - 1), serving(membership, term)) == ("ac", "abc")
-    membership.accuse("a", ["b"])
-    assert (serving(membership, term), serving(membership, 2 * term)) == ("ac", "ac")
-    assert serving(membership, term + TIMEOUTS.longest_term) == "abc"
+def test_a_worker_stays_benched_while_it_measures_its_cut_and_takes_nobody_along():
+    membership = Sealed()
+    membership.find("b").note(m.Reach(silent=dict.fromkeys("ac", TIMEOUTS.suspect)), 0)
+    assert (membership.serving(), membership.serving(TIMEOUTS.drain), membership.evictions) == ("ac", "ac", 1)
+    membership.find("b").note(m.Reach(), TIMEOUTS.drain)
+    assert membership.serving(TIMEOUTS.drain) == "abc"
 
 
-def test_a_benched_workers_accusation_counts_for_nothing(membership):
-    membership.accuse("a", ["b"])
-    serving(membership)
-    membership.accuse("b", ["a", "c"])
-    assert (serving(membership), membership.evictions) == ("ac", 1)
-
-
-def test_a_silent_worker_is_evicted_but_one_whose_link_closed_has_only_left(membership):
+def test_a_silent_worker_is_evicted_but_one_whose_link_closed_has_only_left():
+    membership = Sealed()
     membership.find("a").report = None
-    del membership.workers[membership.find("b").link]
-    membership.departed.add("b")
-    assert (serving(membership), membership.evictions) == ("c", 1)
+    membership.departed.add(membership.remove(membership.find("b").link).member.id)
+    assert (membership.serving(), membership.evictions) == ("c", 1)
+    assert membership.news == [f"worker {member('a').name} no longer serves, because it is silent"]
 
 
-def test_a_seal_does_not_wait_long_for_a_worker_whose_accuser_has_answered(membership):
-    members = placed("abc").members
-    membership.find("b").report = None
-    assert membership.expects_reports(members, even_suspects=False)
-    membership.accuse("a", ["b"])
-    assert membership.expects_reports(members, even_suspects=True)
-    assert not membership.expects_reports(members, even_suspects=False)
-
-
-def test_workers_that_want_to_leave_serve_only_if_all_do(membership):
-    membership.find("a").leaving = True
-    assert serving(membership) == "bc"
-    membership.find("b").leaving = membership.find("c").leaving = True
-    assert serving(membership) == "abc"
+@pytest.mark.parametrize("round_trip_ticks", [0, 20])
+def test_a_silence_is_a_cut_after_the_timeout_and_three_round_trips_of_either_end(round_trip_ticks):
+    membership, due = Sealed(), TIMEOUTS.suspect + 3 * round_trip_ticks
+    membership.find("a").note(m.Reach(silent={"b": TIMEOUTS.uneasy}), TIMEOUTS.uneasy)
+    membership.find("b").note(m.Reach(round_trip_ticks=round_trip_ticks), 0)
+    assert [len(membership.overdue(membership.placement, ticks)) for ticks in (due - 1, due)] == [0, 2]
 
 
 class Missing(Driver):

@@ -54,8 +54,8 @@ def test_a_successor_with_only_new_workers_takes_no_job_for_gone_until_the_old_o
     successor = Driver(new_scheduler(roster=Roster(99, [member("old")], standbys=[0])))
     successor.hear("worker", m.Register(member("new"), 0, False))
     successor.hear("new", m.Beat())
-    successor.hear("worker", m.Report(100, Placement(), RunState(), {}, [], []))
-    successor.tick(TIMEOUTS.calm)
+    successor.hear("worker", m.Report(100, Placement(), RunState(), {}, [], m.Reach()))
+    successor.tick(TIMEOUTS.firewall)
     successor.hear("analyst", m.Cancel(77))
     assert (successor.take("analyst", m.Answer), successor.hung_up("analyst")) == ([], True)
     successor.hear("reader", m.Describe((99, 1)))
@@ -96,7 +96,7 @@ def test_a_closed_link_seals_the_epoch_and_the_survivors_reports_install_the_nex
 
 
 def test_a_worker_that_does_not_answer_a_seal_is_left_out_and_named(cluster):
-    cluster.hear("worker a", m.Accuse(cluster.placement.epoch, ["c"]))
+    cluster.hear("worker a", m.Broken(cluster.placement.epoch, ["c"]))
     cluster.report("a", "b")
     assert phase(cluster) is Sealing
     cluster.tick(TIMEOUTS.report)
@@ -104,8 +104,8 @@ def test_a_worker_that_does_not_answer_a_seal_is_left_out_and_named(cluster):
     assert cluster.placement.absent == [member("c")]
 
 
-def test_an_accusation_from_an_earlier_epoch_is_ignored(cluster):
-    cluster.hear("worker a", m.Accuse(cluster.placement.epoch - 1, ["c"]))
+def test_a_broken_link_of_an_earlier_epoch_is_ignored(cluster):
+    cluster.hear("worker a", m.Broken(cluster.placement.epoch - 1, ["c"]))
     assert phase(cluster) is Running
 
 
@@ -118,7 +118,7 @@ def test_a_silent_root_ends_the_epoch(cluster):
 
 
 @pytest.mark.parametrize("word", ["refusal", "operator"])
-def test_no_epoch_begins_without_both_coordinators_until_they_are_known_to_be_dead(cluster, word):
+def test_a_pipeline_waits_for_its_two_coordinators_until_they_are_known_to_be_dead(cluster, word):
     coordinators = [
         cluster.placement.members[worker] for worker in cluster.placement.pipelines()[1].coordinators
     ]
@@ -128,14 +128,20 @@ def test_no_epoch_begins_without_both_coordinators_until_they_are_known_to_be_de
     cluster.report(survivor)
     # A rank that gets through shows that no firewall stands between the scheduler and all other machines.
     cluster.join(survivor, 0)
-    cluster.tick(TIMEOUTS.calm)
+    cluster.tick(TIMEOUTS.minority - 1)
+    assert phase(cluster) is Sealing
+    cluster.tick(2)
     for coordinator in coordinators:
-        assert (phase(cluster), coordinator.name in cluster.machine.waiting_for) == (Sealing, True)
+        pipeline = cluster.placement.pipelines()[1]
+        assert (phase(cluster), coordinator.name in cluster.machine.waiting_for) == (Running, True)
+        assert (coordinator.id in pipeline.silent_coordinators, pipeline.forfeited) == (True, 0)
         if word == "refusal":
             cluster.lose(coordinator.address, Ending.REFUSED)
         else:
             cluster.hear("operator", m.GiveUp(coordinator.name))
+    cluster.report(survivor)
     assert (phase(cluster), cluster.serving) == (Running, survivor)
+    assert cluster.placement.pipelines()[1].forfeited
 
 
 def test_a_new_scheduler_fetches_the_documents_and_goes_on_with_the_workers_jobs(cluster):
@@ -145,7 +151,9 @@ def test_a_new_scheduler_fetches_the_documents_and_goes_on_with_the_workers_jobs
         successor.hear(name, m.Register(member(name), placement.epoch, False))
     for name in "abc":
         epoch = successor.take(name, m.Seal)[-1].epoch
-        successor.hear(name, m.Report(epoch, placement.heading, registry.admission.run_state, {}, [], []))
+        successor.hear(
+            name, m.Report(epoch, placement.heading, registry.admission.run_state, {}, [], m.Reach())
+        )
     assert phase(successor) is Sealing
     encoded = differences.encode(m.Amend(placement))
     held = registry.documents | {placement.name: encoded}

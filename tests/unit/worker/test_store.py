@@ -255,15 +255,26 @@ def test_a_standby_passes_on_a_complaint_that_is_firm_or_that_most_ranks_share(s
     for rank in ranks:
         store.hear(f"rank{rank}", m.Complaint("b", firm))
     store.tick(TIMEOUTS.beat)
-    assert store.take(SCHEDULER, m.Unreachable) == [m.Unreachable(2, 1, ["sim"])] * upheld
+    assert store.take(SCHEDULER, m.Unreachable) == [m.Unreachable(2, 1, ["sim"], firm)] * upheld
 
 
-def test_a_silent_peer_is_accused_once(store):
+def test_a_silent_peer_is_reported_once_and_so_is_its_return(store):
+    store.tick(1)
     store.silent = {"b"}
-    store.tick(TIMEOUTS.suspect - 1)
-    assert store.take(SCHEDULER, m.Accuse) == []
+    store.tick(TIMEOUTS.uneasy - 1)
+    assert store.take(SCHEDULER, m.Reach) == []
     store.tick(TIMEOUTS.suspect)
-    assert store.take(SCHEDULER, m.Accuse) == [m.Accuse(1, ["b"])]
+    assert [reach.silent for reach in store.take(SCHEDULER, m.Reach)] == [{"b": TIMEOUTS.uneasy}]
+    store.silent = set()
+    store.tick(TIMEOUTS.suspect)
+    assert [reach.silent for reach in store.take(SCHEDULER, m.Reach)] == [{}]
+
+
+def test_pieces_that_pour_in_without_any_heartbeat_are_reported_as_a_deep_queue(store):
+    for _ in range(TIMEOUTS.uneasy - 1):
+        store.machine.tick({store.links["bulk1"]})
+    store.flush()
+    assert [reach.round_trip_ticks for reach in store.take(SCHEDULER, m.Reach)] == [TIMEOUTS.round_trip]
 
 
 def test_a_benched_store_may_leave_only_once_it_has_handed_everything_over(store):

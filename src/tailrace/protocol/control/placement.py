@@ -185,6 +185,8 @@ class Pipeline(Struct, frozen=True):
     resume: Watermark = Watermark()
     fences: list[tuple[int, int]] = []
     """Recent epochs and the steps they resumed at. Work past a fence, done before it, is void."""
+    silent_coordinators: list[str] = []
+    """The ids of its coordinators at the last fence, while neither answers. It stands still meanwhile."""
     forfeited: int = 0
     """Both coordinators were lost, and may have published up to this step. State restarts only past it."""
     ranks: int | None = None
@@ -368,8 +370,6 @@ class Placement(Struct, frozen=True):
     """By worker: who holds its second copies. A lone worker is its own standby."""
     jobs: list[JobEntry] = []
     rank_timeout_ticks: int = 0
-    timeout_factor: int = 1
-    """The factor by which the timeouts for a silent worker are lengthened."""
     revision: int = 0
     """Counts the changes of `jobs`, which need no new epoch."""
     weights: list[float] = []

@@ -118,6 +118,8 @@ class PipelineSummary(Struct, frozen=True, array_like=True):
     """The pipelines whose next result waits until a recorder has written earlier ones."""
     result_bytes: dict[int, int] = {}
     """By pipeline with large results: what they may take on each of its coordinators."""
+    lacking: frozenset[int] = frozenset()
+    """The pipelines that lack an input, a state or their program, which a silent worker may yet bring."""
 
     def merge(self, other: "PipelineSummary") -> "PipelineSummary":
         return PipelineSummary(
@@ -125,6 +127,7 @@ class PipelineSummary(Struct, frozen=True, array_like=True):
             loading=self.loading | other.loading,
             load_errors=self.load_errors | other.load_errors,
             stuck=self.stuck | other.stuck,
+            lacking=self.lacking | other.lacking,
             stopped=self.stopped | other.stopped,
             settings=self.settings | other.settings,
             held_up=self.held_up | other.held_up,

@@ -34,6 +34,8 @@ class Admission:
         self._run_state = run_state
         self.progress: ProgressReport | None = None
         """The latest progress report of this epoch, or None before the first."""
+        self.has_silent_holders = False
+        """Whether both holders of something have been silent for a while. The scheduler sets it."""
         self.ledger, self.budget = Ledger(), Budget()
         self.reasons, self.newcomers = skips.Reasons(), Newcomers()
         self._steps, self._batcher, self._pace = StepTable(run_state.schedule), Batcher(run_state), Pace()
@@ -61,11 +63,16 @@ class Admission:
 
     @property
     def hung(self) -> Set[int]:
-        return hangs.hung(
-            self.run_state,
-            self._jobs,
-            self.progress.pipelines.stuck | self.tried_elsewhere if self.progress else set(),
-        )
+        halted = self.progress.pipelines.stuck | self.tried_elsewhere if self.progress else frozenset()
+        if self.progress and self.awaits_workers:
+            halted |= self.progress.pipelines.lacking
+        return hangs.hung(self.run_state, self._jobs, halted)
+
+    @property
+    def awaits_workers(self) -> bool:
+        """Whether all ranks and copies are in their places, but for what only silent workers may have."""
+        progress = self.progress
+        return bool(self.has_silent_holders and progress and progress.settled and progress.present)
 
     @property
     def held_up(self) -> Set[int]:
@@ -183,12 +190,13 @@ class Admission:
             aborted=endings.graver(old.aborted, ranks.why_not_closed(self._first_disconnected)),
             unknown_before=reached if self.verdicts_unknown and progress.present else old.unknown_before,
         )
+        is_rerouted = progress.present and not ranks.left
         return replace(
             run_state,
             schedule=schedule,
             revision=progress.revision,
             end=run_state.end if ranks.putting else reached,
-            rerouted=min(run_state.rerouted, reached) if progress.present else run_state.rerouted,
+            rerouted=min(run_state.rerouted, reached) if is_rerouted else run_state.rerouted,
             vacated=run_state.vacated or not ranks.active,
         )
 

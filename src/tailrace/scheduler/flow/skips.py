@@ -115,7 +115,7 @@ class Reasons:
 
     def _why(self, step: int, pipeline: int, priority: int, cursor: Cursor) -> str:
         if cursor.suspended:
-            return why_suspended(cursor)
+            return f"suspended: it was waiting for {self.awaited}" if self.awaited else why_suspended(cursor)
         if pipeline in self.crowded_out and not self._common:
             return CROWDED_OUT
         refused, reason = self._refusals.get(priority, (-1, ""))

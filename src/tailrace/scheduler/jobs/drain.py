@@ -41,11 +41,17 @@ def with_timestamps(job: JobEntry, reports: Mapping[str, Report]) -> JobEntry:
     """Copies the timestamps from the workers' reports into a draining job.
 
     Only the workers know them, and the next run's timestamps will overwrite them there.
+    A worker that was silent may bring more in a later epoch.
     """
     theirs = (report for report in reports.values() if report.placement.run == job.run)
-    timestamps = list(
-        {timestamp.step: timestamp for report in theirs for timestamp in report.timestamps}.values()
-    )
+    known = [
+        timestamp
+        for pipeline in job.pipelines[:1]
+        if pipeline.draining
+        for timestamp in pipeline.draining.timestamps
+    ]
+    known += [timestamp for report in theirs for timestamp in report.timestamps]
+    timestamps = list({timestamp.step: timestamp for timestamp in known}.values())
     return replace(
         job,
         pipelines=[

@@ -27,7 +27,6 @@ from tailrace.scheduler.placement import assignment, memory_plan, quotas
 from tailrace.scheduler.placement.demand import Claim, Demand
 
 RETAINED_JOBS = 32
-RETAINED_FENCES = 16
 WORTHWHILE_BYTES = 4 << 20
 WORTHWHILE_SHARE = 0.2
 """A new job moves ranks only if that takes both this many bytes and this share off the busiest worker.
@@ -101,7 +100,8 @@ class JobRegistry:
     def may_make_way(self) -> bool:
         """Whether another run may take this one's place. That waits for no analysis' tasks."""
         run_state, own = self.admission.run_state, self.own_jobs()
-        can_drain = (run_state.complete and job.state == "running" and self.has_started(job) for job in own)
+        is_settled = run_state.complete or self.admission.awaits_workers
+        can_drain = (is_settled and job.state == "running" and self.has_started(job) for job in own)
         return self.run is None or (run_state.vacated and all(can_drain))
 
     def open(self, run: Run) -> None:
@@ -251,6 +251,7 @@ class JobRegistry:
         workers: tuple[Sequence[Member], Sequence[Member]],
         reports: Mapping[str, Report],
         barred: Mapping[str, Set[int]],
+        silent: Set[str] = frozenset(),
     ) -> Placement:
         """The placement of a new epoch. `workers` has those that serve, and those on the bench."""
         serving, self.barred = len(workers[0]), barred
@@ -259,14 +260,11 @@ class JobRegistry:
         placement = replace(placement, epoch=epoch, benched=everyone[serving:])
         run_state, verdicts_unknown = self.admission.run_state, self.admission.verdicts_unknown
         for job in list(self.jobs.values()):
-            if job.run == before.run and job.pipelines[0].draining:
+            if job.pipelines[0].draining:
                 job = drain.with_timestamps(job, reports)
             pipelines = [
-                resumption.resumed(pipeline, before, reports, run_state, verdicts_unknown)
+                resumption.resumed(pipeline, before, reports, run_state, verdicts_unknown, silent, epoch)
                 for pipeline in job.pipelines
-            ]
-            pipelines = [
-                replace(n, fences=[*n.fences, (epoch, n.resume.step)][-RETAINED_FENCES:]) for n in pipelines
             ]
             self.table.put(job := replace(job, pipelines=pipelines))
             if job.state == "cancelling":

@@ -198,7 +198,7 @@ class ReplacedScheduler(StandIn):
     def _claim_after(self, canvass: Canvass) -> Entry | None:
         """Refusals from most machines may come from a firewall, so they are believed only after a minute."""
         if canvass.silent or self._waited_ticks < (
-            TIMEOUTS.calm if canvass.lacks_half else TIMEOUTS.failover
+            TIMEOUTS.firewall if canvass.lacks_half else TIMEOUTS.failover
         ):
             return None
         own = self._own.leader

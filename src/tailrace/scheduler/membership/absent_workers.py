@@ -70,10 +70,13 @@ class AbsentWorkers:
         """Forgets the pairs of a worker that has handed over all of its data."""
         self.pairs = {pair for pair in self.pairs if member_id not in pair}
 
+    def holders(self, placement: Placement) -> set[tuple[str, str]]:
+        """The two holders of any data, under this placement or an earlier one."""
+        return self.pairs | placement.pairs() if placement.jobs else self.pairs
+
     def regroup(self, before: Placement, present: Set[str]) -> None:
         """Records the old placement's pairs, and which of its workers are missing from the new one."""
-        if before.jobs:
-            self.pairs |= before.pairs()
+        self.pairs = self.holders(before)
         self.miss(member for member in before.members + before.benched if member.id not in present)
         paired = {name for pair in self.pairs for name in pair}
         for name in [*present, *[name for name in self._absent if name not in paired][:-REMEMBERED]]:
@@ -86,6 +89,15 @@ class AbsentWorkers:
         serving = {member.id for member in placement.members}
         needed = {name for pair in self.pairs if serving.isdisjoint(pair) for name in pair}
         return [member for member in self.absent + placement.benched if member.id in needed]
+
+    def is_long_gone(self, member: Member) -> bool:
+        ticks = self._machine.ticks
+        return member.id in self._absent and ticks - self._absent[member.id][1] >= TIMEOUTS.rejoin
+
+    def has_lost_coordinators(self, placement: Placement) -> bool:
+        """Whether some pipeline waits for coordinators that are now known to be dead."""
+        awaited = (pipeline.silent_coordinators for job in placement.running() for pipeline in job.pipelines)
+        return any(pair and self._absent.keys().isdisjoint(pair) for pair in awaited)
 
     def settle(self, placement: Placement) -> None:
         """Forgets the pairs that are no longer waited for.

@@ -1,26 +1,21 @@
-"""Which workers there are, and which of them are fit to serve.
+"""The workers that are linked to the scheduler, and what each has measured. `serving.py` says which serve.
 
-One that does not answer a seal is left out. Of those that answer but cannot reach each other, the one to
-blame is benched, for longer on each occasion.
-A term does not end while the worker finds the serving ones out of reach.
+Workers only report silences. Whether one is long enough to be a cut is decided here, where the round trips of
+both ends are known.
 """
 
-from collections.abc import Iterable, Sequence
-from dataclasses import dataclass
+from collections.abc import Collection, Iterable, Sequence
+from dataclasses import dataclass, field
 
-from tailrace.protocol.control.failure_groups import groups_by_id, with_both_copies
 from tailrace.protocol.control.placement import Member, Placement
-from tailrace.protocol.control.run_state import RunState
 from tailrace.protocol.state_machine import Link
-from tailrace.protocol.wire.messages import Report
-from tailrace.scheduler.membership.backlog_age import BacklogAge
-from tailrace.scheduler.membership.blocklist import Blocklist
-from tailrace.scheduler.membership.fault_attribution import Blame, Dispute
-from tailrace.scheduler.membership.timeout_factor import TimeoutFactor
+from tailrace.protocol.timeouts import ROUND_TRIPS, TIMEOUTS
+from tailrace.protocol.wire.messages import Reach, Report
+from tailrace.scheduler.membership.detours import Detours
+from tailrace.scheduler.membership.outages import Outage
+from tailrace.scheduler.membership.serving import Candidate, Pair, who_is_benched
 
 NAMED = 3
-DISPUTE_TICKS = 300
-"""For this long, a dispute between two workers counts towards the blame for later ones."""
 
 
 def name_workers(members: Sequence[Member]) -> str:
@@ -35,8 +30,13 @@ class Worker:
     member: Member
     leaving: bool
     report: Report | None = None
-    is_cut_off: bool = False
-    """Whether it is benched, and its probes of a serving worker go unanswered."""
+    reach: Reach = field(default_factory=Reach)
+    reach_at: int = 0
+    """The tick at which `reach` came. Its silences go on until the worker says that they have ended."""
+
+    def note(self, reach: Reach, ticks: int) -> None:
+        if reach.measured_at >= self.reach.measured_at:
+            self.reach, self.reach_at = reach, ticks
 
 
 class Membership:
@@ -44,179 +44,126 @@ class Membership:
         self.workers: dict[Link, Worker] = {}
         self.departed: set[str] = set()
         """The ids of the workers whose links have closed. A seal does not wait for their reports."""
-        self.evictions = 0
-        self.timeout_factor = TimeoutFactor()
-        self.blocklist = Blocklist()
+        self.unreported: set[Link] = set()
+        """The workers that have been sealed, and have yet to report."""
+        self.broken: set[Pair] = set()
+        """The links whose failure has ended the epoch. An empty id stands for the scheduler."""
+        self.evictions = self.installed_at = 0
+        self.detours = Detours()
         self.news: list[str] = []
-        """Evictions in words, for the shell to log and clear."""
-        self._backlog_age = BacklogAge()
-        self._accusations: set[Dispute] = set()
-        self.has_worked = False
-        """Whether all copies have reached their places in this epoch, so that its links did work."""
-        self.has_bad_link = False
-        """Whether an accusation is of a single link that has broken or stalled, and not of silence."""
-        self._history: dict[Dispute, int] = {}
-        self._serving: list[str] = []
-        self._newcomers: set[str] = set()
-        self._awaited: set[str] = set()
-        """The workers that may hold the only copies of something, and do not serve."""
-        self._on_trial: set[str] = set()
-        """The benched workers that were only silent, or that the last epoch did not need."""
-        self._spare: set[str] = set()
-        """The benched workers that the second copies of this epoch do not need."""
+        """Decisions in words, for the shell to log and clear."""
+        self._by_id: dict[str, Worker] = {}
+        self._outages: dict[str, Outage] = {}
+
+    def add(self, worker: Worker) -> None:
+        self.workers[worker.link] = self._by_id[worker.member.id] = worker
+        self.departed.discard(worker.member.id)
+
+    def remove(self, link: Link) -> Worker:
+        self.unreported.discard(link)
+        return self._by_id.pop(self.workers.pop(link).member.id)
 
     def find(self, member_id: str) -> Worker | None:
-        return next((worker for worker in self.workers.values() if worker.member.id == member_id), None)
+        return self._by_id.get(member_id)
 
     def reports(self) -> dict[str, Report]:
         return {worker.member.id: worker.report for worker in self.workers.values() if worker.report}
 
-    def accuse(self, accuser: str, suspects: Iterable[str]) -> None:
-        """Records accusations, ignoring those of benched workers. An empty `accuser` is the scheduler."""
-        if not accuser or accuser in self._serving:
-            self._accusations.update((accuser, suspect) for suspect in suspects)
+    def allowance_ticks(self, names: Iterable[str], ticks: int) -> int:
+        """By how much to lengthen a timeout that involves these workers.
 
-    def likely_to_serve(self, ticks: int) -> list[Worker]:
-        """The workers that `select` would choose now, if they had no disputes."""
-        reporters = [worker for worker in self.workers.values() if worker.report]
-        return self._fit(reporters, ticks)
-
-    def note_healed(self, worker: Worker, placement: Placement, ticks: int) -> None:
-        """Ends the terms in its failure group, if the cluster waits for it or another group serves alone."""
-        worker.is_cut_off = False
-        groups = groups_by_id([*placement.members, *placement.benched, worker.member])
-        group, serving = groups[worker.member.id], {groups[member.id] for member in placement.members}
-        if worker.member.id in self._awaited or (len(serving) == 1 and group not in serving):
-            for member in placement.benched:
-                if groups[member.id] == group:
-                    self.blocklist.release(member.id, ticks)
-
-    def drop_charges(self) -> None:
-        self.has_bad_link = False
-        self._accusations.clear()
-
-    def watch(self, run_state: RunState, awaited: Iterable[Member], ticks: int) -> None:
-        self._awaited = {member.id for member in awaited}
-        self.has_worked = run_state.complete
-        self.blocklist.backlog_age_ticks = self._backlog_age.watch(run_state, ticks)
-
-    def expects_reports(self, members: Iterable[Member], *, even_suspects: bool) -> bool:
-        """Whether a report may still come.
-
-        An accusation counts only once its accuser has reported, because a worker that is cut off accuses
-        everybody.
+        That is a few round trips, and early in an epoch also the time that the last took to install.
         """
-        reported = self.reports().keys()
-        expected = {member.id for member in members} - self.departed
-        expected |= {worker.member.id for worker in self.workers.values()}
-        if not even_suspects:
-            expected -= {
-                suspect for accuser, suspect in self._accusations if not accuser or accuser in reported
-            }
-        return not expected <= reported
+        epoch_ticks = ticks - self.installed_at
+        return max(
+            (
+                ROUND_TRIPS * reach.round_trip_ticks
+                + (reach.install_ticks if epoch_ticks < reach.install_ticks + TIMEOUTS.failover else 0)
+                for reach in (self._by_id[name].reach for name in names if name in self._by_id)
+            ),
+            default=0,
+        )
 
-    def would_change(self, placement: Placement, ticks: int) -> bool:
-        """Whether a new epoch would have other workers serve, or other timeouts."""
-        if self.timeout_factor.factor(ticks) < placement.timeout_factor:
-            return True
+    def is_network_slow(self, placement: Placement) -> bool:
+        """Whether the workers of three machines or more hear each other late, or not at all.
+
+        No single fault explains that. So silence then moves no work, until a link has stalled and so broken.
+        """
+        machines = {member.id: member.machine for member in placement.members}
+        for name, own in machines.items():
+            reach = self._by_id[name].reach if name in self._by_id else Reach()
+            is_deaf = reach.silent and all(machines.get(peer, own) == own for peer in reach.heard)
+            if not (is_deaf or reach.round_trip_ticks > TIMEOUTS.uneasy):
+                return False
+        return len(set(machines.values())) > 2
+
+    def cuts(self, placement: Placement, ticks: int, timeout_ticks: int) -> set[Pair]:
+        """Each worker with a peer that it does not reach. Only two that both serve are given the timeout."""
+        serving = {member.id for member in placement.members}
+        is_slow = self.is_network_slow(placement) and not any(name for name, _ in self.broken)
+        cuts = set(self.broken)
+        for name, worker in self._by_id.items():
+            for peer, silent_ticks in worker.reach.silent.items():
+                late_ticks = (
+                    silent_ticks + ticks - worker.reach_at - self.allowance_ticks((name, peer), ticks)
+                )
+                if (
+                    name not in serving
+                    or peer not in serving
+                    or (late_ticks >= timeout_ticks and not is_slow)
+                ):
+                    cuts.add((name, peer))
+        return cuts
+
+    def overdue(self, placement: Placement, ticks: int) -> list[Member]:
+        """The serving workers that have been out of touch with each other for too long."""
+        serving = {member.id: member for member in placement.members}
+        cuts = (cut for cut in self.cuts(placement, ticks, TIMEOUTS.suspect) if serving.keys() >= set(cut))
+        return [serving[name] for name in set[str]().union(*cuts)]
+
+    def would_change(self, placement: Placement, holders: Collection[Pair], ticks: int) -> bool:
+        """Whether a new epoch would bench other workers of this placement."""
         placed = {member.id for member in placement.members + placement.benched}
-        workers = [worker for worker in self.workers.values() if worker.member.id in placed]
-        serving = self._fit(workers, ticks)
-        return {worker.member.id for worker in serving} != {member.id for member in placement.members}
+        benched = self.benched(
+            placed, self.cuts(placement, ticks, TIMEOUTS.suspect), holders, placement, ticks
+        )
+        return benched.keys() != {member.id for member in placement.benched}
 
-    def select(self, ticks: int, pairs: Iterable[tuple[str, str]] = ()) -> tuple[list[Worker], list[Worker]]:
+    def benched(
+        self,
+        among: Collection[str],
+        cuts: Collection[Pair],
+        holders: Collection[Pair],
+        placement: Placement,
+        ticks: int,
+    ) -> dict[str, str]:
+        candidates = {
+            name: Candidate(worker.member, worker.leaving, worker.reach, self._outages.get(name, Outage()))
+            for name, worker in self._by_id.items()
+            if name in among
+        }
+        return who_is_benched(candidates, cuts, holders, placement, ticks)
+
+    def select(
+        self, before: Placement, holders: Collection[Pair], ticks: int, *, has_worked: bool
+    ) -> tuple[list[Worker], list[Worker]]:
         """Splits the workers that reported into those that serve and those on the bench.
 
-        `pairs` has the two holders of any data.
+        `has_worked` says whether all copies had reached their places in the sealed epoch.
         """
-        here = {worker.member.id: worker for worker in self.workers.values() if worker.report}
-        self._history = {pair: at for pair, at in self._history.items() if ticks - at < DISPUTE_TICKS}
-        disputes = sorted(pair for pair in self._accusations if pair[0] in here and pair[1] in here)
-        self._history |= dict.fromkeys(disputes, ticks)
-        silenced: set[str] = set()
-        if disputes and len(here) > 1:
-            self.timeout_factor.evicted(ticks)
-            blamed = self._settle(disputes, here, pairs, ticks)
-            silenced = blamed if self.has_worked and not self.has_bad_link else silenced
-            if not self.has_worked:  # Two workers that fail their tries would recall each other without end.
-                self._spare.clear()
-        for name in self._serving:
-            if name not in here and name not in self.departed:
-                self._evict(name, ticks, "it did not answer the scheduler")
-                silenced.add(name)
-        serving = self._fit(list(here.values()), ticks)
-        # A term that cost nothing when it began ends as soon as it would leave the data unsafe.
-        for name in self._needed_for_copies(self._spare - silenced, serving):
-            self.blocklist.release(name, ticks)
-        serving = self._fit(list(here.values()), ticks)
-        benched = self.blocklist.avoided(ticks)
-        self._on_trial = (silenced | self._spare) & benched
-        self._spare = benched.difference(self._needed_for_copies(benched, serving))
-        # A silence may be over at any moment, and the data is not safe until such a worker serves again.
-        for name in self._needed_for_copies(silenced, serving):
-            self.blocklist.shorten(name, ticks)
-        names = [worker.member.id for worker in serving]
-        chosen = set(names)
-        self._newcomers, self._serving = chosen - set(self._serving), names
-        self.has_worked = False
-        self.drop_charges()
+        here = {name: worker for name, worker in self._by_id.items() if worker.report}
+        benched = self.benched(here, self.cuts(before, ticks, TIMEOUTS.uneasy), holders, before, ticks)
+        lost: set[str] = set()
+        for member in before.members:
+            is_silent = member.id not in here and member.id not in self.departed
+            if reason := "silent" if is_silent else benched.get(member.id):
+                self.news.append(f"worker {member.name} no longer serves, because it is {reason}")
+                lost |= {member.id} if reason != "retiring" else set()
+        self.evictions += len(lost)
+        self._outages = {name: outage for name, outage in self._outages.items() if outage.is_recent(ticks)}
+        # Either end may have broken a link. If one does so again and again, it becomes the less steady.
+        for name in lost.union(*(link for link in self.broken if here.keys() >= set(link))):
+            self._outages[name] = self._outages.get(name, Outage()).again(ticks, had_worked=has_worked)
+        self.broken.clear()
         self.departed.clear()
-        return serving, [worker for name, worker in here.items() if name not in chosen]
-
-    def shorten_terms_beside(self, placement: Placement, ticks: int) -> None:
-        """A second group may serve and yet be too small for the copies. The others are then needed too."""
-        groups = groups_by_id([*placement.members, *(worker.member for worker in self.workers.values())])
-        serving = [groups[member.id] for member in placement.members]
-        if shared := with_both_copies(serving, placement.standbys):
-            for name in sorted(self._on_trial & self._spare):
-                if groups.get(name) not in shared:
-                    self.blocklist.shorten(name, ticks)
-                    self._spare.remove(name)
-
-    def _needed_for_copies(self, names: Iterable[str], serving: Sequence[Worker]) -> list[str]:
-        """Those of these workers that would keep one fault from taking both copies, if they served too."""
-        groups = groups_by_id([worker.member for worker in self.workers.values()])
-        used = {groups[worker.member.id] for worker in serving}
-        return sorted(
-            name for name in names if len(serving) < 2 or (len(used) < 2 and groups.get(name) not in used)
-        )
-
-    def _fit(self, workers: list[Worker], ticks: int) -> list[Worker]:
-        """Returns the workers that are not leaving, and are not benched.
-
-        A condition that no remaining worker meets is ignored, so that some worker always serves. Leaving
-        comes first, because a worker that still serves hands nothing over.
-        """
-        # One that is awaited gets its tries, since the cluster might go on without its opponent instead.
-        cut_off = {worker.member.id for worker in workers if worker.is_cut_off} - self._awaited
-        benched = self.blocklist.avoided(ticks) | cut_off
-        workers = [worker for worker in workers if not worker.leaving] or workers
-        return [worker for worker in workers if worker.member.id not in benched] or workers
-
-    def _settle(
-        self, disputes: list[Dispute], here: dict[str, Worker], pairs: Iterable[tuple[str, str]], ticks: int
-    ) -> set[str]:
-        """Evicts those who are to blame, and returns them."""
-        machines = {name: worker.member.machine for name, worker in here.items()}
-        contacts = [(name, peer) for name, report in self.reports().items() for peer in report.in_touch]
-        serving = set(self._serving)
-        fed = {name for name, report in self.reports().items() if report.hears_ranks}
-        blame = Blame(disputes, self._history, machines, serving, self._newcomers, pairs, contacts, fed)
-        if blame.culprit not in self._newcomers:  # Nobody can have been benched in a newcomer's place.
-            for name in filter(blame.clears, sorted(self.blocklist.avoided(ticks))):
-                self.blocklist.release(name, ticks)
-        others = name_workers([here[other].member for other in blame.against])
-        self._evict(blame.culprit, ticks, f"it lost touch with {others}")
-        for name in sorted(accomplices := blame.accomplices() - self.blocklist.avoided(ticks)):
-            self._evict(name, ticks, "its machine lost touch with others")
-        for name in sorted(outsiders := blame.outsiders() - self.blocklist.avoided(ticks)):
-            self._evict(name, ticks, "it lost touch with the workers that go on")
-        return {blame.culprit, *accomplices, *outsiders}
-
-    def _evict(self, name: str, ticks: int, reason: str) -> None:
-        self.blocklist.bench(name, ticks)
-        self.evictions += 1
-        worker = self.find(name)
-        self.news.append(
-            f"evicted the worker at {worker.member.address if worker else 'a lost link'}: {reason}"
-        )
+        return [here[name] for name in here if name not in benched], [here[name] for name in sorted(benched)]

@@ -1,6 +1,6 @@
 """What the workers' reports on a sealed epoch add up to. These functions change nothing."""
 
-from collections.abc import Mapping, Set
+from collections.abc import Mapping
 
 from tailrace.protocol.control.placement import Placement
 from tailrace.protocol.control.run_state import RunState
@@ -35,12 +35,3 @@ def newest_of(reports: Mapping[str, Report], cluster: str) -> tuple[str, Placeme
 
 def installed_epochs(reports: Mapping[str, Report]) -> dict[str, int]:
     return {worker: report.placement.epoch for worker, report in reports.items()}
-
-
-def may_miss_results(placement: Placement, reported: Set[str]) -> bool:
-    """Whether both coordinators of some pipeline are missing, so that nobody knows what it has published."""
-    pipelines = [pipeline for job in placement.jobs if not job.is_over for pipeline in job.pipelines]
-    return any(
-        all(placement.members[each].id not in reported for each in pipeline.coordinators)
-        for pipeline in pipelines
-    )

@@ -4,36 +4,43 @@ The log lets only one side of a cut go on. Which side that should be is decided 
 failure groups leaves out a silent worker within a second. Any other may itself be the one that is cut off,
 and if it went on, the simulation would stall with the other side. So it waits for `Timeouts.rejoin`, in which
 the others can return or take the log first, unless its workers miss them too and it reaches a rank.
+A minority waits for `Timeouts.minority`, and until a rank or a new worker shows that it is not cut off.
 """
 
 from collections.abc import Set
 
-from msgspec.structs import replace
-
 from tailrace.protocol.control.placement import Member, Placement
 from tailrace.protocol.state_machine import Link, Machine
 from tailrace.protocol.timeouts import TIMEOUTS
-from tailrace.protocol.wire.messages import LookFor, Ping, Report, Seal
+from tailrace.protocol.wire.messages import Ping, Report, Seal
 from tailrace.scheduler.leadership.log import Log
 from tailrace.scheduler.leadership.sides import is_majority, lacks_half
 from tailrace.scheduler.membership.absent_workers import AbsentWorkers
 from tailrace.scheduler.membership.workers import Membership, Worker
-from tailrace.scheduler.recovery.reports import installed_epochs, may_miss_results
+from tailrace.scheduler.recovery.reports import installed_epochs
 
 
 class Sealing:
     """Asks the workers for their reports. Each `placement` below is the latest that the scheduler knows."""
 
-    def __init__(self, machine: Machine, membership: Membership, absences: AbsentWorkers, log: Log) -> None:
+    def __init__(
+        self,
+        machine: Machine,
+        membership: Membership,
+        absences: AbsentWorkers,
+        log: Log,
+        *,
+        is_first: bool = False,
+    ) -> None:
+        """`is_first` says that this scheduler has yet to install an epoch."""
+        self._is_first = is_first
         self.reaches_rank = False
         """Whether a rank of the run has been heard since the seal."""
         self._machine, self._membership, self._absences, self._log = machine, membership, absences, log
         self._reported_at = machine.ticks
         """The tick of the latest report, or of the latest request for one."""
         self._pinged: set[Link] = set()
-        self._looked_for: set[str] = set()
-        """The silent workers that another has been asked to probe."""
-        self._stalled_at = 0
+        self._stalled_at = self._looked_at = 0
 
     @property
     def awaits_rank(self) -> bool:
@@ -48,32 +55,30 @@ class Sealing:
 
     def ask(self, worker: Worker, epoch: int) -> None:
         self._reported_at = self._machine.ticks
+        self._membership.unreported.add(worker.link)
         self._machine.send(worker.link, Seal(epoch))
 
     def hear(self, worker: Worker, report: Report) -> None:
         worker.report, self._reported_at = report, self._machine.ticks
-        worker.is_cut_off = report.is_cut_off
+        worker.note(report.reach, self._machine.ticks)
+        self._membership.unreported.discard(worker.link)
         self._absences.found(worker.member.id)
-        self._membership.accuse(worker.member.id, report.suspects)
 
-    def add_suspects(self, worker: Worker, suspects: list[str]) -> None:
-        """Adds to a worker's report the workers that it has found silent since."""
-        if worker.report:
-            worker.report = replace(worker.report, suspects=worker.report.suspects + suspects)
+    def is_worth_a_look(self) -> bool:
+        """Going through all reports is costly, so it is done once in a tick, and when the last has come."""
+        before, self._looked_at = self._looked_at, self._machine.ticks
+        return before != self._looked_at or not self._membership.unreported
 
     def has_expected_reports(self, placement: Placement) -> bool:
         """Whether every report has come that a scheduler in touch with its workers would wait for."""
-        # A closing rank does not wait long for its next primary.
-        grace_ticks = min(TIMEOUTS.report, TIMEOUTS.suspect_report * placement.timeout_factor)
-        is_early, reports = self._quiet_ticks < grace_ticks, self._membership.reports()
-        serving = {member.id: member for member in placement.members + self._log.latest.roster.members}
-        # A new scheduler has no accusations on record, so it goes by the reports.
-        suspects = {
-            suspect for worker in serving.keys() & reports.keys() for suspect in reports[worker].suspects
-        }
-        members = [member for member in serving.values() if is_early or member.id not in suspects]
-        expected = self._membership.expects_reports(members, even_suspects=is_early)
-        return not expected or self._quiet_ticks >= TIMEOUTS.report * placement.timeout_factor
+        membership = self._membership
+        expected = {member.id for member in placement.members + self._log.latest.roster.members}
+        expected |= {worker.member.id for worker in membership.workers.values()}
+        expected -= membership.departed | membership.reports().keys()
+        if expected and self._quiet_ticks >= TIMEOUTS.suspect_report:
+            expected -= self._suspects(placement, "")
+        allowance_ticks = membership.allowance_ticks(expected, self._machine.ticks)
+        return not expected or self._quiet_ticks >= TIMEOUTS.report + allowance_ticks
 
     def look_for_the_missing(self, placement: Placement, rank_machines: Set[str], has_ranks: bool) -> None:
         """Probes the workers that have not reported, and pings the ranks if those may be with them.
@@ -85,10 +90,15 @@ class Sealing:
         self._absences.believes_refusals = not self._may_be_walled_off(placement, rank_machines)
         self._absences.miss(self._missing(placement.members + placement.benched + self._ahead_of(placement)))
         if self._is_out_of_touch(placement):
-            # The accusations date from the same trouble. Any that still holds will be made again.
-            self._membership.drop_charges()
-            self._probe_indirectly(self._silent(placement.members)[0])
-        side = self._membership.likely_to_serve(self._machine.ticks)
+            self._membership.broken.clear()  # Those links broke in the same trouble.
+        membership, reports = self._membership, self._membership.reports()
+        # Workers that only a cut would bench do reach the scheduler, so they are on its side.
+        benched = membership.benched(reports, (), (), placement, self._machine.ticks)
+        side = [
+            worker
+            for worker in membership.workers.values()
+            if worker.report and worker.member.id not in benched
+        ]
         if has_ranks and lacks_half([worker.member for worker in side], self._missing(placement.members)):
             for link in sorted({worker.link for worker in side} - self._pinged):
                 self._pinged.add(link)
@@ -100,8 +110,7 @@ class Sealing:
         """Whether to go on without the workers that are still missing."""
         if self._log.is_stalled:  # The other side may be unable to take the log either.
             self._stalled_at = self._machine.ticks
-        waited_ticks = min(self._quiet_ticks, self._machine.ticks - self._stalled_at)
-        if (self.awaits_rank or self._is_out_of_touch(placement)) and waited_ticks < TIMEOUTS.rejoin:
+        if (self.awaits_rank or self._is_out_of_touch(placement)) and self._waited_ticks < TIMEOUTS.rejoin:
             return False
         return bool(self._membership.reports()) and not self.awaited(placement)
 
@@ -111,7 +120,9 @@ class Sealing:
             return ahead
         silent = self._silent(placement.members)
         are_most = placement.documents() and is_majority(placement.members, {member.id for member in silent})
-        return silent if are_most or may_miss_results(placement, self._membership.reports().keys()) else []
+        is_in_touch = self._absences.believes_refusals and self._waited_ticks >= TIMEOUTS.minority
+        may_go_on = is_in_touch and not (self._is_first and self.may_miss_verdicts(placement))
+        return silent if are_most and not may_go_on else []
 
     def may_miss_verdicts(self, placement: Placement) -> bool:
         """Whether steps may have been decided that no report tells of. Only serving workers vote on each."""
@@ -121,14 +132,16 @@ class Sealing:
     def _quiet_ticks(self) -> int:
         return self._machine.ticks - self._reported_at
 
-    def _probe_indirectly(self, silent: Member) -> None:
-        """Asks a worker whether it misses the silent one too. It may have been sealed before it could."""
-        if silent.id in self._looked_for:
-            return
-        self._looked_for.add(silent.id)
-        reporters = ((worker.link, worker.report) for worker in self._membership.workers.values())
-        link, epoch = next((link, report.epoch) for link, report in reporters if report)
-        self._machine.send(link, LookFor(epoch, silent))
+    @property
+    def _waited_ticks(self) -> int:
+        """For how long the other side could have returned, or have taken the log."""
+        return min(self._quiet_ticks, self._machine.ticks - self._stalled_at)
+
+    def _suspects(self, placement: Placement, *others: str) -> set[str]:
+        """The workers that are missed by one which has served and has reported, or by one of the `others`."""
+        witnesses = self._membership.reports().keys() & {member.id for member in placement.members}
+        cuts = self._membership.cuts(placement, self._machine.ticks, TIMEOUTS.uneasy)
+        return {peer for name, peer in cuts if name in witnesses or name in others}
 
     def _missing(self, members: list[Member]) -> list[Member]:
         reports = self._membership.reports()
@@ -160,9 +173,7 @@ class Sealing:
 
     def _is_out_of_touch(self, placement: Placement) -> bool:
         """Whether the scheduler's own links may be why workers are silent, since no other has missed them."""
-        reports, silent = (
-            self._membership.reports(),
-            {member.id for member in self._silent(placement.members)},
-        )
-        is_borne_out = any(not silent.isdisjoint(report.suspects) for report in reports.values())
-        return bool(silent) and not (is_borne_out or is_majority(placement.members, reports.keys()))
+        silent = {member.id for member in self._silent(placement.members)}
+        if not silent or is_majority(placement.members, self._membership.reports().keys()):
+            return False
+        return silent.isdisjoint(self._suspects(placement))

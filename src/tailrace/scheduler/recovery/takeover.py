@@ -79,7 +79,7 @@ class Takeover:
         asked = set(self._asked.values()) & self._membership.workers.keys()
         self._silent_ticks = self._silent_ticks + 1 if asked and asked.isdisjoint(heard) else 0
         if self._silent_ticks > TIMEOUTS.suspect:
-            self._machine.hangup(self._membership.workers.pop(min(asked)).link)
+            self._machine.hangup(self._membership.remove(min(asked)).link)
             self._silent_ticks = 0
 
     def conclude(self, placement: Placement, reports: Mapping[str, Report], may_miss_verdicts: bool) -> None:

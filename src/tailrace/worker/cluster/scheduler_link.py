@@ -2,12 +2,19 @@
 
 from tailrace.protocol.state_machine import SCHEDULER, Link, Machine, Message, Payload, Use
 from tailrace.protocol.timeouts import TIMEOUTS
-from tailrace.protocol.wire.messages import Accuse, Register
+from tailrace.protocol.wire.messages import Reach, Register, Report
 
 
 class SchedulerLink:
     def __init__(self, machine: Machine) -> None:
         self.link: Link | None = None
+        self.spare: Link | None = None
+        """The root's second link, for `Reach` alone.
+
+        Behind a deep queue, TCP sends nothing new on a link whose last message is still unacknowledged.
+        """
+        self._reach = Reach()
+        """What the scheduler was last told."""
         self.stale_ticks = 0
         """The ticks since the worker last ran an epoch with a scheduler that had answered it."""
         self._machine = machine
@@ -15,7 +22,7 @@ class SchedulerLink:
         self._dial_at = self._missed_in = 0
         self._told: list[Message] = []
         self._ignored_ticks = 0
-        """The ticks since it accused a peer or asked to leave, which a scheduler answers with a seal."""
+        """The ticks since it lost a peer or asked to leave, which a scheduler answers with a seal."""
         self._unheard_ticks = 0
         """The ticks for which the scheduler has owed a run state, and has sent nothing."""
 
@@ -29,6 +36,7 @@ class SchedulerLink:
 
     def closed(self) -> None:
         self.link, self._answered, self._told = None, False, []
+        self.dial_spare(None)
         self._dial_at = self._machine.ticks + TIMEOUTS.retry
 
     def note_missed(self, epoch: int) -> bool:
@@ -49,15 +57,31 @@ class SchedulerLink:
         """Whether the scheduler may have gone with its machine, which closes no link."""
         return self._answered and max(self._ignored_ticks, self._unheard_ticks) > TIMEOUTS.stall
 
-    def watch(self, running: bool, *, owes_run_state: bool) -> None:
+    def watch(self, running: bool, *, owes_run_state: bool, has_lost_peer: bool) -> None:
         self._unheard_ticks = self._unheard_ticks + 1 if owes_run_state else 0
         self.stale_ticks = 0 if running and self._answered else self.stale_ticks + 1
-        expects_seal = any(isinstance(message, Accuse | Register) for message in self._told)
+        expects_seal = has_lost_peer or any(isinstance(message, Register) for message in self._told)
         self._ignored_ticks = self._ignored_ticks + 1 if expects_seal and self._answered else 0
 
     def tell(self, message: Message, payload: Payload = b"") -> None:
         if self.link is not None:
             self._machine.send(self.link, message, payload)
+
+    def dial_spare(self, address: str | None) -> None:
+        """Replaces the spare link, or without an address just drops it."""
+        if self.spare is not None:
+            self._machine.hangup(self.spare)
+        self.spare = self._machine.dial(address) if address else None
+
+    def report(self, report: Report) -> None:
+        self._reach = report.reach
+        self.tell(report)
+
+    def tell_reach(self, reach: Reach) -> None:
+        """Tells the scheduler if this is news. Who is heard matters only while somebody is not."""
+        if _gist(reach) != _gist(self._reach) and (link := self.spare or self.link) and self._answered:
+            self._reach = reach
+            self._machine.send(link, reach)
 
     def tell_once(self, message: Message) -> None:
         """Sends the message unless it has gone out on this link, in this epoch."""
@@ -67,3 +91,8 @@ class SchedulerLink:
 
     def forget_told(self) -> None:
         self._told = []
+
+
+def _gist(reach: Reach) -> object:
+    cut = (reach.silent.keys(), reach.heard, reach.hears_ranks) if reach.silent else None
+    return cut, reach.round_trip_ticks, reach.install_ticks

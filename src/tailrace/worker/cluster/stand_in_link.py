@@ -2,7 +2,7 @@
 
 from tailrace.protocol.control.placement import Member, Placement
 from tailrace.protocol.state_machine import STAND_IN, Ending, Link, Machine
-from tailrace.protocol.timeouts import TIMEOUTS
+from tailrace.protocol.timeouts import ROUND_TRIPS, TIMEOUTS
 from tailrace.protocol.wire.messages import Leading, Vacancy
 
 
@@ -16,13 +16,13 @@ class StandInLink:
         """It leads to the stand-in's process, which ends when it closes."""
         self._start_at = 0
         self._heartbeat_link: Link | None = None
-        self._silent_ticks = 0
+        self._silent_ticks = self._round_trip_ticks = 0
         self._has_ended = False
 
     @property
     def heard_leader(self) -> str:
         """The id of the scheduler whose heartbeats are coming, if any are."""
-        is_silent = self._silent_ticks >= TIMEOUTS.suspect * self._placement.timeout_factor
+        is_silent = self._silent_ticks >= TIMEOUTS.suspect + ROUND_TRIPS * self._round_trip_ticks
         return "" if is_silent or self._has_ended else self.leading.leader
 
     def hear(self, link: Link, leading: Leading) -> None:
@@ -37,8 +37,8 @@ class StandInLink:
             self._has_ended = True
             self._report_vacancy()
 
-    def watch(self, placement: Placement) -> None:
-        self._placement, ticks = placement, self._machine.ticks
+    def watch(self, placement: Placement, round_trip_ticks: int) -> None:
+        self._placement, self._round_trip_ticks, ticks = placement, round_trip_ticks, self._machine.ticks
         self._silent_ticks += 1
         is_wanted = self._member.stand_in in placement.schedulers and bool(self.leading.leader)
         if is_wanted and self._link is None and ticks >= self._start_at:

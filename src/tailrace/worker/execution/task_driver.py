@@ -70,6 +70,8 @@ class TaskDriver:
         self.stuck = False
         self.has_work = True
         """Whether any of the pipeline's partitions is on this worker."""
+        self.lacks_data = False
+        """Whether something is missing that another worker may yet bring."""
         self._tables: dict[int, Payload] = {}
         """Those that the executor was given. It reads them in this process' memory."""
         self._incoming = blobs.Incoming()
@@ -245,6 +247,7 @@ class TaskDriver:
 
     def report_losses(self) -> None:
         """Ends each step for which an input will never come."""
+        self.lacks_data = False
         run_state, pieces = self._run_state, cache(partial(self._replicas.pieces_coming, self._pipeline.id))
         why_missing = cache(partial(self._why_missing, pieces))
         for step in self._windows:
@@ -257,11 +260,11 @@ class TaskDriver:
     def _report_lost_state(self) -> None:
         run_state, due = self._run_state, self._due()
         if (
-            run_state.complete
-            and due is not None
+            due is not None
             and not self._helpers.is_resuming(self.state_pipeline)
             and due < run_state.schedule.reached
             and not all(map(self._replicas.is_coming, self._states(due)))
+            and self._is_lost()
         ):
             reason = "no copy is left of the carried state, which starts again after this step"
             self._tell(
@@ -273,18 +276,27 @@ class TaskDriver:
     def _why_missing(self, pieces: Callable[[], Set[tuple[int, int]]], key: m.Key) -> str:
         """Why an input will never come. Empty if it is here, or may yet come."""
         reason = f"no copy is left of rank {key.partition}'s data for the step"
-        if self._pipeline.draining:
-            if key.kind is m.Kind.TIMESTAMP:
-                return "" if key.step in self._timestamps else reason
-            if not self._run_state.complete:
+        if not (draining := self._pipeline.draining):
+            if self._ranks.never_put(key.partition, key.step):
+                reason = f"rank {key.partition} closed before it put the step"
+            elif not self._ranks.cannot_supply(key.partition, key.step):
                 return ""
-        elif self._ranks.never_put(key.partition, key.step):
-            reason = f"rank {key.partition} closed before it put the step"
-        elif not (self._run_state.complete and self._ranks.cannot_supply(key.partition, key.step)):
-            return ""
-        if key.kind is m.Kind.PIECE and key.step >= 0:
-            return "" if (key.step, key.partition) in pieces() else reason
-        return "" if self._replicas.is_coming(key) else reason
+        if draining and key.kind is m.Kind.TIMESTAMP:
+            is_coming = key.step in self._timestamps
+        elif key.kind is m.Kind.PIECE and key.step >= 0:
+            is_coming = (key.step, key.partition) in pieces()
+        else:
+            is_coming = self._replicas.is_coming(key)
+        return reason if not is_coming and self._is_lost(key) else ""
+
+    def _is_lost(self, key: m.Key | None = None) -> bool:
+        """Whether no other worker can have this missing input, or else a missing state. Sets `lacks_data`."""
+        run_state = self._run_state
+        is_lost = run_state.complete
+        if key and not (is_lost or self._pipeline.draining):
+            is_lost = key.step >= run_state.rerouted or self._ranks.never_put(key.partition, key.step)
+        self.lacks_data |= not is_lost
+        return is_lost
 
     def _inputs(self, step: int) -> Iterator[m.Key]:
         layouts, steps = self._view.run_of(self._pipeline).layouts, (step, *self._windows[step])

@@ -169,13 +169,15 @@ class ControlLinks:
         places = list(zip(primaries, view.run.machines, strict=True))
         ranks, complaining = Counter(places), Counter(places[rank] for rank in self._complaints)
         firm = {places[rank] for rank, (_, complaint) in self._complaints.items() if complaint.firm}
-        suspects = self._peers.suspects(TIMEOUTS.uneasy)  # Those are accused, and not merely avoided.
-        machines: dict[int, list[str]] = defaultdict(list)
+        suspects = self._peers.suspects(TIMEOUTS.uneasy)  # Those may be benched, and not merely avoided.
+        machines: dict[tuple[int, bool], list[str]] = defaultdict(list)
         for place, count in sorted(complaining.items()):
-            agreed = 2 * count > ranks[place] and view.placement.timeout_factor == 1
-            if (agreed or place in firm) and view.workers[place[0]].id not in suspects:
-                machines[place[0]].append(place[1])
-        return [m.Unreachable(view.epoch, primary, names) for primary, names in machines.items()]
+            if (2 * count > ranks[place] or place in firm) and view.workers[place[0]].id not in suspects:
+                machines[place[0], place in firm].append(place[1])
+        return [
+            m.Unreachable(view.epoch, primary, names, is_firm)
+            for (primary, is_firm), names in machines.items()
+        ]
 
     def report_links(self) -> None:
         """Tells each primary which of its ranks have control links here.

@@ -2,6 +2,7 @@
 
 from collections.abc import Callable
 
+from tailrace.protocol.control.jobs import FOREVER
 from tailrace.protocol.wire import messages as m
 from tailrace.worker.view import View
 
@@ -14,7 +15,9 @@ def rule(before: View, view: View) -> Callable[[m.Key], bool]:
     limits = {}
     for pipeline in view.pipelines.values():
         if pipeline.fences[0][0] <= before.epoch or pipeline.id not in before.pipelines:
-            limits[pipeline.id] = next(step for epoch, step in pipeline.fences if epoch > before.epoch)
+            # A pipeline gets no fence while its coordinators are silent.
+            later = (step for epoch, step in pipeline.fences if epoch > before.epoch)
+            limits[pipeline.id] = next(later, FOREVER)
         else:  # This worker was away for longer than the fences go back.
             cursor = before.run_state.cursors.get(pipeline.id)
             limits[pipeline.id] = max(

@@ -169,6 +169,10 @@ class Beat(Message):
     """To a rank: how long this worker may take to receive a large piece."""
     is_halted: bool = False
     """To a rank: this worker is out of touch with the scheduler or a peer, so its steps may go no further."""
+    sent_at: int | None = None
+    """To a peer: the sender's tick."""
+    echo: int | None = None
+    """To a peer: its own latest `sent_at`, plus the ticks since that came. The rest is the round trip."""
 
 
 AboutCopies: TypeAlias = AnyCopy | Have | Want | Lack | NoRoom | Got | Beat

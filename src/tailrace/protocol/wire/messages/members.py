@@ -31,6 +31,22 @@ class Seal(Message):
     epoch: int
 
 
+class Reach(Message):
+    """What a worker has measured of the network. It tells the scheduler whenever that changes."""
+
+    member: str = ""
+    measured_at: int = 0
+    """The worker's own tick, which orders messages that came on different links."""
+    silent: dict[str, int] = {}
+    """The peers that it does not hear, each with the ticks for which it has not."""
+    heard: list[str] = []
+    """Some of the peers that it does hear, which shows the sides of a cut."""
+    hears_ranks: bool = False
+    round_trip_ticks: int = 0
+    install_ticks: int = 0
+    """How long its latest placement took to install. It sends no heartbeat in that time."""
+
+
 class Report(Message):
     """Answers `Seal`. The worker does nothing more under its old placement."""
 
@@ -40,19 +56,13 @@ class Report(Message):
     run_state: RunState
     watermarks: dict[int, Watermark]
     documents: list[str]
-    suspects: list[str]
+    reach: Reach
     timestamps: list[Timestamp] = []
     """The timestamps that it holds, for jobs that drain beside the next run."""
     delivered: frozenset[int] = frozenset()
     """The steps of which it holds a replicated copy. A worker that is then benched can say so only here."""
     closed: frozenset[int] = frozenset()
     """The ranks whose machines have closed their control links to it."""
-    in_touch: list[str] = []
-    """Some of the workers that it still heard, which shows the sides of a cut."""
-    is_cut_off: bool = False
-    """Whether it has sent `CutOff`, to this scheduler or an earlier one, and no `Healed` since."""
-    hears_ranks: bool = False
-    """Whether it has lately heard from any rank."""
     sent_bytes: dict[int, int] = {}
     """By rank of its own: what that has lately sent for a step."""
 
@@ -99,20 +109,11 @@ class Pull(Message):
     names: list[str]
 
 
-class Accuse(Message):
-    """The sender has lost touch with these workers."""
+class Broken(Message):
+    """Links from the sender to these workers have closed or stalled, so the epoch cannot go on."""
 
     epoch: int
-    suspects: list[str]
-    is_heard: bool = False
-    """Whether a suspect is still heard, so that only one of its links is at fault."""
-
-
-class LookFor(Message):
-    """Asks a sealed worker to probe one that the scheduler misses, and to accuse it if it stays silent."""
-
-    epoch: int
-    member: Member
+    peers: list[str]
 
 
 class Unreachable(Message):
@@ -121,6 +122,8 @@ class Unreachable(Message):
     epoch: int
     primary: int
     machines: list[str]
+    is_firm: bool
+    """As in `Complaint`."""
 
 
 class Drained(Message):
@@ -128,18 +131,6 @@ class Drained(Message):
 
     The worker says so and the scheduler repeats it, or the scheduler tells one whose handover has stalled.
     """
-
-    epoch: int
-
-
-class CutOff(Message):
-    """From a benched worker: a serving worker does not answer its probes."""
-
-    epoch: int
-
-
-class Healed(Message):
-    """From a benched worker: a serving worker was out of its reach, and now answers."""
 
     epoch: int
 
@@ -170,12 +161,10 @@ AboutMembers: TypeAlias = (
     | Difference
     | Redirect
     | Pull
-    | Accuse
-    | LookFor
+    | Reach
+    | Broken
     | Unreachable
     | Drained
-    | CutOff
-    | Healed
     | Stalled
     | Fetch
     | Fetched

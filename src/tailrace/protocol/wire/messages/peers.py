@@ -42,6 +42,10 @@ class Padding(Message):
     """Asks for padding to test a link with. The answer has that as its payload."""
 
 
+class Echo(Message):
+    """A probe. The receiver sends it back with its payload."""
+
+
 class Alive(Message):
     """Answers `LinkReport`: the primary has heard these ranks since their control links were closed."""
 
@@ -93,4 +97,6 @@ class Committed(Message):
     watermarks: dict[int, Watermark]
 
 
-AmongPeers: TypeAlias = Hello | LinkReport | Padding | Alive | Routed | Saved | Ended | NextState | Committed
+AmongPeers: TypeAlias = (
+    Hello | LinkReport | Padding | Echo | Alive | Routed | Saved | Ended | NextState | Committed
+)

@@ -1,0 +1,45 @@
+"""Ranks that cannot reach their primary get another. Their word alone never takes a worker out of service."""
+
+from collections.abc import Sequence
+
+from tailrace.protocol.control.placement import Member, Placement
+from tailrace.scheduler.membership.outages import Outage
+
+
+class Detours:
+    def __init__(self) -> None:
+        self._outages: dict[tuple[str, str], Outage] = {}
+        """By the ranks' machine and the worker's id."""
+        self._applied: set[tuple[str, str]] = set()
+        """The paths that the present placement avoids."""
+
+    def add(self, placement: Placement, machine: str, primary: int, witness: int | None, ticks: int) -> None:
+        """If the ranks reach a `witness` on another machine, they avoid the primary's whole machine."""
+        members, lost = placement.members, placement.members[primary]
+        is_whole = witness is not None and members[witness].machine != lost.machine
+        workers = {lost.id, *(member.id for member in members if is_whole and member.machine == lost.machine)}
+        barred = {worker for source, worker in self._avoided(ticks) if source == machine}
+        # Ranks that reach hardly any worker are themselves cut off, and moving them again would not help.
+        if (2 * len(barred) < len(members) or witness is not None) and len(barred | workers) < len(members):
+            for worker in workers - barred:
+                self._outages[machine, worker] = self._outages.get((machine, worker), Outage()).again(ticks)
+
+    def has_begun(self, ticks: int) -> bool:
+        return bool(self._avoided(ticks) - self._applied)
+
+    def has_ended(self, ticks: int) -> bool:
+        return bool(self._applied - self._avoided(ticks))
+
+    def apply(self, members: Sequence[Member], ticks: int) -> dict[str, set[int]]:
+        """By the ranks' machine: the places of the workers that they must avoid in the next epoch."""
+        self._outages = {path: outage for path, outage in self._outages.items() if outage.is_recent(ticks)}
+        self._applied = self._avoided(ticks)
+        places = {member.id: place for place, member in enumerate(members)}
+        barred: dict[str, set[int]] = {}
+        for machine, worker in self._applied:
+            if worker in places:
+                barred.setdefault(machine, set()).add(places[worker])
+        return barred
+
+    def _avoided(self, ticks: int) -> set[tuple[str, str]]:
+        return {path for path, outage in self._outages.items() if outage.holds(ticks)}

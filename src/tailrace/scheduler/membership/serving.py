@@ -1,0 +1,139 @@
+"""Who serves: a pure function of what the workers have measured, and of who holds last copies.
+
+Every worker that answers the scheduler serves, unless one of three rules benches it.
+
+`retiring`: it wants to leave.
+`cut off`: it and a worker that goes on do not reach each other. `Standing` says which of the two goes on.
+`flapping`: it was lost only lately, and the second copies do not need it.
+
+A benched worker keeps its copies until it has handed them over, so a wrong choice costs only time. Workers go
+on measuring a cut for as long as it lasts, so nobody is put to work just to see whether it has healed.
+"""
+
+from collections import defaultdict
+from collections.abc import Collection, Mapping, Set
+from typing import NamedTuple, TypeAlias
+
+from tailrace.protocol.control.failure_groups import groups_by_id, with_both_copies
+from tailrace.protocol.control.placement import Member, Placement
+from tailrace.protocol.timeouts import TIMEOUTS
+from tailrace.protocol.wire.messages import Reach
+from tailrace.scheduler.membership.outages import Outage
+
+Pair: TypeAlias = tuple[str, str]
+"""Two workers, by their ids."""
+
+
+class Candidate(NamedTuple):
+    member: Member
+    is_leaving: bool
+    reach: Reach
+    outage: Outage
+
+
+class Standing(NamedTuple):
+    """Of two workers that do not reach each other, the one goes on that first has more of these.
+
+    A worker's side is all those that it is joined to by a chain of workers which hear each other.
+    """
+
+    last_copies_on_its_side: bool
+    machines_on_its_side: int
+    ranks_on_its_side: bool
+    workers_on_its_side: int
+    last_copies: bool
+    work_in_progress: bool
+    machines_in_reach: int
+    steadiness: int
+    seniority: int
+
+
+def who_is_benched(
+    candidates: Mapping[str, Candidate],
+    cuts: Collection[Pair],
+    holders: Collection[Pair],
+    placement: Placement,
+    ticks: int,
+) -> dict[str, str]:
+    """Returns the rule that benches each worker that does not serve. One that would leave none is skipped.
+
+    `candidates` are in the order of their joining, and `holders` has the two holders of any data.
+    """
+    serving = {member.id for member in placement.members}
+    left, benched = dict(candidates), dict[str, str]()
+
+    def bench(reasons: Mapping[str, str]) -> None:
+        for name in reasons if len(reasons) < len(left) else ():
+            benched[name] = reasons[name]
+            del left[name]
+
+    present = (candidates.keys() & pair for pair in holders)
+    last_copies = [pair & serving or pair for pair in present if pair]
+    bench({name: "retiring" for name, worker in left.items() if worker.is_leaving})
+    if cuts := [cut for cut in cuts if cut[0] in left and cut[1] in left]:
+        bench(_cut_off(left, cuts, last_copies, serving))
+    if held := [left[name] for name in left.keys() - serving if left[name].outage.holds(ticks)]:
+        promising = [worker.member for worker in held if worker.outage.false_starts < 2]
+        needed = _needed(promising, last_copies, placement)
+        rested = {name for name in needed if ticks >= left[name].outage.began_at + TIMEOUTS.hold_down}
+        bench({worker.member.id: "flapping" for worker in held if worker.member.id not in rested})
+    return benched
+
+
+def _cut_off(
+    workers: Mapping[str, Candidate], cuts: Collection[Pair], last_copies: list[set[str]], serving: Set[str]
+) -> dict[str, str]:
+    """Takes the workers on by their standing, but none that has a cut to one taken on, nor its side."""
+    opponents: dict[str, set[str]] = defaultdict(set)
+    for one, other in cuts:
+        opponents[one].add(other)
+        opponents[other].add(one)
+    standings, sides = dict[str, Standing](), _sides(workers, opponents)
+    sole_holders = {name for pair in last_copies if len(pair) == 1 or not pair & serving for name in pair}
+    seniority = {name: -place for place, name in enumerate(workers)}
+    for side in set(sides.values()):
+        has_copies = any(pair <= side for pair in last_copies)
+        machines = len({workers[name].member.machine for name in side})
+        has_ranks = any(workers[name].reach.hears_ranks for name in side)
+        beyond = {other for name in side for other in opponents[name]} - side
+        for name in side:
+            standings[name] = Standing(
+                *(has_copies, machines, has_ranks, len(side)),
+                last_copies=name in sole_holders,
+                work_in_progress=name in serving,
+                machines_in_reach=-len({workers[other].member.machine for other in opponents[name]}),
+                steadiness=-workers[name].outage.hold_ticks,
+                seniority=seniority[name],
+            )
+            opponents[name] |= beyond
+    taken, reasons = set[str](), dict[str, str]()
+    for name in sorted(workers, key=standings.__getitem__, reverse=True):
+        if winner := max(opponents[name] & taken, key=standings.__getitem__, default=None):
+            compared = zip(Standing._fields, standings[winner], standings[name], strict=True)
+            decisive = next(field for field, more, less in compared if more != less).replace("_", " ")
+            reasons[name] = f"cut off from {workers[winner].member.name}, which goes on for its {decisive}"
+        else:
+            taken.add(name)
+    return reasons
+
+
+def _sides(workers: Mapping[str, Candidate], opponents: Mapping[str, Set[str]]) -> dict[str, frozenset[str]]:
+    sides = {name: frozenset([name]) for name in workers}
+    for name, worker in workers.items():
+        for peer in worker.reach.heard:
+            if peer in sides and peer not in sides[name] and peer not in opponents[name]:
+                joined = sides[name] | sides[peer]
+                sides |= dict.fromkeys(joined, joined)
+    return sides
+
+
+def _needed(others: list[Member], last_copies: list[set[str]], placement: Placement) -> set[str]:
+    """Those of the others that hold last copies, or would keep one fault from taking both copies."""
+    groups, serving = groups_by_id(placement.members + others), [member.id for member in placement.members]
+    exposed = with_both_copies([groups[name] for name in serving], placement.standbys)
+    awaited = {name for pair in last_copies if pair.isdisjoint(serving) for name in pair}
+    return {
+        member.id
+        for member in others
+        if len(serving) < 2 or member.id in awaited or (exposed and groups[member.id] not in exposed)
+    }
