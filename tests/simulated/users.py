@@ -100,6 +100,7 @@ def job_spec(size, names):
         "chunked": tailrace.scan(_accumulate, lambda step: 0 * step, x),
         "change": (x - x.lag(2)).sum(axis=1),
         "rare": (x[1::3] * mesh).sum(axis=1),
+        "gathered": x,
         "corner": x[:, :1].sum(axis=1),
         "recent": abs(x.window(8)).sum(axis=(1, 2)),
         "salted": x.map_blocks(_salted, dtype="int64").sum(axis=1),
@@ -153,6 +154,7 @@ def models(size, accepted, lossy=False, lost=()):
             lambda step: lossy or any(two_before.get(step, step) <= each < step for each in lost),
         ),
         "even": OfStep(whole),
+        "gathered": OfStep(whole),
         "peak": OfStep(peak),
         "climb": OfStep(lambda step: peak(step) - peak(before[step]) if step in before else None),
         "peaks": RunningSum(peak),
@@ -402,7 +404,7 @@ class Reader(Analyst):
             self.reading.start = self.steps.between(answer.step).start
         self.step, used = answer.step, 0
         for record, size in zip(answer.records, answer.sizes, strict=True):
-            value = int(pickle.loads(values[used : used + size])) if record.status == "ok" else None
+            value = int(np.sum(pickle.loads(values[used : used + size]))) if record.status == "ok" else None
             for step in self.steps.between(max(self.step, record.start), record.watermark.step):
                 if record.status is None:
                     self.reading.missed.append(step)

@@ -86,10 +86,11 @@ class Pipelines:
             driver.stuck = message.stuck
 
     def from_worker(self, message: m.Routed | m.NextState | m.Ended | m.Saved, payload: Payload) -> None:
-        if message.pipeline in self._trees and not isinstance(message, m.Routed):
+        """Takes a message from a peer, or from this worker. The tree passes on what is meant for others."""
+        if message.pipeline in self._trees:
             self._trees[message.pipeline].receive(message, payload)
         match message:
-            case m.Routed() if message.pipeline in self.drivers:
+            case m.Routed(worker=self._view.me) if message.pipeline in self.drivers:
                 self.drivers[message.pipeline].value(message.step, payload)
             case m.NextState():
                 for driver in self.drivers.values():

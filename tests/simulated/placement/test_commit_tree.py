@@ -1,7 +1,7 @@
 """A coordinator hears of its pipeline's states and failures through a tree."""
 
 import random
-from collections import Counter
+from collections import Counter, defaultdict
 
 import pytest
 
@@ -12,6 +12,8 @@ from tests.checker.records import Record
 from tests.simulated import scenario, users
 from tests.simulated.scenario import Cluster
 from tests.simulated.world import World
+
+SIZE, STEPS = 54, 4
 
 
 @pytest.mark.parametrize("count", [1, 2, 16, 17, 100, 257, 4095])
@@ -31,23 +33,41 @@ def test_every_worker_reaches_any_root_in_three_hops_over_few_links(count):
     assert all(found <= 45 for found in Counter(worker for link in links for worker in link).values())
 
 
-def test_a_coordinator_hears_once_a_step_from_each_of_its_children(monkeypatch):
+def run_on_27_workers(monkeypatch, name):
+    """Returns the record, and for each kind of message how many went from whom to whom."""
     monkeypatch.setattr(commit_tree, "BASE", 3)
-    world, size, steps, heard = World(random.Random(0), delay_s=0.0005), 54, 4, Counter()
+    world, sent = World(random.Random(0), delay_s=0.0005), defaultdict(Counter)
 
-    def count_saved(now, end, item):
-        heard[end.node.name] += type(item) is tuple and isinstance(item[0], m.Saved)
+    def count(now, end, item):
+        if type(item) is tuple:
+            sent[type(item[0])][end.other.node.name, end.node.name] += 1
 
-    world.trace = count_saved
-    cluster, simulation = Cluster(world, 27), users.Simulation(world, size, period_s=0.2)
-    submitter = cluster.submit(100, size, ("chunked",))
+    world.trace = count
+    cluster, simulation = Cluster(world, 27), users.Simulation(world, SIZE, period_s=0.2)
+    submitter = cluster.submit(100, SIZE, (name,))
     assert world.run(20, lambda: submitter.done and simulation.nodes[-1].machine.admitted)
-    (reader,) = cluster.read(100, ("chunked",))
-    simulation.last_step = steps
+    (reader,) = cluster.read(100, (name,))
+    simulation.last_step = STEPS
     simulation.start()
     assert world.run(20, lambda: reader.done and all(simulation.closed))
-    assert judge(Record(simulation.logs(), [reader.reading]), users.models(size, [*range(steps)])) == []
-    assert (max(heard.values()), heard.total()) == (6 * steps, 26 * steps)
+    return Record(simulation.logs(), [reader.reading]), sent
+
+
+def most_senders(pairs):
+    return max(Counter(receiver for _, receiver in pairs).values())
+
+
+def test_a_coordinator_hears_of_the_states_once_a_step_from_each_of_its_children(monkeypatch):
+    record, sent = run_on_27_workers(monkeypatch, "chunked")
+    assert judge(record, users.models(SIZE, [*range(STEPS)])) == []
+    assert (list(sent[m.Saved].values()), most_senders(sent[m.Saved])) == ([STEPS] * 26, 6)
+    assert {pair[::-1] for pair in sent[m.NextState]} == sent[m.Saved].keys()
+
+
+def test_a_result_that_has_a_part_from_every_worker_comes_up_the_tree(monkeypatch):
+    record, sent = run_on_27_workers(monkeypatch, "gathered")
+    assert judge(record, users.models(SIZE, [*range(STEPS)])) == []
+    assert most_senders(sent[m.Routed]) == 6
 
 
 @pytest.mark.parametrize("seed", [*range(6), *range(scenario.EXTENDED, scenario.EXTENDED + 6)])

@@ -192,7 +192,7 @@ class TaskDriver:
             case _ if message.epoch != self._view.epoch:
                 pass
             case tasks.Value():
-                self._tell(message.worker, m.Routed(self._pipeline.id, message.step), payload)
+                self._tell(self._view.me, m.Routed(self._pipeline.id, message.step, message.worker), payload)
             case tasks.Carried():
                 self._save(message, payload)
             case tasks.ShardMade():

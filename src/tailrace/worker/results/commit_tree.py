@@ -1,7 +1,8 @@
 """The tree that joins a pipeline's workers to its coordinator.
 
 Up it goes the news that a step's state is safe, or that the step has failed. A worker sends either once,
-for its whole subtree. Down it goes the state that the next step starts from.
+for its whole subtree. Small values for the coordinator's executor take the same way. Down the tree goes the
+news of which state the next step starts from.
 
 Every pipeline has a tree of its own, and yet they share their links. A worker's place is read as digits, and
 each hop sets one digit to the coordinator's. So among 4,096 workers, each has 45 neighbours in all trees
@@ -13,7 +14,8 @@ from collections.abc import Callable, Collection, Iterator
 
 from tailrace.protocol.control.jobs import COORDINATOR, ResultStatus
 from tailrace.protocol.state_machine import Message, Payload
-from tailrace.protocol.wire.messages import Ended, Key, Kind, NextState, Saved
+from tailrace.protocol.wire.messages import Channel, Ended, Key, Kind, NextState, Routed, Saved
+from tailrace.worker.cluster.peers import channel_for
 from tailrace.worker.view import Analysis, View
 
 BASE = 16
@@ -82,9 +84,13 @@ class CommitTree:
         self._steps[key.step].partitions[key.kind].add(key.partition)
         self._report_if_saved(key.step, key.kind)
 
-    def receive(self, message: Saved | Ended | NextState, payload: Payload) -> None:
+    def receive(self, message: Routed | Saved | Ended | NextState, payload: Payload) -> None:
         """Passes on what a neighbour or this worker says, as far as it is news."""
         match message:
+            case Routed(worker=worker) if worker != self._view.me:
+                # A result may be gathered from every worker. Its size is limited, so few parts are large.
+                goes_up = worker == self._root and channel_for(payload) is Channel.CONTROL
+                self._tell(self._parent if goes_up and self._parent is not None else worker, message, payload)
             case Saved(step=step, kind=kind, worker=child):
                 self._steps[step].children[kind].add(child)
                 self._report_if_saved(step, kind)

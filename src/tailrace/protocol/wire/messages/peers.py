@@ -53,10 +53,11 @@ class Alive(Message):
 
 
 class Routed(Message):
-    """Payload: a `tasks.Value` for the receiver's executor."""
+    """Payload: a `tasks.Value` for that worker's executor."""
 
     pipeline: int
     step: int
+    worker: int
 
 
 class Saved(Message):
