@@ -343,7 +343,6 @@ class Scheduler(Machine):
         registry, admission = self.registry, self.registry.admission
         awaited = self._awaited()
         admission.reasons.awaited = name_workers(awaited) if awaited else ""
-        admission.has_silent_holders = any(map(self.absences.is_long_gone, awaited))
         for progress in phase.progress_reports if registry.run else ():
             if admission.progress and progress.serial > admission.progress.serial:
                 phase.deaf_ticks = 0
@@ -354,6 +353,8 @@ class Scheduler(Machine):
             self.absences.settle(self.placement)
             if not awaited:
                 admission.declare_complete()
+            elif admission.progress.present and all(map(self.absences.is_long_gone, awaited)):
+                admission.await_workers()
         while phase.stalled and (admission.run_state.complete or not registry.run):
             self.send(phase.stalled.pop(), m.Drained(self._epoch))
         if admission.progress and admission.progress.present:

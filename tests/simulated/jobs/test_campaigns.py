@@ -354,3 +354,40 @@ def test_a_restart_whose_times_are_all_nan_does_not_wait_for_ever(tmp_path, has_
     assert campaign.world.run(60, lambda: not campaign.placement.fed()[0].pipelines[0].past.awaits)
     run.end(killed=False)
     assert chunked_values(campaign)[4] == expected("chunked", [*first, run.weights[4]], Edition())
+
+
+@pytest.mark.parametrize("first_silent", [0, 2])
+def test_a_restart_serves_its_recipe_while_two_holders_are_silent_and_resets_no_state(tmp_path, first_silent):
+    campaign = Campaign(0)
+    campaign.path, world, cluster = tmp_path, campaign.world, campaign.cluster
+    world.task_s = 0.001
+    for _ in range(7 - len(cluster.workers)):
+        cluster.add_worker()
+    campaign.propose()
+    first = Run(world, "first", 0, 0.2)
+    assert world.run(20, first.is_admitted)
+    first.stop = 4
+    first.put()
+    world.run(3)
+    first.end(killed=False)
+    assert world.run(60, lambda: all(job.is_over for job in campaign.placement.jobs))
+    placement = campaign.placement
+    silent = [world.nodes[placement.members[place].address] for place in placement.pair(first_silent)]
+    for node in silent:
+        node.paused = True
+    world.run(5)
+    second = Run(world, "second", 4, 0.2)
+    assert world.run(20, second.is_admitted)
+    second.stop = 8
+    second.put()
+    world.run(5)
+    (job,) = campaign.placement.fed()
+    cursors = cluster.scheduler.machine.registry.admission.run_state.cursors
+    assert any(cursors[pipeline.id].watermark.step == 8 for pipeline in job.pipelines)
+    for node in silent:
+        world.resume(node)
+    world.run(5)
+    second.end(killed=False)
+    assert world.run(60, lambda: all(job.is_over for job in campaign.placement.jobs))
+    weights = [*first.weights.values(), *second.weights.values()]
+    assert chunked_values(campaign)[7] == expected("chunked", weights, Edition())

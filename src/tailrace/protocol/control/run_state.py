@@ -163,6 +163,8 @@ class RunState(Message):
     """Every rank has left too, so another run may take this one's place."""
     complete: bool = False
     """Every copy that still exists is in its place, so a missing one is lost."""
+    awaits_workers: bool = False
+    """Every copy within reach is in its place, but silent workers may have further ones."""
     rerouted: int = FOREVER
     """Every rank had reached its primary of this epoch before this step.
 

@@ -34,8 +34,6 @@ class Admission:
         self._run_state = run_state
         self.progress: ProgressReport | None = None
         """The latest progress report of this epoch, or None before the first."""
-        self.has_silent_holders = False
-        """Whether both holders of something have been silent for a while. The scheduler sets it."""
         self.ledger, self.budget = Ledger(), Budget()
         self.reasons, self.newcomers = skips.Reasons(), Newcomers()
         self._steps, self._batcher, self._pace = StepTable(run_state.schedule), Batcher(run_state), Pace()
@@ -64,15 +62,9 @@ class Admission:
     @property
     def hung(self) -> Set[int]:
         halted = self.progress.pipelines.stuck | self.tried_elsewhere if self.progress else frozenset()
-        if self.progress and self.awaits_workers:
+        if self.progress and self.run_state.awaits_workers:
             halted |= self.progress.pipelines.lacking
         return hangs.hung(self.run_state, self._jobs, halted)
-
-    @property
-    def awaits_workers(self) -> bool:
-        """Whether all ranks and copies are in their places, but for what only silent workers may have."""
-        progress = self.progress
-        return bool(self.has_silent_holders and progress and progress.settled and progress.present)
 
     @property
     def held_up(self) -> Set[int]:
@@ -117,6 +109,7 @@ class Admission:
             revision=placement.revision,
             cursors={pipeline: cursor for pipeline, cursor in before.cursors.items() if pipeline in running},
             complete=False,
+            awaits_workers=False,
             rerouted=FOREVER,
         )
         self._batcher, self.progress = Batcher(self.run_state), None
@@ -167,7 +160,10 @@ class Admission:
         self._run_state = replace(self.run_state, ranks_given_up=ranks_given_up)
 
     def declare_complete(self) -> None:
-        self._run_state = replace(self.run_state, complete=True)
+        self._run_state = replace(self.run_state, complete=True, awaits_workers=False)
+
+    def await_workers(self) -> None:
+        self._run_state = replace(self.run_state, awaits_workers=True)
 
     def steer(self, name: str, numbers: Numbers) -> None:
         self._run_state = steering.with_values(self.run_state, {name: numbers})

@@ -100,7 +100,7 @@ class JobRegistry:
     def may_make_way(self) -> bool:
         """Whether another run may take this one's place. That waits for no analysis' tasks."""
         run_state, own = self.admission.run_state, self.own_jobs()
-        is_settled = run_state.complete or self.admission.awaits_workers
+        is_settled = run_state.complete or run_state.awaits_workers
         can_drain = (is_settled and job.state == "running" and self.has_started(job) for job in own)
         return self.run is None or (run_state.vacated and all(can_drain))
 

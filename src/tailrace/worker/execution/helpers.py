@@ -314,7 +314,7 @@ class HelperManager:
         """Yields an order for each pipeline that has to resume from an earlier state.
 
         The orders wait until every copy is in its place, so that a state which its holder lacks is known to
-        be lost.
+        be lost, or to lie with silent workers.
         """
         view = self._view
         for pipeline, analysis in view.analyses.items():
@@ -326,7 +326,7 @@ class HelperManager:
             if past.origin is None:
                 for partition in partitions:
                     self._seed(pipeline, partition, b"")
-            elif view.run_state.complete:
+            elif view.run_state.complete or view.run_state.awaits_workers:
                 order = cm.Resume(-analysis.static_step, pipeline, partitions, past.origin, past.with_history)
                 yield self._resumption_key(pipeline, past), order
 
