@@ -83,6 +83,20 @@ def in_floats():
     return _declaring("DTYPE", "float64")
 
 
+def with_concurrent_calls():
+    """Makes the analysis "total" add each step up in two calls of `apply`, which several workers make."""
+
+    def sum_of_step(x):
+        copied = x.apply(np.copy, shape=x.shape[1:], dtype=x.dtype, concurrent=2)
+        return copied.apply(np.sum, shape=(), dtype=x.dtype, concurrent=3)
+
+    return _declaring("_sum_of_step", sum_of_step)
+
+
+def _sum_of_step(x):
+    return x.sum(axis=1)
+
+
 def _salted(block):
     return block + draws.randrange(1 << 30)
 
@@ -96,7 +110,7 @@ def job_spec(size, names):
     layouts = assemble(declarations(size, "even" in names))
     x, mesh = source("", layouts["x"]), source("", layouts["mesh"])
     analyses = {
-        "total": tailrace.scan(_accumulate, np.int64(0), x.sum(axis=1)),
+        "total": tailrace.scan(_accumulate, np.int64(0), _sum_of_step(x)),
         "chunked": tailrace.scan(_accumulate, lambda step: 0 * step, x),
         "change": (x - x.lag(2)).sum(axis=1),
         "rare": (x[1::3] * mesh).sum(axis=1),

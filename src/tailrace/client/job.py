@@ -8,6 +8,7 @@ from abc import ABC, abstractmethod
 from collections.abc import Iterator
 from contextlib import suppress
 from dataclasses import dataclass
+from itertools import islice
 from typing import TYPE_CHECKING, Any, Self
 
 from tailrace.client import tables
@@ -153,23 +154,36 @@ class Job(ABC):
 
 
 class Results(ABC):
-    """An iterator that can go on after a TimeoutError, a ResultsMissed or a KeyboardInterrupt."""
+    """An iterator that can go on after a TimeoutError, a ResultsMissed, Ctrl-C or a cancellation."""
 
     def __init__(self, job: Job, analysis: str, timeout_s: float | None) -> None:
         self._job, self._analysis, self._timeout_s = job, analysis, timeout_s
         self._tabulated: list[Result] = []
+        self._fetched: list[Result] = []
+        """A result that came just as `async for` was cancelled, and so is still unread."""
         self.is_strict = True
         """If not, a value that cannot be loaded in this process gives a `failed` result, and no error."""
 
     def __iter__(self) -> Self:
         return self
 
-    @abstractmethod
-    def __next__(self) -> Result: ...
+    def __next__(self) -> Result:
+        return self._fetched.pop() if self._fetched else self._read_next()
 
-    @abstractmethod
+    def __aiter__(self) -> Self:
+        return self
+
+    async def __anext__(self) -> Result:
+        await loops.interruptibly(lambda: self._fetched.extend([*islice(self, 1)]))
+        if not self._fetched:
+            raise StopAsyncIteration
+        return self._fetched.pop()
+
     def so_far(self) -> Iterator[Result]:
         """The unread results that are published by now. It waits for no later step."""
+        if self._fetched:
+            yield self._fetched.pop()
+        yield from self._read_so_far()
 
     def to_pandas(self, wait: bool = True) -> "pd.DataFrame":
         """Reads to the end, or with `wait=False` the results so far. Later calls have these rows too."""
@@ -180,6 +194,12 @@ class Results(ABC):
         rows = list(self._rows(wait))
         labels = {run: self._labels_in(run) for run in {row.run for row in rows}}
         return tables.to_xarray(rows, labels_by_run=labels)
+
+    @abstractmethod
+    def _read_next(self) -> Result: ...
+
+    @abstractmethod
+    def _read_so_far(self) -> Iterator[Result]: ...
 
     @abstractmethod
     def _labels_in(self, run: str) -> dict[str, Labels]:

@@ -43,13 +43,13 @@ class RecipeResults(Results):
         if start < 0:
             self._count_back()
 
-    def __next__(self) -> Result:
+    def _read_next(self) -> Result:
         while self._open or self._open_next(wait=True):
             if result := self._read(self._open[0]):
                 return result
         raise StopIteration
 
-    def so_far(self) -> Iterator[Result]:
+    def _read_so_far(self) -> Iterator[Result]:
         return self._up_to_latest_run(wait=False)
 
     def _count_back(self) -> None:
@@ -76,6 +76,8 @@ class RecipeResults(Results):
 
         With `wait`, it reads to the end of the latest run.
         """
+        if self._fetched:
+            self._tabulated.append(self._fetched.pop())
         self._tabulated.extend(self._up_to_latest_run(wait))
         segments = self._job.known_campaign().history.segments
         stops = snapshots.surviving_in(segments, self._attempt.run if self._attempt else "")

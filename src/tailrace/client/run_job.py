@@ -134,12 +134,12 @@ class RunResults(Results):
         self._ready: deque[tuple[m.Record, Payload]] = deque()
         self._ended = False
 
-    def __next__(self) -> Result:
+    def _read_next(self) -> Result:
         if (result := self._next_before(FOREVER)) is None:
             raise StopIteration
         return result
 
-    def so_far(self) -> Iterator[Result]:
+    def _read_so_far(self) -> Iterator[Result]:
         latest = loops.call(self._poller.latest())
         while (result := self._next_before(latest)) is not None:
             yield result

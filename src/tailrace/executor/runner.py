@@ -10,11 +10,12 @@ from collections import Counter, defaultdict
 from collections.abc import Callable
 from copy import deepcopy
 from dataclasses import dataclass, field
+from itertools import count
 from typing import Any, Literal, Protocol, TypeAlias
 
 import numpy as np
 
-from tailrace.executor import failures, nested, outcomes, packing, pieces, program
+from tailrace.executor import failures, nested, outcomes, packing, pieces, program, remote_calls
 from tailrace.executor.program import (
     ABSENT,
     ALWAYS,
@@ -68,6 +69,8 @@ SPENT = -1
 """Among the values for another worker, in the place of a task's number: the step's `spent_ticks`."""
 READS = -2
 """Likewise: what the observed tasks have read so far. So it all comes to the executor that publishes."""
+REQUEST = -3
+"""Likewise: the number and the inputs of a task that a caller is to run. See `remote_calls`."""
 LEAST_SPENT_TICKS = 0.1
 """Less is not worth sending."""
 
@@ -116,6 +119,7 @@ class _Step:
     states: dict[int, dict[int, Any]] = field(default_factory=dict)
     opened: dict[int, packing.PackedState] = field(default_factory=dict)
     """By partition: the packed state that it started from, until the new state is packed."""
+    calls: remote_calls.Calls = field(default_factory=remote_calls.Calls)
     remark: str = ""
     spent_ticks: float = 0
     """The longest chain of work that has led to here, on any workers. Waiting for inputs does not count."""
@@ -149,7 +153,7 @@ class Runner:
                 if epoch == self._load.epoch and (running := self._step(step)):
                     running.inbox.append(payload)
                     self._wake(running)
-            case Begin(step, window):
+            case Begin(step, window) if not self._load.is_caller:
                 if (running := self._step(step)) and running.window is None:
                     self._begin(running, window)
             case Retain(first, lagged):
@@ -197,7 +201,8 @@ class Runner:
             self._runnable.remove(number)
         if not step.unfinished:
             del self._steps[number]
-            self._finished.add(number)
+            if not self._load.is_caller:  # A caller may be asked for another call of the same step.
+                self._finished.add(number)
             self._emit(Finished(self._load.epoch, number))
         return self.take()
 
@@ -209,6 +214,9 @@ class Runner:
         self._usable = False
         self._external: list[_Task] = []
         self._sources: list[_Task] = []
+        self._remote: dict[int, _Task] = {}
+        """By number, the tasks that callers run."""
+        self._turns = count()
         self._users: dict[int, list[_Task]] = defaultdict(list)
         self._missing: dict[int, int] = {}
         self._uses: dict[int, int] = {}
@@ -234,11 +242,10 @@ class Runner:
         self._reset(load)
         primaries = load.primaries
         partitions = [*range(len(primaries) - 1), COORDINATOR]
+        own = [COORDINATOR] if load.is_caller else [n for n in partitions if primaries[n] == load.worker]
         tasks = {}
         try:
-            for partition, record in program.load(
-                payload, (h for h in partitions if primaries[h] == load.worker), tables=self._tables
-            ):
+            for partition, record in program.load(payload, own, tables=self._tables):
                 number, kind, details, inputs, targets, nbytes = record
                 workers = {primaries[target] for target in targets} - {load.worker}
                 if kind == PIECE:
@@ -250,6 +257,12 @@ class Runner:
         except (Exception, SystemExit) as error:
             self._emit(Loaded(load.epoch, failures.explain(error)))
             return
+        if load.callers:
+            self._remote = {n: task for n, task in tasks.items() if remote_calls.most_callers(task.details)}
+        if load.is_caller:
+            tasks = {}
+            for task in self._remote.values():
+                task.leaves_partition, task.workers = True, {primaries[COORDINATOR]}
         for task in tasks.values():
             for number in task.inputs:
                 self._users[number].append(task)
@@ -341,7 +354,8 @@ class Runner:
             step.unfinished -= 1
 
     def _wake(self, step: _Step) -> None:
-        if step.window is not None and (step.ready or step.inbox or not step.unfinished):
+        has_begun = step.window is not None or self._load.is_caller
+        if has_begun and (step.ready or step.inbox or not step.unfinished):
             self._runnable.add(step.number)
 
     def _needs(self, step: _Step, task: _Task) -> _Arrival | None:
@@ -362,14 +376,18 @@ class Runner:
                     step.spent_ticks = max(step.spent_ticks, value)
                 elif number == READS:
                     self._reads.add(value)
+                elif number == REQUEST:
+                    self._take_request(step, *value)
                 elif number not in step.received:
                     step.received.add(number)
-                    self._provide(step, number, value)
+                    self._take_value(step, number, value)
         if self._stopwatch:
             self._stopwatch.count_from(step.spent_ticks)
         tasks = nbytes = 0
         while step.ready and tasks < BATCH_TASKS and nbytes < BATCH_BYTES:
             task = step.ready.pop()
+            if task.number in self._remote and self._awaits_caller(step, task):
+                continue
             self._reads.observe(task.is_observed, self._run, step, task)
             tasks += 1
             nbytes += task.nbytes
@@ -379,13 +397,47 @@ class Runner:
             step.spent_ticks = self._stopwatch.exact_ticks()
         if not step.ready:
             for worker in list(step.outbox):
-                if step.spent_ticks >= LEAST_SPENT_TICKS:
-                    step.outbox[worker][SPENT] = step.spent_ticks
-                if self._reads.packed:
-                    step.outbox[worker][READS] = self._reads.packed
-                values = packing.pack(step.outbox.pop(worker), "a value that goes to another worker")
-                self._emit(Value(self._load.epoch, step.number, worker), values)
-                self._charge(step, len(values) - step.estimates.pop(worker))
+                size_bytes = self._send(step, worker, step.outbox.pop(worker))
+                self._charge(step, size_bytes - step.estimates.pop(worker))
+
+    def _send(self, step: _Step, worker: int, values: dict[int, Any]) -> int:
+        """Returns how many bytes that took."""
+        if step.spent_ticks >= LEAST_SPENT_TICKS:
+            values[SPENT] = step.spent_ticks
+        if self._reads.packed:
+            values[READS] = self._reads.packed
+        packed = packing.pack(values, "a value that goes to another worker")
+        self._emit(Value(self._load.epoch, step.number, worker, REQUEST in values), packed)
+        return len(packed)
+
+    def _take_request(self, step: _Step, number: int, inputs: dict[int, Any]) -> None:
+        if number not in step.received:
+            step.received.add(number)
+            step.ready.append(task := self._remote[number])
+            step.values |= inputs
+            step.uses = Counter(step.uses) + Counter(task.inputs)
+            step.unfinished += 1
+
+    def _take_value(self, step: _Step, number: int, value: Any) -> None:
+        if number in self._remote:
+            calls = step.calls
+            step.ready += (self._remote[waiting] for waiting in calls.waiting)
+            calls.returned[number], calls.caller, calls.waiting = value, None, []
+        else:
+            self._provide(step, number, value)
+
+    def _awaits_caller(self, step: _Step, task: _Task) -> bool:
+        """Whether the task's value has yet to come from a caller, which is asked as soon as may be."""
+        calls, inputs = step.calls, {number: step.values[number] for number in task.inputs}
+        if self._load.is_caller or task.number in calls.returned:
+            return False
+        calls.waiting.append(task.number)
+        if calls.caller is None:
+            callers = self._load.callers[: remote_calls.most_callers(task.details)]
+            under_way = (other.calls for other in self._steps.values())
+            calls.caller = remote_calls.least_busy(callers, under_way, next(self._turns))
+            self._send(step, calls.caller, {REQUEST: (task.number, inputs)})
+        return True
 
     def _charge(self, step: _Step, size_bytes: int) -> None:
         if size_bytes > 0:
@@ -403,6 +455,8 @@ class Runner:
                 del step.values[number]
         if task.kind == CALL and absent:
             value = ABSENT
+        elif task.number in step.calls.returned:
+            value = step.calls.returned.pop(task.number)
         elif task.kind in (CALL, ALWAYS):
             value = task.details[0](*task.details[1:], *inputs)
         else:

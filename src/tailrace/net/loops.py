@@ -8,8 +8,9 @@ import signal
 import socket
 import threading
 from collections.abc import Callable, Coroutine, Iterator
-from concurrent.futures import Future
+from concurrent.futures import FIRST_COMPLETED, Future, wait
 from contextlib import contextmanager, suppress
+from contextvars import ContextVar
 from functools import cache
 from importlib import import_module
 from typing import Any, TypeVar
@@ -23,6 +24,8 @@ BACKLOG = 4096
 WARNING_SIGNALS = (signal.SIGUSR1, signal.SIGUSR2, signal.SIGXCPU, signal.SIGALRM)
 """Batch systems send these to all of a job's processes, to have the simulation write a checkpoint."""
 T = TypeVar("T")
+_INTERRUPT: ContextVar[Future[Any] | None] = ContextVar("interrupt", default=None)
+"""In a thread of `interruptibly`: it is done once `call` is to give up."""
 _starting = threading.Lock()
 
 
@@ -36,9 +39,30 @@ def call(work: Coroutine[Any, Any, T]) -> T:
     """Runs `work` in the background and waits. An interrupt cancels it."""
     future = asyncio.run_coroutine_threadsafe(work, background())
     try:
+        if (interrupt := _INTERRUPT.get()) and future not in wait(
+            [future, interrupt], None, FIRST_COMPLETED
+        ).done:
+            raise KeyboardInterrupt
         return future.result()
     finally:
         future.cancel()
+
+
+async def interruptibly(work: Callable[[], None]) -> None:
+    """Runs blocking work in a thread. A cancellation interrupts it as Ctrl-C would, and waits for its end."""
+    interrupt = Future[Any]()
+
+    def run() -> None:
+        _INTERRUPT.set(interrupt)
+        with suppress(KeyboardInterrupt):
+            work()
+
+    thread = asyncio.ensure_future(in_daemon_thread(run))
+    try:
+        await asyncio.shield(thread)
+    finally:
+        interrupt.set_result(None)
+        await asyncio.wait([thread])
 
 
 async def in_daemon_thread(work: Callable[[], T]) -> T:

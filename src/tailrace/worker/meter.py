@@ -5,7 +5,7 @@ None of it goes to the scheduler.
 """
 
 import time
-from collections import deque
+from collections import defaultdict, deque
 from collections.abc import Mapping
 from itertools import pairwise
 from statistics import median_low
@@ -18,6 +18,7 @@ from tailrace.protocol.wire.documents import bytes_by_rank
 from tailrace.protocol.wire.messages import WorkerStats
 from tailrace.protocol.wire.messages.reading import ExecutorStats
 from tailrace.worker.execution.executors import Executor
+from tailrace.worker.execution.task_driver import TaskDriver
 from tailrace.worker.ingest.intake import Intake
 from tailrace.worker.state_machine import Store
 from tailrace.worker.view import Analysis
@@ -71,13 +72,16 @@ class Meter:
             received_bytes_per_s=(end.received_bytes - start.received_bytes) / span_s,
             receiving_share=min(1.0, (end.receiving_s - start.receiving_s) / span_s),
             period_s=self._period_s(),
-            executors={
-                pipeline: self._executor_stats(executor, driver.analysis)
-                for pipeline, driver in self._store.pipelines.drivers.items()
-                if (executor := self._executors.get(driver.link)) and pipeline in self._store.view.analyses
-                if driver.has_work
-            },
+            executors=self._stats_by_pipeline(),
         )
+
+    def _stats_by_pipeline(self) -> dict[int, ExecutorStats]:
+        drivers: dict[int, list[TaskDriver]] = defaultdict(list)
+        for driver in self._store.pipelines.drivers.values():
+            if driver.link in self._executors and driver.has_work:
+                drivers[driver.analysis.pipeline.id].append(driver)
+        running = drivers.keys() & self._store.view.analyses.keys()
+        return {pipeline: self._executor_stats(drivers[pipeline]) for pipeline in running}
 
     def _read_totals(self) -> _Totals:
         for link, executor in self._executors.items():  # One that has just died reads as 0.
@@ -93,18 +97,17 @@ class Meter:
         ]
         return median_low(periods_s) if len(periods_s) > 1 else 0.0
 
-    def _executor_stats(self, executor: Executor, analysis: Analysis) -> ExecutorStats:
-        step_s, core_wait_s = executor.step_times()
-        ranks, step_bytes = self._share_of(analysis)
-        return ExecutorStats(
-            step_s,
-            executor.cost_s(),
-            core_wait_s,
-            executor.unfinished_s(),
-            executor.own_bytes(),
-            step_bytes,
-            ranks,
-        )
+    def _executor_stats(self, drivers: list[TaskDriver]) -> ExecutorStats:
+        """Adds up a pipeline's executors. A caller's times are spread over all the pipeline's steps."""
+        times_s, size_bytes = [], 0
+        for driver in drivers:
+            executor = self._executors[driver.link]
+            own_s = *executor.step_times(), executor.cost_s(), executor.unfinished_s()
+            times_s.append([time_s / driver.turns for time_s in own_s])
+            size_bytes += executor.own_bytes()
+        step_s, core_wait_s, cost_s, unfinished_s = map(sum, zip(*times_s, strict=True))
+        ranks, step_bytes = self._share_of(drivers[0].analysis)
+        return ExecutorStats(step_s, cost_s, core_wait_s, unfinished_s, size_bytes, step_bytes, ranks)
 
     def _share_of(self, analysis: Analysis) -> tuple[int, int]:
         """How many of this worker's ranks the analysis reads, and how many bytes of theirs on a step."""

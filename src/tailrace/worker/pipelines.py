@@ -1,23 +1,27 @@
 """The pipelines that a worker takes part in: a task driver for each, and a coordinator for some."""
 
 from collections import Counter
+from functools import partial
 
 from tailrace.protocol.control.jobs import Timestamp
 from tailrace.protocol.control.progress_report import PipelineSummary
 from tailrace.protocol.state_machine import Link, Message, Payload
 from tailrace.protocol.wire import messages as m
 from tailrace.protocol.wire import tasks
-from tailrace.worker.execution.task_driver import PeekDriver, Services, TaskDriver
+from tailrace.worker.execution.task_driver import CallDriver, PeekDriver, Services, TaskDriver
 from tailrace.worker.results.commit_tree import CommitTree
 from tailrace.worker.results.coordinator import Coordinator
 from tailrace.worker.results.store import ResultStore
 from tailrace.worker.storage.programs import LOST
 from tailrace.worker.storage.replicas import Item
-from tailrace.worker.view import View
+from tailrace.worker.view import Analysis, View
 
 
 class Pipelines:
-    """Its parts are kept by pipeline. Drivers outlive an epoch, so that their executors stay loaded."""
+    """Its parts are kept by pipeline. Drivers outlive an epoch, so that their executors stay loaded.
+
+    The driver of a pipeline's caller is listed under the negative of its id.
+    """
 
     def __init__(self, services: Services, results: ResultStore, view: View) -> None:
         self.drivers: dict[int, TaskDriver] = {}
@@ -32,6 +36,7 @@ class Pipelines:
     def start(self, view: View, *, afresh: bool) -> None:
         """Gives each running pipeline its coordinator and task driver. A new epoch starts them `afresh`."""
         self._view, before, self.drivers = view, self.drivers, {}
+        keep = partial(self._keep_driver, before, afresh=afresh)
         open_pipelines = {
             pipeline.id for job in view.placement.jobs if not job.is_over for pipeline in job.pipelines
         }
@@ -55,22 +60,37 @@ class Pipelines:
             # Rank 0's primary always has a driver, which reports a lost timestamp.
             partitions = {*analysis.spec.partitions, *analysis.spec.reads, 0}
             has_ranks = not partitions.isdisjoint(view.ranks_of(analysis.pipeline))
-            has_work, driver = has_ranks or pipeline in self.coordinators, before.get(pipeline)
-            # A relieved worker keeps its executors, in case they were only slow to import or to compile.
-            if not (has_work or (driver and view.serving and view.speed < 1)):
-                continue
-            if driver and driver.stuck and has_work and not driver.has_work:  # It has hung all its term.
-                driver = None
-            if driver and before.pop(pipeline) and afresh:
-                driver.install(view, analysis)
-            elif driver:
-                driver.amend(analysis)
             kind = PeekDriver if analysis.spec.loan else TaskDriver
-            self.drivers[pipeline] = driver or kind(self._services, view, analysis)
-            self.drivers[pipeline].has_work = has_work
+            keep(pipeline, kind, analysis, has_work=has_ranks or pipeline in self.coordinators)
+            keep(
+                -pipeline, CallDriver, analysis, has_work=view.me in view.placement.callers(analysis.pipeline)
+            )
         for driver in before.values():
             self._services.machine.hangup(driver.link)
         self._executors = {driver.link: driver for driver in self.drivers.values()}
+
+    def _keep_driver(
+        self,
+        before: dict[int, TaskDriver],
+        key: int,
+        kind: type[TaskDriver],
+        analysis: Analysis,
+        *,
+        has_work: bool,
+        afresh: bool,
+    ) -> None:
+        """Takes a driver that is needed out of those from `before`, or starts it."""
+        view, driver = self._view, before.get(key)
+        # A relieved worker keeps its executors, in case they were only slow to import or to compile.
+        if not (has_work or (driver and view.serving and view.speed < 1)):
+            return
+        if driver is None or (driver.stuck and has_work and not driver.has_work):  # It has hung all its term.
+            driver = kind(self._services, view, analysis)
+        elif afresh:
+            before.pop(key).install(view, analysis)
+        else:
+            before.pop(key).amend(analysis)
+        self.drivers[key], driver.has_work = driver, has_work
 
     def owns(self, link: Link) -> bool:
         """Whether the link is to an executor."""
@@ -90,8 +110,9 @@ class Pipelines:
         if message.pipeline in self._trees:
             self._trees[message.pipeline].receive(message, payload)
         match message:
-            case m.Routed(worker=self._view.me) if message.pipeline in self.drivers:
-                self.drivers[message.pipeline].value(message.step, payload)
+            case m.Routed(pipeline, step, self._view.me, is_for_caller):
+                if receiver := self.drivers.get(-pipeline if is_for_caller else pipeline):
+                    receiver.value(step, payload)
             case m.NextState():
                 for driver in self.drivers.values():
                     if driver.state_pipeline == message.pipeline:
@@ -165,7 +186,7 @@ class Pipelines:
     def summary(self, uploading: set[int]) -> PipelineSummary:
         """`uploading` has the pipelines whose programs are still on one worker."""
         coordinators = self.coordinators.items()
-        drivers = [(pipeline, driver) for pipeline, driver in self.drivers.items() if driver.has_work]
+        drivers = [(abs(key), driver) for key, driver in self.drivers.items() if driver.has_work]
         delays_start = self._services.helpers.delays_start
         loading = {pipeline for pipeline, driver in drivers if driver.is_loading or delays_start(pipeline)}
         stuck = {pipeline for pipeline, driver in drivers if driver.stuck}

@@ -480,15 +480,16 @@ class _StoreShell(Shell[Store]):
 
     def _share_cpu(self) -> None:
         cursors = self.machine.view.run_state.cursors
+        suspended = {pipeline for pipeline, cursor in cursors.items() if cursor.suspended}
         contenders = {
             executor: cpu_shares.Contender(
                 driver.analysis.priority,
                 executor.cost_s(),
                 executor.stuck_s(),
                 executor.is_demoted,
-                not driver.has_work or (pipeline in cursors and cursors[pipeline].suspended),
+                not driver.has_work or driver.analysis.pipeline.id in suspended,
             )
-            for pipeline, driver in self.machine.pipelines.drivers.items()
+            for driver in self.machine.pipelines.drivers.values()
             if (executor := self._executors.get(driver.link))
         }
         for executor, demotion in zip(contenders, cpu_shares.demotions([*contenders.values()]), strict=True):

@@ -84,12 +84,15 @@ class StepTimer:
         self._link_timing = self._link.close_window(sum(sizes), max(self._periods_s), tasks_s)
 
     def _task_timings(self, view: View) -> dict[int, Timing | None]:
-        return {
-            driver.analysis.pipeline.id: timer.timing(
-                view.me,
-                view.speed,
-                sum(driver.tile_bytes.values()),
-                max(self._periods_s) * driver.analysis.pipeline.steps.stride,
+        """Where a pipeline has a caller too, the timing with the least headroom stands for both."""
+        timings: dict[int, Timing | None] = {}
+        for driver, timer in self._timers.values():
+            pipeline = driver.analysis.pipeline
+            period_s = max(self._periods_s) * pipeline.steps.stride * driver.turns
+            own = timer.timing(view.me, view.speed, sum(driver.tile_bytes.values()), period_s)
+            timings[pipeline.id] = max(
+                filter(None, (own, timings.get(pipeline.id))),
+                key=lambda timing: (timing.is_hung, timing.is_full, timing.size_bytes),
+                default=None,
             )
-            for driver, timer in self._timers.values()
-        }
+        return timings

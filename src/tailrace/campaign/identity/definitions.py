@@ -117,6 +117,8 @@ class Definitions:
     def __call__(self, name: str, arguments: BoundArguments, call: Callable[[], Any]) -> Any:
         given = _given(name, arguments)
         version = given.pop("version", None) if name in WITH_STATE else None
+        if name == "apply":
+            given.pop("concurrent", None)  # It changes no value.
         made = self._define(name, given, version)
         state, states, order = None, dict(made.states), dict(made.order)
         if name in WITH_STATE:

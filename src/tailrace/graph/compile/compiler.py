@@ -21,6 +21,7 @@ from tailrace.graph.ir import history
 from tailrace.graph.ir.draws import Draws
 from tailrace.graph.ir.expressions import Expression, Selection
 from tailrace.graph.ir.fields import JOIN_BYTES, MOST_STAGES, Source
+from tailrace.graph.ir.gather import Applied
 from tailrace.graph.ir.lowering import gather
 from tailrace.graph.ir.precision import widen_range
 from tailrace.graph.ir.subexpressions import fields_behind
@@ -134,6 +135,9 @@ def _compile(
         states=resumable.with_history(states, graph, tasks, expressions) if is_resumable else states,
         renewed_bytes=renewed_bytes,
         result_bytes=min(MAX_RESULT_BYTES, sum(map(_result_bytes, arrays.values()))),
+        concurrent=max(
+            (x.concurrent for x in fields_behind(expressions) if isinstance(x, Applied)), default=1
+        ),
         index_lists={digest: graph.index_lists[digest] for digest in listed},
     )
 

@@ -6,12 +6,14 @@ from typing import Any
 
 import numpy as np
 
+from tailrace.executor import remote_calls
 from tailrace.executor.kernels.groups import ByLabel
 from tailrace.executor.program import CALL
 from tailrace.graph.ir.expressions import Expression, Region, cells
 from tailrace.graph.ir.fields import Derived
 from tailrace.graph.ir.lowering import gather
 from tailrace.graph.ir.tasks import Graph, Task
+from tailrace.protocol.control.jobs import COORDINATOR
 
 
 def whole(graph: Graph, x: Expression, lag: int) -> Task:
@@ -37,15 +39,18 @@ class Applied(Derived):
         arguments: Sequence[Expression],
         shape: Sequence[int],
         dtype: np.dtype[Any],
+        concurrent: int = 1,
     ) -> None:
         super().__init__(arguments)
-        self._function, self.repeats = function, False
+        self._function, self.repeats, self.concurrent = function, False, concurrent
         self.edges, self.dtype = tuple((0, length) for length in shape), dtype
 
     def build(self, graph: Graph, region: Region, lag: int) -> Task:
-        inputs = [gather(graph, x, tuple(map(range, x.shape)), lag) for x in self.arguments]
+        home = COORDINATOR if self.concurrent > 1 else None
+        inputs = [gather(graph, x, tuple(map(range, x.shape)), lag, home) for x in self.arguments]
         joined = tuple(any(len(edges) > 2 for edges in x.edges) for x in self.arguments)
-        return graph.add(CALL, (self._function, joined), inputs, self.nbytes(region))
+        marks = (remote_calls.call, self.concurrent) if self.concurrent > 1 else ()
+        return graph.add(CALL, (*marks, self._function, joined), inputs, self.nbytes(region), home)
 
 
 class Grouped(Derived):

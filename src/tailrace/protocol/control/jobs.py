@@ -254,6 +254,8 @@ class AnalysisSpec(Struct, frozen=True):
     """By digest: the lists that its reads name."""
     result_bytes: int = 0
     """The size of a step's result, as far as that is known before it is computed."""
+    concurrent: int = 1
+    """The greatest `concurrent` among its calls of `apply`."""
 
     @property
     def reads_particles(self) -> bool:

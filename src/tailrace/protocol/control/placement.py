@@ -191,6 +191,13 @@ class Pipeline(Struct, frozen=True):
     """Both coordinators were lost, and may have published up to this step. State restarts only past it."""
     ranks: int | None = None
     """The size of its run. None stands for that of the present run."""
+    concurrent: int = 1
+    """As in its `AnalysisSpec`."""
+
+    @property
+    def span(self) -> int:
+        """How many steps it needs at once, to fill a time window or to keep its callers busy."""
+        return max(self.stretch, self.concurrent + 1 if self.concurrent > 1 else 1)
 
     @property
     def draining(self) -> Draining | None:
@@ -480,6 +487,14 @@ class Placement(Struct, frozen=True):
         """Each worker and its standby, by id."""
         ids = [member.id for member in self.members]
         return {(ids[worker], ids[standby]) for worker, standby in enumerate(self.standbys)}
+
+    def callers(self, pipeline: Pipeline) -> list[int]:
+        """The workers that make a pipeline's concurrent calls: its coordinator, and the next in a ring."""
+        if pipeline.concurrent == 1:
+            return []
+        first, count = pipeline.coordinators[0], len(self.members)
+        others = (worker % count for worker in range(first + 1, first + count))
+        return [first, *(worker for worker in others if self.weights[worker] >= 1)][: pipeline.concurrent]
 
     def pair(self, worker: int) -> list[int]:
         return list(dict.fromkeys((worker, self.standbys[worker])))

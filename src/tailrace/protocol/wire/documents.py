@@ -19,6 +19,8 @@ from tailrace.protocol.state_machine import Payload
 
 MOST_STEPS = 64
 """No rank holds more steps than this, and no priority level has more credits."""
+MOST_CONCURRENT = MOST_STEPS // 2
+"""The most steps that `apply` may run at once. The other credits are for those on offer or on their way."""
 LEAST_SLOTS = 4
 """By default a rank has room for this many pieces: two offers, the current step and one lag."""
 PUT_TIMEOUT_S = 0.2

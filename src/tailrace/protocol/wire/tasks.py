@@ -34,6 +34,10 @@ class Load(Message):
     """This executor's part of the workers' memory for results. Steps may emit that much beyond the plan."""
     observed_tasks: bytes = b""
     """As in `StateMap`."""
+    callers: list[int] = []
+    """The workers that make the program's concurrent calls. Without any, those are ordinary tasks."""
+    is_caller: bool = False
+    """Whether this executor makes such calls, and nothing else."""
 
 
 class Begin(Message):
@@ -81,6 +85,7 @@ class Value(Message):
     epoch: int
     step: int
     worker: int
+    is_for_caller: bool = False
 
 
 class Loaded(Message):

@@ -56,8 +56,8 @@ def levels(
         own_ahead = min(ahead, limit, slots if is_alone else max(MIN_AHEAD, slots // 2))
         if priority in bulky and budget.credits < MOST_STEPS:  # They also leave memory for a job that comes.
             own_ahead = min(own_ahead, max(MIN_AHEAD + 1, budget.credits // 2))
-        if (stretch := max(pipeline.stretch for pipeline in pipelines)) > 1:
-            limit = max(limit, stretch + own_ahead)
+        if (span := max(pipeline.span for pipeline in pipelines)) > 1:
+            limit = max(limit, span + own_ahead)
         found.append(Level(priority, pipelines, limit, own_ahead, bool(found) and priority != on_ranks))
     return found
 
@@ -97,7 +97,7 @@ def _bulky(active: ByPriority, budget: Budget) -> list[int]:
 def _kept_on_ranks(active: ByPriority, budget: Budget) -> int | None:
     """The top level's priority, unless it may have more steps than the ranks can keep."""
     top = next(iter(_bulky(active, budget) or active), None)
-    if top is None or top in budget.own_slots or any(pipeline.stretch > 1 for pipeline in active[top]):
+    if top is None or top in budget.own_slots or any(pipeline.span > 1 for pipeline in active[top]):
         return None
     return top
 

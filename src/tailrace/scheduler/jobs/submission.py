@@ -209,6 +209,7 @@ def _entry(
             [sharer.name for sharer in analysis.sharers],
             fences=[(epoch, 0)],
             stretch=analysis.stretch,
+            concurrent=analysis.concurrent,
             room=plan.rooms.get(pipeline),
             lender=analysis.loan.pipeline if analysis.loan else None,
             ranks=registry.run.size,

@@ -84,6 +84,7 @@ def _fits(analysis: AnalysisSpec, run: Run) -> bool:
     figures = [steps.start, steps.stride - 1, analysis.depth, analysis.stretch - 1]
     by_partition = [analysis.state_bytes, analysis.scratch_bytes, analysis.renewed_bytes]
     figures += [analysis.snapshots, *(size_bytes for sizes in by_partition for size_bytes in sizes.values())]
+    figures += [analysis.concurrent - 1, documents.MOST_CONCURRENT - analysis.concurrent]
     if shards := analysis.shards:
         figures += [
             shards.before,

@@ -42,6 +42,9 @@ class Services(NamedTuple):
 
 
 class TaskDriver:
+    is_caller = False
+    turns = 1
+    """Its executor works on one step in this many."""
     _starts_from: Watermark
     """The latest known watermark, whose state version the next step starts from."""
     _first: int | None
@@ -192,7 +195,8 @@ class TaskDriver:
             case _ if message.epoch != self._view.epoch:
                 pass
             case tasks.Value():
-                self._tell(self._view.me, m.Routed(self._pipeline.id, message.step, message.worker), payload)
+                routed = m.Routed(self._pipeline.id, message.step, message.worker, message.is_for_caller)
+                self._tell(self._view.me, routed, payload)
             case tasks.Carried():
                 self._save(message, payload)
             case tasks.ShardMade():
@@ -211,7 +215,8 @@ class TaskDriver:
                     message.reads,
                 )
             case tasks.Finished():
-                self._finished.add(message.step)
+                if not self.is_caller:  # It may be asked for another call of the same step.
+                    self._finished.add(message.step)
                 self._values.pop(message.step, None)
                 self._crashes.pop(message.step, None)
                 self._crashes.pop(None, None)
@@ -336,6 +341,8 @@ class TaskDriver:
                 analysis.spec.result_bytes,
                 spare_bytes,
                 analysis.spec.states.observed_tasks,
+                view.placement.callers(self._pipeline),
+                self.is_caller,
             )
             self._machine.send(self.link, load, program)
         for step, values in self._values.items():
@@ -436,6 +443,17 @@ class TaskDriver:
             self._pipeline.id, step, status, reason, numbers=numbers, state_time=state_time, reads=reads
         )
         self._tell(self._view.me, ended, payload)
+
+
+class CallDriver(TaskDriver):
+    """The task driver of a caller (see `executor/remote_calls.py`), whose only inputs are requests."""
+
+    is_caller = True
+
+    def _load(self) -> None:
+        self._reads, self._state_partitions = {}, []
+        self.turns = max(1, len(self._view.placement.callers(self._pipeline)))
+        super()._load()
 
 
 class PeekDriver(TaskDriver):

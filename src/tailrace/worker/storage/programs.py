@@ -105,7 +105,8 @@ class Programs:
         view, pipeline, manifest = self._view, analysis.pipeline, analysis.spec.manifest
         if manifest is None:
             return [], {}
-        partitions = [*view.ranks_of(pipeline), *[COORDINATOR] * (pipeline.coordinators[0] == view.me)]
+        runs_coordinators_tasks = view.me in (pipeline.coordinators[0], *view.placement.callers(pipeline))
+        partitions = [*view.ranks_of(pipeline), *[COORDINATOR] * runs_coordinators_tasks]
         own = sorted({place for partition in partitions for place in manifest.needs.get(partition, ())})
         job = next(job for job in view.placement.running() if any(x.id == pipeline.id for x in job.pipelines))
         tables = {

@@ -58,6 +58,7 @@ class Routed(Message):
     pipeline: int
     step: int
     worker: int
+    is_for_caller: bool = False
 
 
 class Saved(Message):
