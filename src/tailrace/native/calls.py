@@ -81,10 +81,14 @@ class OpenBridge:
 
     def arguments(self, step: dict[str, Values]) -> dict[str, Any]:
         """A step's values as `Bridge.put` takes them."""
+        arguments = _unlisted(step)
         for name, values in step.items():
             if len(values) != len(self.memories[name]):
                 raise _miscounted(name, len(values), len(self.memories[name]))
-        return _unlisted(step)
+            if self.memories[name][0].is_column:
+                kind, column = structs.split_column(name)
+                arguments.setdefault(kind, {})[column] = arguments.pop(name)
+        return arguments
 
 
 class Calls:
@@ -100,12 +104,19 @@ class Calls:
             raise ValueError("the address is empty: pass tcp://host:port or the path of the contact file")
         declared: dict[str, list[Block]] = {}
         memories: dict[str, list[Memory]] = {}
+        columns: dict[str, list[CBlock]] = {}
         for index in range(length):
             name = structs.text(blocks[index].name)
-            block, memory = structs.declared(blocks[index])
-            declared.setdefault(name, []).append(block)
+            if blocks[index].is_column:
+                memory = structs.declared_column(blocks[index])
+                columns.setdefault(structs.split_column(name)[0], []).append(blocks[index])
+            else:
+                block, memory = structs.declared(blocks[index])
+                declared.setdefault(name, []).append(block)
             memories.setdefault(name, []).append(memory)
-        arrays = _unlisted(declared)
+        if both := [name for name in declared if structs.split_column(name)[0] in columns]:
+            raise ValueError(f"{both[0]!r} is named after particles, but is declared as a block")
+        arrays = _unlisted(declared) | {kind: structs.particles(kind, own) for kind, own in columns.items()}
         given = options[0] if options else COptions()
         chosen = {"put_timeout": given.put_timeout_s, "buffer_bytes": given.buffer_bytes}
         settings = {name: value for name, value in chosen.items() if value}

@@ -7,6 +7,7 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from tailrace.bridge.particles.declaration import Particles
 from tailrace.protocol.arrays.declaration import Block
 
 MAX_DIMS = 8
@@ -37,6 +38,7 @@ class CBlock(Structure):
         ("is_static", c_int),
         ("units", c_char_p),
         ("axes", CAxis * MAX_DIMS),
+        ("is_column", c_int),
     )
 
 
@@ -74,6 +76,8 @@ class Memory(NamedTuple):
     shape: tuple[int, ...]
     strides: tuple[int, ...]
     offset: int = 0
+    is_column: bool = False
+    """It is a column of particles, so each step's layout has its length."""
 
 
 def text(name: bytes | None) -> str:
@@ -106,13 +110,41 @@ def declared(block: CBlock) -> tuple[Block, Memory]:
     return checked, Memory(dtype.str, shape, tuple(strides), offset)
 
 
+def declared_column(block: CBlock) -> Memory:
+    name = text(block.name)
+    dtype = _element_type(name, block)
+    if not all(split_column(name)):
+        raise ValueError(f'the column {name!r} must be named after its particles and itself, as in "e/x"')
+    if block.ndim or block.is_static or any(axis.name for axis in block.axes):
+        raise ValueError(f"{name!r} is a column of particles, so it has no axes, and is not static")
+    return Memory(dtype.str, (0,), (dtype.itemsize,), is_column=True)
+
+
+def split_column(name: str) -> tuple[str, str]:
+    """Returns the name of a column's particles, and its own name."""
+    kind, _, column = name.partition("/")
+    return kind, column
+
+
+def particles(kind: str, columns: list[CBlock]) -> Particles:
+    by_name = {split_column(text(block.name))[1]: block for block in columns}
+    if len(by_name) < len(columns):
+        raise ValueError(f"a column of {kind!r} is declared twice")
+    if len(every := {block.every or 1 for block in columns}) > 1:
+        raise ValueError(f"the columns of {kind!r} differ in `every`: {sorted(every)}")
+    units = {name: text(block.units) for name, block in by_name.items() if block.units}
+    return Particles({name: DTYPES[block.dtype] for name, block in by_name.items()}, units, every.pop())
+
+
 def view(name: str, array: CArray, memory: Memory) -> NDArray[Any]:
     """The host's elements, read-only and not copied. `memory` holds unless the array has a layout."""
-    if array.layout:
+    if memory.is_column:
+        memory = _column_memory(name, array, memory)
+    elif array.layout:
         layout = array.layout[0]
         typestr, ndim = _element_type(name, layout).str, layout.ndim
         memory = Memory(typestr, tuple(layout.shape[:ndim]), tuple(layout.strides_bytes[:ndim]))
-    typestr, shape, strides, offset = memory
+    typestr, shape, strides, offset, _ = memory
     if 0 in shape:
         return np.empty(shape, typestr)
     if not array.data:
@@ -125,6 +157,13 @@ def view(name: str, array: CArray, memory: Memory) -> NDArray[Any]:
         "data": (array.data + offset, True),
     }
     return np.asarray(SimpleNamespace(__array_interface__=interface))
+
+
+def _column_memory(name: str, array: CArray, declared: Memory) -> Memory:
+    if not array.layout or (layout := array.layout[0]).ndim != 1 or layout.shape[0] < 0:
+        raise ValueError(f"the column {name!r} needs a layout with one axis, as long as it has rows")
+    dtype = _element_type(name, layout) if layout.dtype else np.dtype(declared.typestr)
+    return Memory(dtype.str, (layout.shape[0],), (layout.strides_bytes[0] or dtype.itemsize,))
 
 
 def _labels(name: str, block: CBlock) -> dict[str, Any]:

@@ -58,7 +58,10 @@ typedef struct tailrace_axis {
 } tailrace_axis;
 
 /* One rank's part of an array. The fields after `shape` may be left zero. A rank that holds several
- * blocks of an array, up to 64, declares each under the same name. */
+ * blocks of an array, up to 64, declares each under the same name.
+ *
+ * Particles are declared column by column, alike on every rank. A column has `is_column`, a dtype, and a
+ * name such as "e/x", which is the column "x" of the particles "e". It may have `every` and `units`. */
 typedef struct tailrace_block {
     const char *name;
     int dtype;
@@ -71,6 +74,7 @@ typedef struct tailrace_block {
     int is_static;                     /* Put only on the run's first step. */
     const char *units;                 /* Of the values. */
     tailrace_axis axes[TAILRACE_MAX_DIMS];
+    int is_column;
 } tailrace_block;
 
 /* Where elements lie, for memory that is padded, interleaved or not row-major. */
@@ -85,7 +89,10 @@ typedef struct tailrace_layout {
  * and ghost cells. With one, it is the block's first element, and `ghosts` plays no part.
  *
  * Several blocks of one name are given in the order of their declaration, those that were staged first.
- * A layout with one more axis than the block gives several at once: its last axis counts them. */
+ * A layout with one more axis than the block gives several at once: its last axis counts them.
+ *
+ * A column of particles needs a layout with one axis, whose length is this step's number of rows. There a
+ * dtype of 0 is the declared one, and a stride of 0 means no gaps. So all columns can share one layout. */
 typedef struct tailrace_array {
     const char *name;
     const void *data;

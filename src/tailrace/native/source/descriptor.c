@@ -5,6 +5,8 @@
 
 /* A dtype that embedded.py explains: the descriptor is not in this C compiler's format. */
 #define FOREIGN_DESCRIPTOR (-1)
+/* Not 0, which in a column's layout stands for the declared dtype. */
+#define UNKNOWN_TYPE (-2)
 
 #if __has_include(<ISO_Fortran_binding.h>)
 #include <ISO_Fortran_binding.h>
@@ -20,7 +22,7 @@ static int dtype_of(CFI_type_t type) {
     if (type == CFI_type_int32_t || type == CFI_type_int) return TAILRACE_INT32;
     if (type == CFI_type_int64_t || type == CFI_type_long_long) return TAILRACE_INT64;
     if (type == CFI_type_Bool) return TAILRACE_BOOL;
-    return 0;
+    return UNKNOWN_TYPE;
 }
 
 const void *tailrace_describe(const CFI_cdesc_t *array, int rank, tailrace_layout *layout) {

@@ -11,11 +11,11 @@ module tailrace
   public :: tailrace_bridge, tailrace_block, tailrace_receipt, tailrace_totals
   public :: tailrace_open, tailrace_wait_for_analysis, tailrace_put, tailrace_stage
   public :: tailrace_wait_for_receipt, tailrace_statistics, tailrace_close, tailrace_error
-  public :: tailrace_label_axis, tailrace_wants, tailrace_buffer, tailrace_steering
+  public :: tailrace_column, tailrace_label_axis, tailrace_wants, tailrace_buffer, tailrace_steering
 
   integer, parameter, public :: TAILRACE_FAILED = -1
   integer, parameter, public :: TAILRACE_ACCEPTED = 0, TAILRACE_SKIPPED = 1, TAILRACE_PENDING = 2
-  integer, parameter :: MAX_DIMS = 8, MAX_ARRAYS = 8
+  integer, parameter :: MAX_DIMS = 8, MAX_ARRAYS = 32
   integer(c_int), parameter :: DEFAULT_WAIT = 2, CHECKPOINT_FLAG = 4
   real(c_double), parameter :: AUTO_TIMEOUT = -1
 
@@ -47,6 +47,7 @@ module tailrace
     integer(c_int) :: every = 0, is_static = 0
     type(c_ptr) :: units = c_null_ptr
     type(c_axis) :: axes(MAX_DIMS)
+    integer(c_int) :: is_column = 0
   end type
 
   type, bind(c) :: c_layout
@@ -225,6 +226,20 @@ contains
     if (present(units)) block%units = trim(units) // c_null_char
   end function
 
+  ! One column of some particles, which every rank declares alike. The name "e/x" is for the column "x" of
+  ! the particles "e". `mold` gives only its type, and may be a scalar.
+  function tailrace_column(name, mold, every, units) result(block)
+    character(*), intent(in) :: name
+    type(*), target :: mold(..)
+    integer, intent(in), optional :: every
+    character(*), intent(in), optional :: units
+    type(tailrace_block) :: block
+
+    block = block_like(name, mold, [integer ::], [integer ::], every=every, units=units)
+    block%fields%ndim = 0
+    block%fields%is_column = 1
+  end function
+
   ! Names an axis, counted from 1. `coords` are those of the whole axis or of this block, without ghost
   ! cells. If one axis of a block has a name, all of them need one.
   subroutine tailrace_label_axis(block, axis, name, coords, units)
@@ -303,17 +318,27 @@ contains
   end function
 
   ! Offers one step. The arrays are arguments of this one call because an expression's value, or a
-  ! compiler's temporary, lives no longer than that. Any beyond eight go through tailrace_stage.
+  ! compiler's temporary, lives no longer than that. Any beyond 32 go through tailrace_stage.
   ! Several blocks of a name come in the order of their declaration, each under that name, or in one
-  ! array with a last axis that counts them.
+  ! array with a last axis that counts them. A column of particles has one axis, of any length.
   subroutine tailrace_put(bridge, time, name1, array1, name2, array2, name3, array3, name4, array4, &
-                          name5, array5, name6, array6, name7, array7, name8, array8, wait, receipt, stat, &
+                          name5, array5, name6, array6, name7, array7, name8, array8, name9, array9, &
+                          name10, array10, name11, array11, name12, array12, name13, array13, &
+                          name14, array14, name15, array15, name16, array16, name17, array17, &
+                          name18, array18, name19, array19, name20, array20, name21, array21, &
+                          name22, array22, name23, array23, name24, array24, name25, array25, &
+                          name26, array26, name27, array27, name28, array28, name29, array29, &
+                          name30, array30, name31, array31, name32, array32, wait, receipt, stat, &
                           checkpoint)
     type(tailrace_bridge), intent(in) :: bridge
     real(c_double), intent(in) :: time
-    character(*), intent(in), optional :: name1, name2, name3, name4, name5, name6, name7, name8
-    type(*), dimension(..), intent(in), optional, target :: array1, array2, array3, array4
-    type(*), dimension(..), intent(in), optional, target :: array5, array6, array7, array8
+    character(*), intent(in), optional :: name1, name2, name3, name4, name5, name6, name7, name8, name9, &
+      name10, name11, name12, name13, name14, name15, name16, name17, name18, name19, name20, name21, &
+      name22, name23, name24, name25, name26, name27, name28, name29, name30, name31, name32
+    type(*), dimension(..), intent(in), optional, target :: array1, array2, array3, array4, array5, &
+      array6, array7, array8, array9, array10, array11, array12, array13, array14, array15, array16, &
+      array17, array18, array19, array20, array21, array22, array23, array24, array25, array26, array27, &
+      array28, array29, array30, array31, array32
     logical, intent(in), optional :: wait, checkpoint
     type(tailrace_receipt), intent(out), optional :: receipt
     integer, intent(out), optional :: stat
@@ -330,6 +355,30 @@ contains
     if (present(array6)) call add(name6, array6)
     if (present(array7)) call add(name7, array7)
     if (present(array8)) call add(name8, array8)
+    if (present(array9)) call add(name9, array9)
+    if (present(array10)) call add(name10, array10)
+    if (present(array11)) call add(name11, array11)
+    if (present(array12)) call add(name12, array12)
+    if (present(array13)) call add(name13, array13)
+    if (present(array14)) call add(name14, array14)
+    if (present(array15)) call add(name15, array15)
+    if (present(array16)) call add(name16, array16)
+    if (present(array17)) call add(name17, array17)
+    if (present(array18)) call add(name18, array18)
+    if (present(array19)) call add(name19, array19)
+    if (present(array20)) call add(name20, array20)
+    if (present(array21)) call add(name21, array21)
+    if (present(array22)) call add(name22, array22)
+    if (present(array23)) call add(name23, array23)
+    if (present(array24)) call add(name24, array24)
+    if (present(array25)) call add(name25, array25)
+    if (present(array26)) call add(name26, array26)
+    if (present(array27)) call add(name27, array27)
+    if (present(array28)) call add(name28, array28)
+    if (present(array29)) call add(name29, array29)
+    if (present(array30)) call add(name30, array30)
+    if (present(array31)) call add(name31, array31)
+    if (present(array32)) call add(name32, array32)
     waits = DEFAULT_WAIT
     if (present(wait)) waits = merge(1_c_int, 0_c_int, wait)
     if (present(checkpoint)) waits = waits + merge(CHECKPOINT_FLAG, 0_c_int, checkpoint)
