@@ -78,9 +78,10 @@ class Invariants:
             if receipt.status == "pending" and receipt.step in machine.outbox.entries:
                 break
             self._judged[rank] += 1
-            if receipt.status == "accepted" and receipt.nbytes:
+            has_piece = receipt.nbytes or (rank, receipt.step) in self._simulation.with_particles
+            if receipt.status == "accepted" and has_piece:
                 self._check_accepted(Kind.PIECE, receipt.step, rank)
-            if receipt.status == "accepted" and not (rank and receipt.nbytes):
+            if receipt.status == "accepted" and not (rank and has_piece):
                 self._check_accepted(Kind.EMPTY if rank else Kind.TIMESTAMP, receipt.step, rank)
 
     def _check_accepted(self, kind, step, rank):

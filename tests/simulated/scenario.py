@@ -8,6 +8,7 @@ once found a fault keeps its story. From `SUMMARISED` on, ranks also send summar
 tiles. From `SUCCESSIONS` on, the schedulers' clocks disagree, and the living are replaced or refused.
 From `UNATTENDED` on, workers keep stand-ins, and steps must flow while the scheduler's fault lasts.
 From `RACKS` on, machines lie in racks, and what would befall a machine befalls its whole rack.
+The seeds in `PARTICLES` add particles, whose steps may fail only beyond a limit.
 """
 
 import random
@@ -31,7 +32,7 @@ from tailrace.worker.state_machine import Store
 from tailrace.worker.storage import programs
 from tests.checker.judge import USED, Violation, judge
 from tests.checker.records import Excuses, Record
-from tests.simulated import users
+from tests.simulated import particles, users
 from tests.simulated.invariants import Invariants
 from tests.simulated.outages import Outages, machine_with_scheduler
 from tests.simulated.successions import Successions
@@ -41,6 +42,7 @@ from tests.simulated.world import World
 
 EXTENDED = 1_000_000
 SUMMARISED = 1_500_000
+PARTICLES = range(1_700_000, 1_800_000)
 SUCCESSIONS = 1_900_000
 UNATTENDED = 1_950_000
 RACKS = 1_990_000
@@ -53,6 +55,7 @@ LONG_S = 45
 WAITED = "suspended: it was waiting for worker"
 ANALYSES = ("total", "chunked", "change", "rare", "corner", "salted")
 OF_SUMMARIES = ("peak", "climb", "peaks")
+OF_PARTICLES = ("total", "change", "fast")
 
 
 class Cluster:
@@ -259,8 +262,10 @@ def run(seed, trace=None):
     rng = random.Random(seed)
     with ExitStack() as patches:
         patches.enter_context(mock.patch.object(relay, "FAN_IN", rng.choice([2, 16])))
-        if rng.random() < 0.3:  # The workers have room for only a few steps.
-            data_bytes = rng.choice([1500, 2500])
+        if seed in PARTICLES:
+            patches.enter_context(users.with_particles())
+        if rng.random() < (0.8 if seed in PARTICLES else 0.3):  # The workers have room for only a few steps.
+            data_bytes = rng.choice([1500, 2500]) + particles.LEAST_DATA_BYTES * (seed in PARTICLES)
             patches.enter_context(mock.patch.object(memory, "DATA_SHARE", data_bytes / MACHINE_BYTES))
         if rng.random() < 0.2:  # Every program is large enough to go to its coordinators in fragments.
             patches.enter_context(mock.patch.multiple(fragments, INLINE_BYTES=0, FRAGMENT_BYTES=300))
@@ -291,7 +296,7 @@ class _Scenario:
             world,
             self.size,
             rng.choice([0.1, 0.3, 1.0]),
-            rng.choice([None, 300, 600]),
+            rng.choice([None, 3000, 6000] if users.HAS_PARTICLES else [None, 300, 600]),
             holds_gil=rng.random() < 0.25,
             waits=rng.random() < 0.4,
             with_sparse=with_sparse,
@@ -307,6 +312,8 @@ class _Scenario:
         if summarised and not with_sparse:
             self.names = (*rng.sample(OF_SUMMARIES, 2), *self.names[: rng.choice([0, 1, 2])])
             world.bulk_s = rng.choice([0, 0.3]) * self.simulation.period_s
+        if users.HAS_PARTICLES and not with_sparse:
+            self.names = tuple(dict.fromkeys([*rng.sample(OF_PARTICLES, 2), *self.names[1:]]))
         users.job_spec(self.size, self.names)  # Tracing draws too, but only the first time.
         users.job_spec(self.size, ("total",))
         users.draws.seed(rng.random())
@@ -388,7 +395,23 @@ class _Scenario:
         )
         if self.cut_short or unknown:  # If the run was cut short, `close` gave up.
             excuses = replace(excuses, undelivered=True)
-        return judge(record, users.models(self.size, sorted(accepted | lost), self.storm, lost), excuses)
+        admitted, violations = sorted(accepted | lost), []
+        if users.HAS_PARTICLES:
+            failed = [got for reader in readers for got in reader.reading.results if got.status == "failed"]
+            lost |= {got.step for got in failed}
+            excuses = replace(excuses, failed=excuses.failed.union(OF_PARTICLES))
+            violations = [
+                Violation("saved", got.step, f"it failed within the limits: {got.reason}")
+                for got in failed
+                if not (self.storm or self._is_beyond_limits(got, admitted))
+            ]
+        return violations + judge(record, users.models(self.size, admitted, self.storm, lost), excuses)
+
+    def _is_beyond_limits(self, got, admitted):
+        """Whether the step had too many particles, or one of the two that it may lag to had."""
+        inputs = [got.step, *[step for step in admitted if step < got.step][-2:]]
+        is_beyond = any(particles.is_flood(step) or step in self.simulation.overfull for step in inputs)
+        return is_beyond and got.reason.startswith("TooManyParticles: rank ")
 
     def _end_the_run(self):
         world, simulation, rng = self.world, self.simulation, self.rng

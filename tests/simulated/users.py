@@ -11,6 +11,7 @@ import numpy as np
 from msgspec.structs import replace
 
 import tailrace
+from tailrace.bridge.particles.limits import PutLimits
 from tailrace.bridge.state_machine import Rank
 from tailrace.graph import compile_job, source
 from tailrace.protocol.arrays import assembly
@@ -21,6 +22,7 @@ from tailrace.protocol.wire import documents, fragments
 from tailrace.protocol.wire import messages as m
 from tests.checker.judge import RunningSum
 from tests.checker.records import Closed, Got, Put, RankLog, Reading
+from tests.simulated import particles
 
 TURN_ROUNDS = 8
 """How many of the network's delays a put waits at most for its thread to connect."""
@@ -28,6 +30,7 @@ draws = random.Random()
 """Seeded by the scenario. It makes a result differ each time that it is computed."""
 DTYPE = "int64"
 """That of the array "x". Its values and their sums are exact in float64 too."""
+HAS_PARTICLES = False
 
 
 def length(rank):
@@ -56,6 +59,8 @@ def declarations(size, with_sparse=False):
     for blocks in declared if with_sparse else ():
         x = blocks["x"]
         blocks["sparse"] = tailrace.Block(x.global_shape, x.start, x.shape, DTYPE, every=2)
+    for rank, blocks in enumerate(declared if HAS_PARTICLES else ()):
+        blocks["e"] = particles.DECLARED.cell(rank, size)
     return declared
 
 
@@ -97,6 +102,16 @@ def _sum_of_step(x):
     return x.sum(axis=1)
 
 
+@contextmanager
+def with_particles():
+    """Adds the particles "e", which the analyses "total", "change" and "fast" then read."""
+    with (
+        mock.patch("tailrace.protocol.arrays.particles.GRANTED_ROWS", particles.GRANTED_ROWS),
+        _declaring("HAS_PARTICLES", True),
+    ):
+        yield
+
+
 def _salted(block):
     return block + draws.randrange(1 << 30)
 
@@ -125,6 +140,14 @@ def job_spec(size, names):
         "climb": peak - peak.lag(1),
         "peaks": tailrace.scan(_accumulate, np.int64(0), peak),
     }
+    if HAS_PARTICLES:
+        e = source("", layouts["e"])
+        charge = e["w"].sum()
+        analyses |= {
+            "total": tailrace.scan(_accumulate, np.int64(0), charge),
+            "change": charge - charge.lag(2),
+            "fast": e[e["u"] > 0]["v"].sum() + x.sum(axis=1),
+        }
     if "tail" in names:  # It needs a second rank.
         analyses["tail"] = x[:, length(0) :].sum(axis=1)
     if "even" in names:  # Only "even" reads rank 0, so on odd steps that rank sends just the time.
@@ -169,6 +192,7 @@ def models(size, accepted, lossy=False, lost=()):
         ),
         "even": OfStep(whole),
         "gathered": OfStep(whole),
+        "fast": OfStep(lambda step: 2 * whole(step)),
         "peak": OfStep(peak),
         "climb": OfStep(lambda step: peak(step) - peak(before[step]) if step in before else None),
         "peaks": RunningSum(peak),
@@ -201,6 +225,10 @@ class Simulation:
         self.world, self.size, self.period_s = world, size, period_s
         self.holds_gil, self.waits, self.spread = holds_gil, waits, spread
         self.hasty = set()
+        self.with_particles = set()
+        """Each rank and step that has sent tiles of particles, which may have no bytes."""
+        self.overfull = set()
+        """The steps whose particles did not fit in some rank's `buffer_bytes`."""
         self.last_step, self.close_limit_s, self.unknown_before = None, 60.0, [0] * size
         self.nodes, self.receipts, self.closed = [], [[] for _ in range(size)], [None] * size
         for rank in range(size):
@@ -247,9 +275,19 @@ class Simulation:
         node = self.nodes[rank]
         if reservation and node.alive:
             declaration = dict.fromkeys(("x", "sparse"), np.full(length(rank), cell(rank, step), DTYPE))
-            node.machine.finish(
-                step, step / 2, reservation.cut.copy(declaration, reservation.piece, step, rank)
-            )
+            orders = reservation.cut.fill(declaration, reservation.piece, True)
+            if reservation.cut.particles:
+                own = particles.by_rank(self.size, step, total(self.size, step))[rank]
+                limits = PutLimits(
+                    rank,
+                    0.2,
+                    node.machine.join.buffer_bytes,
+                    node.machine.outbox,
+                    lambda *_: self.overfull.add(step),
+                )
+                self.with_particles.add((rank, step))
+                reservation.copy_particles({"e": own}, limits)
+            node.machine.finish(step, step / 2, reservation.tiles(orders, step, rank))
             if self.waits and rank not in self.hasty:
                 node.machine.outbox.awaited = step
         if self.holds_gil and node.alive:

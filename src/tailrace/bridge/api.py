@@ -238,7 +238,14 @@ class Bridge:
                     if cut.particles:
                         await_room = partial(self._await_room, receipt.step, began)
                         reservation.copy_particles(
-                            checked, PutLimits(machine.join, machine.outbox, await_room)
+                            checked,
+                            PutLimits(
+                                self.rank,
+                                self.put_timeout,
+                                machine.join.buffer_bytes,
+                                machine.outbox,
+                                await_room,
+                            ),
                         )
                     if cut.size_bytes or cut.particles:
                         shell.postponed.append(

@@ -40,6 +40,8 @@ class OutboxEntry:
     """The kinds of the copies that it was filled with."""
     unconfirmed: set[Key] = field(default_factory=set)
     """The keys of the copies that the primary is not yet known to hold."""
+    waiting: set[Key] = field(default_factory=set)
+    """Those of them that are an excess of particles, which the primary has yet to ask for."""
     admitted: bool = False
     sent: bool = False
     unsent: list[Key] = field(default_factory=list)
@@ -79,6 +81,8 @@ class Outbox:
 
         The offer has reserved their room on the workers.
         """
+        self.priorities: dict[int, int] = {}
+        """By pipeline."""
         self._ship = ship
 
     @property
@@ -169,6 +173,7 @@ class Outbox:
             if entry := self._holding(key):
                 assert entry.copies
                 copy, payload = entry.copies[key]
+                entry.waiting.discard(key)
                 entry.is_wanted = key.step < 0 and not payload
                 if entry.is_wanted:
                     continue
@@ -177,28 +182,60 @@ class Outbox:
             else:
                 self._ship(Lack([key]), b"")
 
-    def withdraw(self, key: Key, reason: str) -> None:
-        """Gives up the particles of a tile that its primary has no room for, and sends the reason instead."""
-        if (
-            (entry := self._holding(key))
-            and entry.copies
-            and isinstance(tile := entry.copies[key][0], TileCopy)
-        ):
-            entry.buffer_bytes -= tile.particle_bytes
-            parts = [replace(part, offset=0, rows=0, failure=reason) for part in tile.parts]
-            entry.copies[key] = replace(tile, parts=parts), b""
-            self.supply([key])
-
     def have(self, keys: list[Key]) -> Have:
-        """The message that offers these copies."""
-        excess = self._excess(keys)
+        """The message that offers these copies. From now on, any excess among them waits for room."""
+        excess = {}
+        for key in keys:
+            if (tile := self._particles(key)) and tile.excess_bytes:
+                excess[key] = tile.excess_bytes
+                self.entries[key.step].waiting.add(key)
         return Have([key for key in keys if key not in excess], excess=list(excess.items()))
 
-    def _excess(self, keys: list[Key]) -> dict[Key, int]:
-        copies = [(self.entries[key.step].copies or {})[key][0] for key in keys if key.has_particles]
-        return {
-            copy.key: size for copy in copies if isinstance(copy, TileCopy) and (size := copy.excess_bytes)
-        }
+    def waiting_for(self, readers: Iterable[int]) -> list[int]:
+        """The steps with a tile that waits for room, and that one of these pipelines reads."""
+        own = set(readers)
+        waiting = (key for entry in self.entries.values() for key in entry.waiting)
+        return sorted({key.step for key in waiting if not own.isdisjoint(key.readers)})
+
+    def waiting_below(self, priority: int) -> list[int]:
+        """The steps that wait for room only for the sake of lower priorities."""
+        needed = self.waiting_for(pipeline for pipeline, own in self.priorities.items() if own >= priority)
+        return [step for step, entry in self.entries.items() if entry.waiting and step not in needed]
+
+    def split(self, key: Key, readers: list[int]) -> None:
+        """Offers a tile of particles again as two with the same bytes, for these readers and the rest."""
+        if (tile := self._particles(key)) is None:
+            return
+        entry, halves = self.entries[key.step], []
+        assert entry.copies
+        _, payload = entry.copies.pop(key)
+        counts = dict(zip(key.readers, tile.counts, strict=True))
+        for own in map(sorted, (counts.keys() & readers, counts.keys() - readers)):
+            halves.append(half := replace(key, readers=tuple(own)))
+            entry.copies[half] = replace(tile, key=half, counts=[counts[reader] for reader in own]), payload
+        entry.waiting.discard(key)
+        entry.unconfirmed, entry.replicating = entry.unconfirmed.union(halves) - {key}, False
+        self._ship(self.have(halves), b"")
+
+    def withdraw(self, key: Key, reason: str) -> None:
+        """Gives up the particles of a tile, and sends the reason in their place."""
+        if (tile := self._particles(key)) and (copies := self.entries[key.step].copies):
+            parts = [replace(part, offset=0, rows=0, failure=reason) for part in tile.parts]
+            copies[key] = replace(tile, parts=parts), b""
+            self.supply([key])
+
+    def give_up(self, step: int, reason: str) -> None:
+        """Frees a step's buffer within a round trip, at the price of the particles that wait for room."""
+        entry = self.entries[step]
+        for key in sorted(entry.waiting):
+            self.withdraw(key, reason)
+        entry.buffer_bytes = 0
+        self.replicate([step])
+
+    def _particles(self, key: Key) -> TileCopy | None:
+        entry = self._holding(key) if key.particle_tile else None
+        copy = entry.copies[key][0] if entry and entry.copies else None
+        return copy if isinstance(copy, TileCopy) else None
 
     def offer_again(self) -> list[Key]:
         """Returns the keys of the copies that were sent, so that the primary can ask for those that it lacks.
@@ -216,6 +253,7 @@ class Outbox:
             if entry := self._holding(key):
                 assert entry.copies
                 entry.unconfirmed.discard(key)
+                entry.waiting.discard(key)
                 if key.step < 0:
                     entry.copies[key], entry.is_wanted = (entry.copies[key][0], b""), False
 
@@ -243,6 +281,7 @@ class Outbox:
             if entry := self._holding(key):
                 assert entry.copies
                 del entry.copies[key]
+                entry.waiting.discard(key)
 
     def abandon(self, steps: list[int] | None = None) -> None:
         """Gives up on these steps, or on everything. Those that are pending stay so."""

@@ -319,14 +319,16 @@ class Rank(Machine):
                 session.hear(message, self.position)
             case m.Got():
                 self.outbox.confirm(message.keys)
-                links.answered(link)
+                links.answered(link, message)
             case m.Beat():
                 links.heard(link, message)
                 if link == links.primary:
                     self._note_intake(message.intake_s)
-            case m.Want() if link == links.bulk:
+            case m.Want() if link in (links.bulk, links.primary):
                 self.outbox.supply(message.keys)
-            case m.NoRoom() if link == links.bulk:
+            case m.Split() if link in (links.bulk, links.primary):
+                self.outbox.split(message.key, message.readers)
+            case m.NoRoom() if link in (links.bulk, links.primary):
                 self.outbox.withdraw(message.key, message.reason)
             case m.Replicated() if links.is_primary(link):
                 self.outbox.replicated(message.keys)

@@ -22,6 +22,14 @@ def gather(
     Unlike NumPy it can keep the GIL, which another thread could otherwise take and hold for 5 ms.
     """
 
+def compress(
+    piece: memoryview, columns: list[tuple[NDArray[Any], int]], mask: NDArray[Any], rows: int, /
+) -> None:
+    """Copy the rows that a contiguous boolean mask picks, from each column to its offset in the piece.
+
+    The columns may have any stride. `rows` is how many the mask picks. It keeps the GIL.
+    """
+
 def moments(samples: NDArray[Any], sample_axes: int, rank: int, out: NDArray[Any], /) -> bool:
     """Put the mean of float32 or float64 samples in `out[0]` and their scatter matrix in `out[1:]`.
 

@@ -37,6 +37,7 @@ typedef struct {
 } Loops;
 
 #include "gather.h"
+#include "compress.h"
 
 /* Each loop is compiled once for each instruction set, and the processor picks at import. */
 #ifdef __x86_64__
@@ -405,6 +406,7 @@ static PyObject *limit_lanes(PyObject *module, PyObject *args) {
 static PyMethodDef methods[] = {
     {"chain", chain, METH_VARARGS, NULL},
     {"gather", gather, METH_VARARGS, NULL},
+    {"compress", compress, METH_VARARGS, NULL},
     {"moments", moments, METH_VARARGS, NULL},
     {"project", project, METH_VARARGS, NULL},
     {"decode", decode, METH_VARARGS, NULL},

@@ -89,6 +89,10 @@ def rank_names(address, code):
         "a": np.zeros((1, 4)),
         "block_b": tailrace.Block((2, 4), (1, 0), (1, 4), "float64"),
         "b": np.ones((1, 4)),
+        "n": 3,
+        "x": np.zeros(5),
+        "ux": np.ones(5),
+        "ids": np.arange(5, dtype="u8"),
     }
 
 
@@ -167,7 +171,9 @@ def run_recipe(file, address):
 
 def run_rank(code, client, address):
     names = rank_names(address, code)
-    job = client.submit(lambda arrays: dict(arrays), name="everything")
+    job = client.submit(
+        lambda arrays: {n: x.count() if n == "e" else x for n, x in arrays.items()}, name="everything"
+    )
     if not re.search("^bridge =", code, re.MULTILINE):
         names["bridge"] = tailrace.Bridge(address, rank=0, size=1, arrays=names["arrays"])
         assert names["bridge"].wait_for_analysis(PATIENCE_S)

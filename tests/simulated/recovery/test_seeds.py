@@ -31,6 +31,11 @@ def test_the_promises_hold_for_summaries(first):
     assert {seed: found for seed in range(first, first + 10) if (found := scenario.run(seed))} == {}
 
 
+@pytest.mark.parametrize("seed", scenario.PARTICLES[:20])
+def test_the_promises_hold_for_particles(seed):
+    assert scenario.run(seed) == []
+
+
 @pytest.mark.parametrize("first", range(scenario.SUCCESSIONS, scenario.SUCCESSIONS + 30, 10))
 def test_the_promises_hold_through_successions(first):
     assert {seed: found for seed in range(first, first + 10) if (found := scenario.run(seed))} == {}

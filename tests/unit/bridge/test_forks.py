@@ -39,7 +39,7 @@ def test_a_child_shares_only_the_lent_part_of_a_piece_and_only_while_it_is_in_us
     while buffers.renew(0, Promise()) is None or not buffers.reserve(0, readers):
         task, buffers.deferred_task = buffers.deferred_task, None
         task()
-    cut, piece, *_ = buffers.reserved.pop(0)
+    cut, piece = buffers.reserved[0].cut, buffers.reserved.pop(0).piece
     lent = PutArguments(blocks, 0).lend("y", "C", piece[cut.whole_blocks["y"] :])
     np.asarray(piece)[:] = 7
     assert seen_by_a_child(lent[:1]) == seen_by_a_child(lent[-1:]) == 7

@@ -23,6 +23,10 @@ class PutArguments:
     def __init__(self, declared: Declaration, first_step: int) -> None:
         self._declared, self._blocks, self._first_step = declared, all_blocks(declared), first_step
         self._dtypes = {key: np.dtype(block.dtype) for key, block in self._blocks.items()}
+        self._columns = {
+            key: {column.name: np.dtype(column.dtype) for column in block.columns}
+            for key, block in self._blocks.items()
+        }
         self._has_lists = any(isinstance(held, list) for held in declared.values())
         self._scratch: dict[BlockKey, Pool] = {}
         self._lent: dict[BlockKey, NDArray[Any]] = {}
@@ -41,7 +45,7 @@ class PutArguments:
             if (block := self._blocks.get(name)) is None:
                 raise self._undeclared(name)
             if block.columns:
-                checked[name] = _checked_columns(array_name(name), block, given)
+                checked[name] = _checked_columns(array_name(name), self._columns[name], given)
                 continue
             array = given if type(given) is np.ndarray else _unmasked(name, given)
             if array.shape != block.shape:
@@ -118,7 +122,7 @@ class PutArguments:
         return safe, postponed
 
 
-def _checked_columns(name: str, block: Block, given: Any) -> Columns:
+def _checked_columns(name: str, dtypes: dict[str, np.dtype[Any]], given: Any) -> Columns:
     """The declared columns of some particles. Any others are ignored."""
     names = given if isinstance(given, Mapping) else getattr(getattr(given, "dtype", None), "names", None)
     if names is None:
@@ -127,17 +131,19 @@ def _checked_columns(name: str, block: Block, given: Any) -> Columns:
             f"not this {type(given).__name__}"
         )
     columns = {}
-    for column in block.columns:
-        label = f"{name}[{column.name!r}]"
-        if column.name not in names:
+    for column, dtype in dtypes.items():
+        label = f"{name}[{column!r}]"
+        if column not in names:
             raise ValueError(f"{label} was declared, but put was given only the columns {list(names)}")
-        values = given[column.name]
+        values = given[column]
         values = values if type(values) is np.ndarray else _unmasked(label, values)
         if values.ndim != 1:
             raise ValueError(f"{label} has shape {values.shape}, but a column has one axis")
-        if values.dtype != column.dtype and len(values):  # An empty list has no type of its own.
-            raise TypeError(f"{label} has dtype {values.dtype}, but was declared as {column.dtype}")
-        columns[column.name] = values.astype(column.dtype, copy=False)
+        if not len(values):  # An empty list has no type of its own.
+            values = np.empty(0, dtype)
+        if values.dtype is not dtype and values.dtype != dtype:
+            raise TypeError(f"{label} has dtype {values.dtype}, but was declared as {dtype}")
+        columns[column] = values
     if len(set(map(len, columns.values()))) > 1:
         lengths = {column: len(values) for column, values in columns.items()}
         raise ValueError(f"the columns of {name!r} differ in length: {lengths}")

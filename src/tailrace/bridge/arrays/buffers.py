@@ -8,12 +8,12 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 from functools import partial
 from math import ceil
-from typing import NamedTuple
 
 import numpy as np
 
 from tailrace.bridge.arrays.cutting import Arrays, Cut, Orders, RankContract
 from tailrace.bridge.outbox import OutboxEntry
+from tailrace.bridge.particles.cutting import Copied
 from tailrace.bridge.particles.limits import PutLimits
 from tailrace.bridge.particles.memory import ParticleMemory
 from tailrace.bridge.receipt import Receipt
@@ -36,7 +36,8 @@ So a higher priority that reads little goes on while a slow link drains the larg
 """
 
 
-class Reservation(NamedTuple):
+@dataclass(slots=True)
+class Reservation:
     cut: Cut
     piece: memoryview
     readers: frozenset[int]
@@ -44,20 +45,22 @@ class Reservation(NamedTuple):
     entry: OutboxEntry
     """The step's entry in the outbox. It is made ahead, since making it would take a tenth of a small put."""
     particle_memory: ParticleMemory
-    particle_tiles: list[tuple[TileCopy, memoryview]]
+    particles: Copied | None = None
+    """They have a buffer of their own, which is taken only when `put` knows their size."""
 
     def copy_particles(self, arrays: Arrays, limits: PutLimits) -> None:
         receipt, cut = self.entry.receipt, self.cut.particles
         assert receipt and cut
-        copied = cut.copy(arrays, receipt.step, limits.join.rank, limits, self.particle_memory)
-        self.particle_tiles.extend(copied.tiles)
+        copied = self.particles = cut.copy(arrays, limits, self.particle_memory)
         self.entry.buffer_bytes += copied.nbytes
         receipt.nbytes += copied.nbytes
         receipt.distinct_bytes += copied.distinct_bytes
 
     def tiles(self, orders: Orders, step: int, rank: int) -> list[tuple[TileCopy, memoryview]]:
         """All the tiles of a step that has been copied, the most urgent first."""
-        tiles = self.cut.tiles(orders, self.piece, step, rank) + self.particle_tiles
+        tiles = self.cut.tiles(orders, self.piece, step, rank)
+        if self.cut.particles and self.particles:
+            tiles += self.cut.particles.tiles(self.particles, step, rank)
         return sorted(tiles, key=lambda tile: tile[0].tile)
 
 
@@ -148,7 +151,7 @@ class Buffers:
             return False
         receipt = Receipt(step, "pending", cut.nbytes, cut.distinct_bytes)
         entry = OutboxEntry(receipt, takes_slot=takes_slot, buffer_bytes=cut.bulk_bytes)
-        self.reserved[step] = Reservation(cut, piece, readers, entry, self.particles, [])
+        self.reserved[step] = Reservation(cut, piece, readers, entry, self.particles)
         return True
 
     def note_loan(self, name: str, step: int, promise: Promise) -> None:

@@ -216,8 +216,7 @@ class RankContract:
                 for term in terms
             ]
             chosen = pushdown.choose(requests, self._held, lent)
-            divided = tiles.divide(
-                [replace(term, reads=chosen[term.pipeline]) for term in terms], self._blocks
-            )
+            terms = [replace(term, reads=chosen[term.pipeline]) for term in terms]
+            divided = tiles.divide(terms, self._blocks)
             self._cuts[asking, lent] = Cut(divided, self._declared, self._lists, terms)
         return self._cuts[asking, lent]

@@ -5,36 +5,43 @@ has the time or the memory for. The columns that it leaves out then name that li
 """
 
 from collections import Counter
-from collections.abc import Collection, Iterable, Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from functools import reduce
 from operator import or_
-from typing import Any, NamedTuple, Protocol, TypeAlias
+from typing import Any, NamedTuple, TypeAlias
 
 import numpy as np
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
+from tailrace.bridge.particles.limits import PutLimits
 from tailrace.bridge.particles.memory import ParticleMemory
-from tailrace.protocol.arrays.particles import ColumnRead, Filter, passing
+from tailrace.protocol.arrays.particles import Filter, passing
 from tailrace.protocol.control.jobs import Part, Read
 from tailrace.protocol.wire.messages import Key, Kind, TileCopy
 from tailrace.protocol.wire.tiles import ALIGN_BYTES, Term, Tile
 from tailrace.simd import _native
 
 Columns: TypeAlias = dict[str, NDArray[Any]]
-_Wanted: TypeAlias = tuple[str, ColumnRead]
-"""The name of a kind of particle, and a read of one of its columns."""
 
 
-class Limits(Protocol):
-    """Each method returns the limit that so many bytes would exceed, in words, or else nothing."""
+class _Column(NamedTuple):
+    """A read of one column of one kind of particle."""
 
-    def why_too_slow(self, size_bytes: int) -> str: ...
-
-    def why_too_large(self, size_bytes: int) -> str: ...
+    array: str
+    name: str
+    where: Filter
+    itemsize: int
 
 
 class Copied(NamedTuple):
-    tiles: list[tuple[TileCopy, memoryview]]
+    """One step's particles in the rank's buffer."""
+
+    buffer: memoryview
+    places: dict[int, tuple[int, int]]
+    """By the number of each column that is sent: its offset, and how many rows it has."""
+    failures: dict[int, str]
+    """By the number of each other column: the limit that has kept it back."""
     nbytes: int
     distinct_bytes: int
 
@@ -49,45 +56,75 @@ class ParticleCut:
             for number, tile in enumerate(divided)
             if tile.has_particles
         ]
-        in_turn = sorted(terms, key=lambda term: (-term.priority, _unfiltered_bytes(term.reads)))
-        self._requests = list(dict.fromkeys(filter(None, (_columns_in(term.reads) for term in in_turn))))
-        """What each pipeline reads, in the order in which they get the rank's time and memory."""
+        self._columns = _columns_in(read for _, tile, _ in self._tiles for read in tile.reads)
+        """Those of all tiles, in the order in which they lie in a step's buffer."""
+        self._requests: dict[frozenset[int], int] = {}
+        """The numbers of each pipeline's columns, and its priority. The first gets time and memory first."""
+        for term in sorted(terms, key=lambda term: (-term.priority, _unfiltered_bytes(term.reads))):
+            own = _columns_in(term.reads)
+            request = frozenset(number for number, column in enumerate(self._columns) if column in own)
+            if request:
+                self._requests.setdefault(request, term.priority)
 
-    def copy(
-        self, arrays: Mapping[Any, Any], step: int, rank: int, limits: Limits, memory: ParticleMemory
-    ) -> Copied:
+    def copy(self, arrays: Mapping[Any, Any], limits: PutLimits, memory: ParticleMemory) -> Copied:
+        """Copies one step. This is all that `put` waits for."""
         rows = _Rows(arrays)
         sent, failures = self._within(limits, rows)
-        buffer = memory.take(sum(_padded(rows.size_bytes([wanted])) for wanted in sent))
-        tiles, moves, start = [], [], 0
-        for number, tile, counts in self._tiles:
-            parts, stop = [], start
-            for read, wanted in zip(tile.reads, _columns_in(tile.reads), strict=True):
-                count, failure = (rows.count(wanted), "") if wanted in sent else (0, failures[wanted])
-                offset = _padded(stop)
-                if size_bytes := wanted[1].size_bytes(count):
-                    moves.append((rows.values(wanted, buffer[offset:]), stop, offset, None))
-                    stop = offset + size_bytes
-                place = (read.array, read.box, offset - start if size_bytes else 0)
-                parts.append(Part(*place, "C", column=read.column, rows=count, failure=failure))
-            key = Key(Kind.PIECE, step, rank, readers=tile.readers, has_particles=True)
-            tiles.append((TileCopy(key, parts, number, counts), buffer[start:stop]))
-            start = _padded(stop)
-        _native.gather(buffer, [*moves], True)
-        return Copied(tiles, sum(copy.particle_bytes for copy, _ in tiles), rows.distinct_bytes(sent))
+        places, size_bytes = {}, 0
+        for number, column in sent.items():
+            places[number] = size_bytes, rows.count(column)
+            size_bytes += _padded(column.itemsize * places[number][1])
+        buffer, whole = memory.take(size_bytes), list[Any]()
+        filtered: dict[tuple[str, Filter], list[tuple[NDArray[Any], int]]] = {}
+        for number, column in sent.items():
+            offset, count = places[number]
+            if (stop := offset + column.itemsize * count) == offset:
+                continue
+            buffer[stop : _padded(stop)] = bytes(-stop % ALIGN_BYTES)  # It may have held anything before.
+            values = arrays[column.array][column.name]
+            if column.where:
+                filtered.setdefault((column.array, column.where), []).append((values, offset))
+            else:
+                whole.append((values, offset, offset, None))
+        _native.gather(buffer, whole, True)
+        for (array, where), columns in filtered.items():
+            _native.compress(buffer, columns, *rows.passing(array, where))
+        return Copied(
+            buffer, places, failures, rows.size_bytes(sent.values()), rows.distinct_bytes(sent.values())
+        )
 
-    def _within(self, limits: Limits, rows: "_Rows") -> tuple[list[_Wanted], dict[_Wanted, str]]:
-        """Returns the columns to send, once for each tile that has them, and why each other one stays."""
-        in_tiles = [wanted for _, tile, _ in self._tiles for wanted in _columns_in(tile.reads)]
-        sent: list[_Wanted] = []
-        failures: dict[_Wanted, str] = {}
-        for request in self._requests:
-            trial = [wanted for wanted in in_tiles if wanted in request or wanted in sent]
+    def tiles(self, copied: Copied, step: int, rank: int) -> list[tuple[TileCopy, memoryview]]:
+        """The messages and payloads of a step that has been copied."""
+        tiles, first = [], 0
+        for tile_number, (readers, reads), counts in self._tiles:
+            parts, start, stop = [], None, 0
+            for number, read in enumerate(reads, first):
+                part = Part(read.array, read.box, 0, "C", column=read.column)
+                if number not in copied.places:
+                    parts.append(replace(part, failure=copied.failures[number]))
+                    continue
+                offset, count = copied.places[number]
+                start, stop = (
+                    offset if start is None else start,
+                    offset + self._columns[number].itemsize * count,
+                )
+                parts.append(replace(part, offset=offset - start, rows=count))
+            key = Key(Kind.PIECE, step, rank, readers=readers, particle_tile=tile_number + 1)
+            tiles.append((TileCopy(key, parts, tile_number, counts), copied.buffer[start:stop]))
+            first += len(reads)
+        return tiles
+
+    def _within(self, limits: PutLimits, rows: "_Rows") -> tuple[dict[int, _Column], dict[int, str]]:
+        """Returns by number the columns to send, and why each of the others stays."""
+        sent: dict[int, _Column] = {}
+        failures: dict[int, str] = {}
+        for request, priority in self._requests.items():
+            trial = {number: self._columns[number] for number in sorted(request.union(sent))}
             # The filters run only if there is time for them, and their rows are counted after that.
-            failure = limits.why_too_slow(rows.compared_bytes(trial))
+            failure = limits.why_too_slow(rows.compared_bytes(trial.values()))
             if not failure:
-                size_bytes = rows.size_bytes(trial)
-                failure = limits.why_too_slow(size_bytes) or limits.why_too_large(size_bytes)
+                size_bytes = rows.size_bytes(trial.values())
+                failure = limits.why_too_slow(size_bytes) or limits.why_too_large(size_bytes, priority)
             if failure:
                 failures = dict.fromkeys(request, failure) | failures
             else:
@@ -100,63 +137,55 @@ class _Rows:
 
     def __init__(self, arrays: Mapping[str, Columns]) -> None:
         self._arrays = arrays
-        self._passing: dict[tuple[str, Filter], tuple[NDArray[np.bool_], NDArray[np.intp]]] = {}
+        self._passing: dict[tuple[str, Filter], tuple[NDArray[np.bool_], int]] = {}
 
-    def count(self, wanted: _Wanted) -> int:
-        name, column = wanted
+    def passing(self, array: str, where: Filter) -> tuple[NDArray[np.bool_], int]:
+        """The mask of the rows that pass the filter, and their number."""
+        if (array, where) not in self._passing:
+            mask = passing(where, self._arrays[array].__getitem__)
+            self._passing[array, where] = mask, int(np.count_nonzero(mask))
+        return self._passing[array, where]
+
+    def count(self, column: _Column) -> int:
         if column.where:
-            return len(self._pass(name, column.where)[1])
-        return len(next(iter(self._arrays[name].values())))
+            return self.passing(column.array, column.where)[1]
+        return len(next(iter(self._arrays[column.array].values())))
 
-    def size_bytes(self, columns: Iterable[_Wanted]) -> int:
-        return sum(wanted[1].size_bytes(self.count(wanted)) for wanted in columns)
+    def size_bytes(self, columns: Iterable[_Column]) -> int:
+        return sum([column.itemsize * self.count(column) for column in columns])
 
-    def compared_bytes(self, columns: Iterable[_Wanted]) -> int:
+    def compared_bytes(self, columns: Iterable[_Column]) -> int:
         """The bytes that the filters of these columns pass over."""
-        filters = {(name, column.where) for name, column in columns}
-        return sum(self._arrays[name][test.column].nbytes for name, where in filters for test in where)
+        filters = {(column.array, column.where) for column in columns}
+        return sum([self._arrays[array][test.column].nbytes for array, where in filters for test in where])
 
-    def distinct_bytes(self, columns: Collection[_Wanted]) -> int:
+    def distinct_bytes(self, columns: Iterable[_Column]) -> int:
         """Their size if each value counts once, however many filters it passes."""
-        filters: dict[_Wanted, set[Filter]] = {}
-        for name, column in columns:
-            filters.setdefault((name, ColumnRead(column.name, column.dtype)), set()).add(column.where)
+        by_name: dict[tuple[str, str], dict[Filter, _Column]] = {}
+        for column in columns:
+            by_name.setdefault((column.array, column.name), {})[column.where] = column
         total = 0
-        for (name, whole), found in filters.items():
-            masks = [self._pass(name, where)[0] for where in found] if all(found) else []
-            total += whole.size_bytes(
-                int(np.count_nonzero(reduce(or_, masks))) if masks else self.count((name, whole))
-            )
+        for (array, name), by_filter in by_name.items():
+            column = by_filter.get(()) or next(iter(by_filter.values()))
+            if name and column.where and len(by_filter) > 1:
+                in_any = reduce(or_, (self.passing(array, where)[0] for where in by_filter))
+                total += column.itemsize * int(np.count_nonzero(in_any))
+            else:
+                total += column.itemsize * self.count(column)
         return total
 
-    def values(self, wanted: _Wanted, room: memoryview) -> NDArray[Any]:
-        """The values to send. Those that a filter picks go straight into the `room` that is theirs."""
-        name, column = wanted
-        values = self._arrays[name][column.name]
-        if not column.where:
-            return values
-        _, indices = self._pass(name, column.where)
-        if not (
-            values.flags.contiguous and values.flags.aligned
-        ):  # `take` would copy the whole column first.
-            return values[indices]
-        return values.take(indices, out=np.frombuffer(room, values.dtype, len(indices)), mode="clip")
 
-    def _pass(self, name: str, where: Filter) -> tuple[NDArray[np.bool_], NDArray[np.intp]]:
-        """The rows that pass the filter, as a mask and as indices."""
-        if (name, where) not in self._passing:
-            mask = passing(where, self._arrays[name].__getitem__)
-            self._passing[name, where] = mask, mask.nonzero()[0]
-        return self._passing[name, where]
-
-
-def _columns_in(reads: Iterable[Read]) -> tuple[_Wanted, ...]:
-    return tuple((read.array, read.column) for read in reads if read.column)
+def _columns_in(reads: Iterable[Read]) -> list[_Column]:
+    return [
+        _Column(read.array, column.name, column.where, column.size_bytes(1))
+        for read in reads
+        if (column := read.column)
+    ]
 
 
 def _unfiltered_bytes(reads: Iterable[Read]) -> int:
     """What every row costs. Among equals, the pipeline that reads less has the better chance to fit."""
-    return sum(column.size_bytes(1) for _, column in _columns_in(reads) if not column.where)
+    return sum(column.itemsize for column in _columns_in(reads) if not column.where)
 
 
 def _padded(size_bytes: int) -> int:

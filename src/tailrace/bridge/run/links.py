@@ -47,8 +47,8 @@ class Links:
         """The links of the further lanes."""
         self._open_lanes: dict[int, Link] = {}
         """By number, those that the primary has answered, and so would miss if they fell silent."""
-        self._awaits_answer = False
-        """Whether the primary has yet to say which of the offered copies it wants."""
+        self._answers_due = 0
+        """For how many offers of copies the primary has yet to say which it wants."""
         self._asked_at = 0
         """The tick of the latest dial, opening, offer or change of primary."""
         self._disconnected = False
@@ -78,7 +78,7 @@ class Links:
         if self.holders[0] in (away := self._refusing | self._unanswering):
             return False
         opening = {each.address for each in self._control_links.values() if not each.is_open} - away
-        return not self.connected or self._awaits_answer or not opening.isdisjoint(self.holders)
+        return not self.connected or self._answers_due > 0 or not opening.isdisjoint(self.holders)
 
     @property
     def refused(self) -> bool:
@@ -126,6 +126,7 @@ class Links:
         if link != self.primary:  # Whatever stalled the old control link will have stalled the bulk link too.
             self._drop_bulk()
             self.primary, self._disconnected = link, False
+        self._answers_due = 0  # The primary has ignored any offer that came while it was sealed.
         self.silent_ticks = self._unheard_ticks = self._stale_ticks = 0
         self.dial_missing()
         for other, control_link in list(self._control_links.items()):
@@ -211,6 +212,7 @@ class Links:
                 self._dial(address)
         if self.primary is not None and self.bulk is None:
             self.bulk, self._asked_at = self._machine.dial(self.holders[0], Use.BULK), self._machine.ticks
+            self._answers_due = 0
             self.ship(m.Attach(self._run, self.epoch, self._rank, bulk=True))
         while self.bulk is not None and len(self._lanes) < max(self._lane_of.values(), default=0):
             self._lanes.append(link := self._machine.dial(self.holders[0], Use.BULK))
@@ -227,9 +229,9 @@ class Links:
     def ship(self, message: Message, payload: Payload = b"") -> None:
         """Sends on a bulk link, behind the pieces that are already on their way there.
 
-        Summaries, timestamps and empty copies pass those, on the control link. So does a request for second
-        copies, which frees a buffer. If the control link breaks, the bulk link is replaced with it, and so
-        whatever either has lost is offered again.
+        Summaries, timestamps and empty copies pass those, on the control link. So do a request for second
+        copies, which frees a buffer, and the offer of an excess of particles. If the control link breaks, the
+        bulk link is replaced with it, and so whatever either has lost is offered again.
         """
         if _is_urgent(message):
             self.tell(message, payload)
@@ -237,14 +239,13 @@ class Links:
             readers = message.key.readers if isinstance(message, m.TileCopy) else ()
             lane = max((self._lane_of.get(pipeline, 0) for pipeline in readers), default=0)
             self._machine.send(self._open_lanes.get(lane, self.bulk), message, payload)
+        if isinstance(message, m.Have):
+            self._answers_due, self._asked_at = self._answers_due + 1, self._machine.ticks
 
-    def offer(self, have: m.Have) -> None:
-        self.ship(have)
-        self._awaits_answer, self._asked_at = True, self._machine.ticks
-
-    def answered(self, link: Link) -> None:
-        """Notes a `Got`, with which the primary ends its answer to an offer."""
-        self._awaits_answer = self._awaits_answer and link != self.bulk
+    def answered(self, link: Link, got: m.Got) -> None:
+        """The primary ends its answer to an offer with a `Got`. On the control link that is an empty one."""
+        if link == self.bulk or not got.keys:
+            self._answers_due = max(0, self._answers_due - 1)
 
     def hang_up(self) -> None:
         """Closes all links. The rank has left the run, so it is harmless if its holders take it for dead."""
@@ -295,4 +296,4 @@ def _is_urgent(message: Message) -> bool:
         return message.is_summary
     if isinstance(message, m.Copy):
         return message.key.kind in (m.Kind.TIMESTAMP, m.Kind.EMPTY)
-    return isinstance(message, m.Replicate)
+    return isinstance(message, m.Replicate) or (isinstance(message, m.Have) and not message.keys)

@@ -15,6 +15,7 @@ from tailrace.protocol.control.progress_report import NO_REVISION
 from tailrace.protocol.control.run_state import Schedule
 from tailrace.protocol.state_machine import Link, Machine, Payload
 from tailrace.protocol.wire import messages as m
+from tailrace.protocol.wire.documents import MOST_STEPS
 
 FIRST_RANK_QUIET_S, QUIET_S = 0.02, 0.2
 """A rank that has only skipped steps since its last report keeps quiet for this long.
@@ -83,6 +84,7 @@ class RunSession:
     def assign(self, assignment: m.Assignment) -> None:
         if assignment.terms != self.buffers.terms:
             self.buffers.terms = assignment.terms
+            self._outbox.priorities = {term.pipeline: term.priority for term in assignment.terms}
             for step in self._static_copies.keys() - {term.static_step for term in assignment.terms}:
                 self._outbox.abandon([step])
                 del self._static_copies[step]
@@ -130,7 +132,7 @@ class RunSession:
         if self._offered_on != (offered_on := (self.assignment.epoch, self.links.bulk)):
             self._offered_on = offered_on
             if keys := outbox.offer_again():
-                self.links.offer(outbox.have(keys))
+                self.links.ship(outbox.have(keys))
         outbox.push()
         if leaving:
             # No commit will come for a suspended analysis' steps.
@@ -203,6 +205,7 @@ class RunSession:
             solver.failure,
             solver.stall_s,
             self._admitted_before,
+            self.buffers.slots if self.buffers.contract.largest.particles else MOST_STEPS,
         )
         is_early = clock_s - self._told_at < (QUIET_S if self._rank else FIRST_RANK_QUIET_S)
         self.owes_report = is_early and told is not None and self._has_only_skipped(status, told)

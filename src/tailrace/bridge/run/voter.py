@@ -43,14 +43,15 @@ class Voter:
         for offer in offers:
             if offer.step < position or offer.step in waiting or self._has_voted_for(offer):
                 continue
-            if offer.revision > buffers.revision or (offer.gives_way and self._is_link_behind()):
+            if offer.revision > buffers.revision or (offer.gives_way and self._is_behind(offer)):
                 waiting.add(offer.step)
                 continue
             held = buffers.reserved.get(offer.step)
             readers = frozenset(offer.readers).union(held.readers if held else ())
             needs_slot = not (held and held.entry.takes_slot) and buffers.may_take_slot(readers)
             steps, slots = steps - (held is None), slots - needs_slot
-            its_promise, has_slot = promise if offer.step == position else None, not needs_slot or slots >= 0
+            its_promise = promise if offer.step == position else None
+            has_slot = not needs_slot or slots >= 0 or slots + self._slots_below(offer) >= 0
             may_be_small = not has_slot and self._small_steps() < SMALL_STEPS
             if (held or steps >= 0) and buffers.reserve(
                 offer.step, readers, its_promise, has_slot=has_slot, may_be_small=may_be_small
@@ -84,8 +85,20 @@ class Voter:
             entry.buffer_bytes > 0 and not entry.takes_slot and entry.copies != {} for entry in entries
         )
 
-    def _is_link_behind(self) -> bool:
-        """Whether steps that are on their way to the workers take half of the slots, besides the latest."""
-        entries = (self._outbox.entries[step] for step in self._outbox.in_slots()[:-1])
-        moving = sum(bool(entry.unconfirmed) or entry.replicating for entry in entries)
-        return 2 * moving >= min(self._buffers.slots, MOST_STEPS // 2)
+    def _slots_below(self, offer: Offer) -> int:
+        """The slots in which a lower priority's particles wait. `put` gives those up if it needs the room."""
+        priorities = [self._outbox.priorities[n] for n in offer.readers if n in self._outbox.priorities]
+        return len(self._outbox.waiting_below(priorities[0])) if priorities else 0
+
+    def _is_behind(self, offer: Offer) -> bool:
+        """Whether the steps before the latest take too many slots for an offer that gives way.
+
+        Those on their way to the workers may take half. Those in which the offer's own readers wait for room
+        may take an eighth, since the steps that they were promised meanwhile will have to wait too.
+        """
+        outbox, most = self._outbox, min(self._buffers.slots, MOST_STEPS // 2)
+        earlier = {step: outbox.entries[step] for step in outbox.in_slots()[:-1]}
+        moving = sum(
+            bool(entry.unconfirmed or entry.replicating) for entry in earlier.values() if not entry.waiting
+        )
+        return 2 * moving >= most or 8 * len(earlier.keys() & outbox.waiting_for(offer.readers)) >= most

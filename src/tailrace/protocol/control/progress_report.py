@@ -10,6 +10,7 @@ from tailrace.protocol.control.steering import Setting
 from tailrace.protocol.control.step_timings import TimingSummary
 from tailrace.protocol.state.snapshots import Clock
 from tailrace.protocol.state_machine import Message
+from tailrace.protocol.wire.documents import MOST_STEPS
 
 NO_REVISION = -1
 """In place of a revision: a rank has taken up no contract in this epoch."""
@@ -88,16 +89,19 @@ class ContractSummary(Struct, frozen=True, array_like=True):
     """The latest revision whose contract every rank has taken up, leaving out those that have left."""
     since: int = 0
     """The step from which the ranks cut by those contracts."""
+    slots: int = MOST_STEPS
+    """The fewest steps that any rank with contracted particles has room for, at their recent size."""
 
     def merge(self, other: "ContractSummary") -> "ContractSummary":
         return ContractSummary(
             answered=min(self.answered, other.answered),
             adopted=min(self.adopted, other.adopted),
             since=max(self.since, other.since),
+            slots=min(self.slots, other.slots),
         )
 
     def adds_to(self, sent: "ContractSummary") -> bool:
-        return (self.answered, self.adopted) != (sent.answered, sent.adopted)
+        return (self.answered, self.adopted, self.slots) != (sent.answered, sent.adopted, sent.slots)
 
 
 class PipelineSummary(Struct, frozen=True, array_like=True):
@@ -120,6 +124,8 @@ class PipelineSummary(Struct, frozen=True, array_like=True):
     """By pipeline with large results: what they may take on each of its coordinators."""
     lacking: frozenset[int] = frozenset()
     """The pipelines that lack an input, a state or their program, which a silent worker may yet bring."""
+    short_of_room: frozenset[int] = frozenset()
+    """The pipelines whose particles wait on some rank. That is not worth a report of its own."""
 
     def merge(self, other: "PipelineSummary") -> "PipelineSummary":
         return PipelineSummary(
@@ -131,6 +137,7 @@ class PipelineSummary(Struct, frozen=True, array_like=True):
             stopped=self.stopped | other.stopped,
             settings=self.settings | other.settings,
             held_up=self.held_up | other.held_up,
+            short_of_room=self.short_of_room | other.short_of_room,
             result_bytes=self.result_bytes
             | {n: size for n, size in other.result_bytes.items() if size > self.result_bytes.get(n, 0)},
         )

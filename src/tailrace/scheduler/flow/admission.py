@@ -34,7 +34,7 @@ class Admission:
         self._run_state = run_state
         self.progress: ProgressReport | None = None
         """The latest progress report of this epoch, or None before the first."""
-        self.ledger, self.budget = Ledger(), Budget()
+        self.ledger, self._planned = Ledger(), Budget()
         self.reasons, self.newcomers = skips.Reasons(), Newcomers()
         self._steps, self._batcher, self._pace = StepTable(run_state.schedule), Batcher(run_state), Pace()
         self.tried_elsewhere: Set[int] = frozenset()
@@ -49,6 +49,10 @@ class Admission:
     def run_state(self) -> RunState:
         """The present state, which may be newer than what has been sent."""
         return self._run_state
+
+    @property
+    def budget(self) -> Budget:
+        return self._planned.within(self.progress.contracts.slots) if self.progress else self._planned
 
     @property
     def serial(self) -> int:
@@ -94,7 +98,7 @@ class Admission:
 
     def amend(self, placement: Placement, budget: Budget) -> None:
         """Adopts a placement's jobs and budget, without changing the epoch."""
-        self._jobs, self._running, self.budget = placement.jobs, placement.fed(), budget
+        self._jobs, self._running, self._planned = placement.jobs, placement.fed(), budget
         run_state = leases.summarise(leases.end_cancelled(self.run_state, self._jobs), self._running, budget)
         self._run_state = replace(run_state, is_covered=budget.is_covered)
 
@@ -135,6 +139,10 @@ class Admission:
             self._steps.release_before(progress.low, set(run_state.schedule.leased))
         self._run_state = replace(run_state, schedule=self._steps.written_into(run_state.schedule))
         self.progress = progress
+        if (
+            short_of_room := progress.pipelines.short_of_room
+        ):  # They take up ranks' buffers, and delay `close`.
+            self._suspend(self.hung & short_of_room)
 
     def publish(self, now: float) -> RunState | None:
         """Starts jobs and makes offers. Returns the run state if it should go out."""

@@ -4,9 +4,10 @@ A job reserves what it needs to skip nothing while it keeps up. All of it is cou
 and as it would lie after the loss of a failure group. The rest floats, and `flow/ledger.py` lends it.
 """
 
+import dataclasses
 from collections.abc import Collection, Iterable, Sequence
 from dataclasses import dataclass, field
-from math import ceil
+from math import ceil, inf
 
 import numpy as np
 from msgspec.structs import replace
@@ -218,6 +219,15 @@ class Budget:
     """By priority, where that is more than `slots`: how many there would be without the lower priorities."""
     summarised: frozenset[int] = frozenset()
     """The pipelines that ranks send no elements for. A step that only they get takes no slot."""
+
+    def within(self, slots: int) -> "Budget":
+        """The same for ranks that report room for only so many steps, since no plan knows their particles."""
+        if self.reservations is None or slots >= self.slots:
+            return self
+        claims = self.reservations.demand.claims
+        lowest = min((claim.priority for claim in claims if claim.spec.reads_particles), default=inf)
+        higher = {claim.priority: self.slots for claim in claims if claim.priority > lowest}
+        return dataclasses.replace(self, slots=slots, own_slots=higher | self.own_slots)
 
 
 def plan(placement: Placement, demand: Demand) -> Budget:

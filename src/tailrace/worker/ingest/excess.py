@@ -2,6 +2,8 @@
 
 The room is a fixed share of the worker's memory, which is set aside while any job reads particles.
 A step that some pipeline needs next may use all of it. Later steps get only half, so they never block that.
+If only some of a tile's readers have room, it is split. A slow reader would otherwise keep every step here
+that a quick one has fetched.
 
 Only a tile for which waiting cannot help is refused. It waits for earlier steps alone, so that two workers
 never wait for each other.
@@ -12,7 +14,7 @@ from typing import NamedTuple
 
 from tailrace.protocol.control import memory
 from tailrace.protocol.control.run_state import Cursor
-from tailrace.protocol.state_machine import Link, Machine
+from tailrace.protocol.state_machine import Link, Machine, Message
 from tailrace.protocol.wire import messages as m
 from tailrace.worker.storage.replicas import Replicas
 from tailrace.worker.view import View
@@ -23,6 +25,25 @@ class _Waiting(NamedTuple):
     size_bytes: int
 
 
+class _Room:
+    """How the room is taken up, during one round of answers."""
+
+    def __init__(self, size_bytes: int) -> None:
+        self.size_bytes, self.taken_bytes = size_bytes, 0
+        self._by_readers = Counter[tuple[int, ...]]()
+
+    def take(self, key: m.Key, size_bytes: int) -> None:
+        self.taken_bytes += size_bytes
+        self._by_readers[key.readers] += size_bytes
+
+    def fits(self, size_bytes: int, reader: int, *, is_next: bool) -> bool:
+        """A backlog leaves as much of its half free as it has taken, for the backlogs of other pipelines."""
+        own_bytes = sum(taken for readers, taken in self._by_readers.items() if reader in readers)
+        return self.taken_bytes + size_bytes <= (
+            self.size_bytes if is_next else self.size_bytes // 2 - own_bytes
+        )
+
+
 class Excess:
     def __init__(self, machine: Machine, replicas: Replicas, view: View) -> None:
         """It lasts for one epoch, since the ranks offer their tiles again in the next."""
@@ -30,6 +51,11 @@ class Excess:
         self._waiting: dict[m.Key, _Waiting] = {}
         self._held: dict[m.Key, int] = {}
         """The sizes of the tiles that are here or on their way."""
+
+    @property
+    def readers(self) -> frozenset[int]:
+        """The pipelines that some waiting tile is for."""
+        return frozenset(reader for key in self._waiting for reader in key.readers)
 
     def hold(self, key: m.Key, size_bytes: int) -> None:
         self._held[key] = size_bytes
@@ -41,35 +67,47 @@ class Excess:
     def closed(self, link: Link) -> None:
         self._waiting = {key: waiting for key, waiting in self._waiting.items() if waiting.link != link}
 
+    def follow_run_state(self) -> None:
+        for key in self._view.obsolete([*self._held]):
+            del self._held[key]
+        self.admit()
+
     def admit(self) -> None:
         """Asks for the waiting tiles that now have room, by priority and then by step."""
-        view, replicas = self._view, self._replicas
-        gone = set(view.obsolete([*self._held]))
-        self._held = {k: size for k, size in self._held.items() if k not in gone and replicas.is_coming(k)}
+        view = self._view
         if view.is_sealed or not self._waiting:
             return
-        room_bytes, by_readers = self._room_bytes(), Counter[tuple[int, ...]]()
+        room = _Room(self._room_bytes())
         for key, size_bytes in self._held.items():
-            by_readers[key.readers] += size_bytes
+            room.take(key, size_bytes)
         for key in sorted(self._waiting, key=lambda key: (-view.priority_of(key), key.step)):
-            link, size_bytes = self._waiting[key]
-            is_next = any(
-                _is_running(c) and not _is_behind(c, key.step) for c in map(view.cursor, key.readers)
-            )
-            # A backlog leaves as much of its half free as it has taken, for the backlogs of other pipelines.
-            limit_bytes = room_bytes if is_next else room_bytes // 2 - by_readers[key.readers]
-            needs_room = not (replicas.is_coming(key) or view.is_obsolete(key))
-            if not needs_room or by_readers.total() + size_bytes <= limit_bytes:
-                del self._waiting[key]
-                if needless := replicas.consider(link, m.Have([key]), shared=False):
-                    self._machine.send(link, m.Got(needless))
-                elif key not in self._held:
-                    self._held[key] = size_bytes
-                    by_readers[key.readers] += size_bytes
-            elif size_bytes > room_bytes or not self._may_get_room(key, is_next):
-                del self._waiting[key]
-                reason = self._refusal(key, size_bytes, by_readers.total(), room_bytes)
-                self._machine.send(link, m.NoRoom(key, reason))
+            if answer := self._answer(key, room):
+                self._machine.send(self._waiting.pop(key).link, answer)
+
+    def _answer(self, key: m.Key, room: _Room) -> Message | None:
+        """What to tell the rank about a waiting tile, or None if it has to wait on."""
+        view, (link, size_bytes) = self._view, self._waiting[key]
+        if self._replicas.is_coming(key) or view.is_obsolete(key):  # Another worker may have offered it.
+            return m.Got(self._replicas.consider(link, m.Have([key]), shared=False))
+        if key in self._held:  # The link on which it was asked for has broken.
+            return m.Want([key])
+        readers = [reader for reader in key.readers if view.run_state.is_needed(key.step, [reader])]
+        urgent = [reader for reader in readers if _is_next(view.cursor(reader), key.step)]
+        served = [reader for reader in readers if room.fits(size_bytes, reader, is_next=reader in urgent)]
+        if served == readers:
+            self._held[key] = size_bytes
+            room.take(key, size_bytes)
+            return m.Want([key])
+        if served:
+            return m.Split(key, served)
+        if size_bytes <= room.size_bytes and self._may_get_room(key.step, readers, urgent):
+            return None
+        return m.NoRoom(
+            key,
+            f"rank {key.partition} has {size_bytes:,} bytes of particles to read on this step, but worker "
+            f"{view.workers[view.me].name} has room for {room.size_bytes:,} and holds {room.taken_bytes:,}. "
+            "Add workers, raise their --memory-limit, or read less.",
+        )
 
     def _room_bytes(self) -> int:
         """Each tile may be copied to the standby, which divides its share among all whose tiles it holds."""
@@ -80,29 +118,23 @@ class Excess:
             for worker in (me, placement.standbys[me])
         )
 
-    def _may_get_room(self, key: m.Key, is_next: bool) -> bool:
-        """Whether a commit of an earlier step is still to come, and will bring the tile's turn or free room.
+    def _may_get_room(self, step: int, readers: list[int], urgent: list[int]) -> bool:
+        """Whether a commit of an earlier step is still to come, and will bring a tile's turn or free room.
 
         A tile that only suspended pipelines read may not wait, since it takes up a buffer of its rank.
         """
         cursors = self._view.run_state.cursors
-        if not is_next:
-            return not all(reader in cursors and cursors[reader].suspended for reader in key.readers)
-        holders = {reader for held in self._held for reader in held.readers}
-        return any(_is_running(c) and _is_behind(c, key.step) for c in map(cursors.get, holders))
-
-    def _refusal(self, key: m.Key, size_bytes: int, held_bytes: int, room_bytes: int) -> str:
-        return (
-            f"rank {key.partition} has {size_bytes:,} bytes of particles to read on this step, but worker "
-            f"{self._view.workers[self._view.me].name} has room for {room_bytes:,} and holds {held_bytes:,}. "
-            "Add workers, raise their --memory-limit, or read less."
-        )
+        suspended = {pipeline for pipeline, cursor in cursors.items() if cursor.suspended}
+        if not urgent:
+            return not suspended.issuperset(readers)
+        holders = {reader for held in self._held for reader in held.readers} & cursors.keys() - suspended
+        return any(_is_behind(cursors[holder], step) for holder in holders)
 
 
-def _is_running(cursor: Cursor | None) -> bool:
-    return cursor is not None and not cursor.suspended
+def _is_next(cursor: Cursor | None, step: int) -> bool:
+    return cursor is not None and not (cursor.suspended or _is_behind(cursor, step))
 
 
-def _is_behind(cursor: Cursor | None, step: int) -> bool:
+def _is_behind(cursor: Cursor, step: int) -> bool:
     """Whether the pipeline has yet to commit a step before this one. An earlier run's steps all are."""
-    return cursor is not None and any(cursor.is_draining or other < step for other in cursor.uncommitted())
+    return any(cursor.is_draining or other < step for other in cursor.uncommitted())

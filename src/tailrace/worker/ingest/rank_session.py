@@ -17,6 +17,7 @@ from tailrace.protocol.control.run_state import RunState
 from tailrace.protocol.state_machine import Link
 from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire import messages as m
+from tailrace.protocol.wire.documents import MOST_STEPS
 
 
 @dataclass(slots=True)
@@ -126,11 +127,12 @@ def count_votes(
     gone = some_ranks({rank for rank, session in missing.items() if session.gone})
     crashed = any(session.disconnected and not session.was_cut_off for session in missing.values())
     admitted = admitted.intersection(offer.step for offer in run_state.schedule.offers)
+    slots = (session.status.slots for session in missing.values() if session.status)
     return ProgressReport(
         reached=reached,
         low=low,
         votes=Votes(yes, no & offers, admitted),
-        contracts=ContractSummary(answered, adopted, since),
+        contracts=ContractSummary(answered, adopted, since, min(slots, default=MOST_STEPS)),
         ranks=RankSummary(putting, active, left, disconnected, gone, failure, crashed),
         stall_s=stall_s,
     )

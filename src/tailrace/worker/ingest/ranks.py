@@ -7,7 +7,9 @@ control link and no worker has another, or once the run state says that ranks li
 from collections import defaultdict
 from collections.abc import Iterable, Set
 
-from tailrace.protocol.control.progress_report import ProgressReport
+from msgspec.structs import replace
+
+from tailrace.protocol.control.progress_report import PipelineSummary, ProgressReport
 from tailrace.protocol.control.run_state import GivenUp
 from tailrace.protocol.state_machine import TICK_S, Ending, Link, Machine, Message, Payload
 from tailrace.protocol.timeouts import TIMEOUTS
@@ -144,8 +146,8 @@ class Ranks:
                 self._replicate(session)
 
     def closed(self, link: Link, ending: Ending) -> None:
+        self._excess.closed(link)
         if attach := self._bulk.pop(link, None):
-            self._excess.closed(link)
             if attach.lane and attach.rank in self._sessions:  # The rank may have no more use for that lane.
                 self._sessions[attach.rank].unmatched_beats.pop(attach.lane, None)
             return
@@ -188,7 +190,7 @@ class Ranks:
             self._replicate(session)
 
     def announce(self) -> None:
-        self._excess.admit()
+        self._excess.follow_run_state()
         for rank, session in self._sessions.items():
             if not session.gone:
                 self._tell(session, self._view.run_state.schedule.for_rank(rank))
@@ -199,6 +201,7 @@ class Ranks:
             if session := self._sessions.get(attach.rank):
                 unmatched = session.unmatched_beats
                 unmatched[attach.lane] = 0 if link in heard else unmatched.get(attach.lane, 0)
+        self._excess.admit()  # Without a scheduler, commits bring no new run state.
         heard_now = {attach.rank for link, attach in self._bulk.items() if link in heard}
         heard_now |= {rank for rank, session in self._sessions.items() if session.link in heard}
         self._heard |= heard_now
@@ -241,7 +244,8 @@ class Ranks:
 
     def progress(self) -> ProgressReport:
         self.has_news = False
-        return count_votes(self._sessions, self._view.run_state, self._delivered)
+        votes = count_votes(self._sessions, self._view.run_state, self._delivered)
+        return replace(votes, pipelines=PipelineSummary(short_of_room=self._excess.readers))
 
     def _find_proven_votes(self) -> None:
         """A rank cuts a step for a pipeline only if it has voted for it, so its copies prove its votes."""

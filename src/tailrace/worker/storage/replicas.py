@@ -85,7 +85,10 @@ class Replicas:
         """The steps and ranks whose tiles for the pipeline are all here, or partly on their way."""
         copies = (item.copy for key, item in self.items.items() if pipeline in key.readers)
         here = [copy for copy in copies if isinstance(copy, TileCopy)]
-        counts = Counter((copy.key.step, copy.key.partition) for copy in here)
+        # A tile of particles may be here twice: as it was before a `Split`, and after.
+        counts = Counter(
+            tile[:2] for tile in {(copy.key.step, copy.key.partition, copy.tile) for copy in here}
+        )
         needed = {(c.key.step, c.key.partition): c.counts[c.key.readers.index(pipeline)] for c in here}
         whole = {piece for piece, count in counts.items() if count == needed[piece]}
         return whole | {(key.step, key.partition) for key in self._expected if pipeline in key.readers}

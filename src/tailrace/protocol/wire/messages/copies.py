@@ -5,7 +5,7 @@ from typing import TypeAlias
 
 from msgspec import Struct
 
-from tailrace.protocol.arrays.particles import GRANTED_ROWS
+from tailrace.protocol.arrays import particles
 from tailrace.protocol.control.jobs import Part, ResultStatus
 from tailrace.protocol.control.placement import Watermark
 from tailrace.protocol.control.steering import Numbers
@@ -40,7 +40,8 @@ class Key(Struct, frozen=True, order=True, array_like=True, gc=False):
     """The item holds several results, of which the last starts at `step`."""
     readers: tuple[int, ...] = ()
     """For a tile of a piece: the pipelines that read it."""
-    has_particles: bool = False
+    particle_tile: int = 0
+    """For a tile of particles: 1 more than its number. After a `Split`, its readers may be another's too."""
 
 
 class Record(Struct, frozen=True, array_like=True, gc=False):
@@ -87,7 +88,7 @@ class TileCopy(Copy):
     @property
     def excess_bytes(self) -> int:
         """Its size if it has more particles than its offer grants, and otherwise 0."""
-        is_excess = self.key.has_particles and any(part.rows > GRANTED_ROWS for part in self.parts)
+        is_excess = self.key.particle_tile and any(part.rows > particles.GRANTED_ROWS for part in self.parts)
         return self.particle_bytes if is_excess else 0
 
 
@@ -147,6 +148,16 @@ class Lack(Message):
     keys: list[Key]
 
 
+class Split(Message):
+    """Answers `Have`: only some readers of this tile of particles have room for it.
+
+    The rank offers it again as two tiles, one for these readers and one for the rest.
+    """
+
+    key: Key
+    readers: list[int]
+
+
 class NoRoom(Message):
     """Answers `Have`: this tile of particles will never have room. The rank sends the reason in its place."""
 
@@ -175,4 +186,4 @@ class Beat(Message):
     """To a peer: its own latest `sent_at`, plus the ticks since that came. The rest is the round trip."""
 
 
-AboutCopies: TypeAlias = AnyCopy | Have | Want | Lack | NoRoom | Got | Beat
+AboutCopies: TypeAlias = AnyCopy | Have | Want | Lack | Split | NoRoom | Got | Beat

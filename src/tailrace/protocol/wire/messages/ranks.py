@@ -7,6 +7,7 @@ from msgspec import Meta
 from msgspec.structs import replace
 
 from tailrace.protocol.state_machine import Message
+from tailrace.protocol.wire.documents import MOST_STEPS
 from tailrace.protocol.wire.messages.bounds import (
     RankNumber,
     Step,
@@ -97,6 +98,7 @@ class RankStatus(Message):
     failure: str = ""
     stall_s: float = 0.0
     admitted: frozenset[int] = frozenset()
+    slots: Annotated[int, Meta(ge=1)] = MOST_STEPS
 
     def is_news_after(self, told: "RankStatus") -> bool:
         """Whether this status is worth sending after `told`.
@@ -106,7 +108,8 @@ class RankStatus(Message):
         if self.yes - told.yes or self.no - told.no or self.admitted - told.admitted:
             return True
         return any(
-            getattr(self, name) != getattr(told, name) for name in ("position", "low", "adopted", "phase")
+            getattr(self, name) != getattr(told, name)
+            for name in ("position", "low", "adopted", "phase", "slots")
         )
 
     def only_moves_on_from(self, told: "RankStatus") -> bool:

@@ -1,0 +1,117 @@
+"""Ranks that put particles, on real processes."""
+
+from contextlib import ExitStack, contextmanager
+
+import numpy as np
+import pytest
+
+import tailrace
+from tests.checker.ranks import hold_the_gil
+from tests.cluster.playing import published, values
+from tests.system import PATIENCE_S, wait_to_join
+
+ELECTRONS = tailrace.Particles({"x": "f8", "u": "f4", "id": "u8"})
+
+
+def table(rows, step=0):
+    numbers = np.arange(rows)
+    return {"x": numbers + float(step), "u": (numbers % 10).astype("f4"), "id": numbers.astype("u8")}
+
+
+@contextmanager
+def ranks(address, size, **options):
+    with ExitStack() as stack:
+        bridges = []
+        for rank in range(size):
+            arrays = {"e": ELECTRONS, "phi": tailrace.Block((size,), (rank,), (1,), "f8")}
+            bridges.append(
+                stack.enter_context(tailrace.Bridge(address, arrays=arrays, rank=rank, size=size, **options))
+            )
+        wait_to_join(*bridges)
+        yield bridges
+
+
+def put(bridges, counts, step=0):
+    assert all(bridge.wait_for_analysis(PATIENCE_S) for bridge in bridges)
+    receipts = []
+    for bridge, rows in zip(bridges, counts, strict=True):
+        receipts.append(bridge.put({"e": (columns := table(rows, step)), "phi": np.ones(1)}))
+        columns["x"][:] = -1e9
+    return receipts
+
+
+def test_no_row_is_lost_or_doubled_while_counts_jump_and_a_worker_crashes():
+    by_step = [np.roll([0, 3, 10 ** (step % 7)], step // 2) for step in range(21)]
+    with (
+        tailrace.LocalCluster(workers=3) as cluster,
+        tailrace.Client(cluster.address) as client,
+    ):
+        with ranks(cluster.address, 3) as bridges:
+            total = client.array("e")["x"].sum()
+            running = tailrace.scan(lambda before, now: (before + now,) * 2, 0.0, total)
+            job = client.submit({"running": running, "change": total - total.lag(1)})
+            for step, counts in enumerate(by_step):
+                put(bridges, counts, step)
+                if step == 6:
+                    busiest = max(client.status().workers, key=lambda worker: worker.ranks)
+                    next(worker for worker in cluster.workers if worker.address == busiest.address).kill()
+        found = published(job)
+    totals = [sum(table(rows, step)["x"].sum() for rows in counts) for step, counts in enumerate(by_step)]
+    assert values(found["running"]) == np.cumsum(totals).tolist()
+    assert values(found["change"]) == np.diff(totals).tolist()
+    assert {bridge.close().accepted for bridge in bridges} == {len(by_step)}
+
+
+def test_only_the_columns_and_rows_that_a_job_reads_leave_a_rank(cluster, client):
+    with ranks(cluster.address, 1) as (bridge,):
+        e = client.array("e")
+        job = client.submit({"fast": e[e["u"] > 8]["x"].sum(), "all": e.count()})
+        (receipt,) = put([bridge], [50_000])
+        assert (receipt.wait(PATIENCE_S), receipt.nbytes, receipt.distinct_bytes) == (
+            "accepted",
+            40_000,
+            40_000,
+        )
+        assert bridge.statistics().sent_bytes == 40_000
+        assert (bridge.wants("e"), bridge.wants("phi")) == (True, False)
+        with pytest.raises(ValueError, match="put your own columns"):
+            bridge.buffer("e")
+    found = published(job)
+    assert (values(found["fast"]), values(found["all"])) == ([sum(range(9, 50_000, 10))], [50_000])
+
+
+@pytest.mark.parametrize("limit", [{"put_timeout": 0.005}, {"buffer_bytes": 5_000_000}])
+def test_a_step_beyond_a_limit_fails_only_for_its_readers(cluster, client, limit):
+    with ranks(cluster.address, 2, **limit) as bridges:
+        e, phi = client.array("e"), client.array("phi")
+        job = client.submit({"all": e["x"].sum(), "few": e[e["u"] > 8]["x"].max(), "phi": phi.sum(axis=1)})
+        for rows in 10, 1_000_000, 20:
+            assert {receipt.wait(PATIENCE_S) for receipt in put(bridges, [0, rows])} == {"accepted"}
+    found = published(job)
+    assert [result.value for result in found["all"]] == [45, None, 190]
+    failed, (name,) = found["all"][1], limit
+    assert failed.status == "failed" and "rank 1 has" in failed.reason and name in failed.reason
+    assert (values(found["few"]), values(found["phi"])) == ([9, 999_999, 19], [2, 2, 2])
+
+
+def test_steps_that_each_fill_the_buffer_wait_for_one_another(cluster, client):
+    with ranks(cluster.address, 1, buffer_bytes=1_000_000, put_timeout=PATIENCE_S) as bridges:
+        job = client.submit({"last": client.array("e")["x"].max()})
+        for step in range(12):
+            put(bridges, [100_000], step)
+            assert bridges[0].statistics().buffer_bytes <= 1_000_000
+    assert values(published(job)["last"]) == [99_999 + step for step in range(12)]
+
+
+def test_a_solver_that_holds_the_gil_has_sent_its_particles_when_put_returns(
+    cluster, client, patient_bridges
+):
+    with ranks(cluster.address, 1, put_timeout=PATIENCE_S) as (bridge,):
+        client.submit({"total": client.array("e")["x"].sum()})
+        assert bridge.wait_for_analysis(PATIENCE_S)
+        arrays, sent_bytes = {"e": table(100_000), "phi": np.ones(1)}, []
+        for _ in range(5):
+            hold_the_gil(0.6)
+            bridge.put(arrays)
+            sent_bytes.append(bridge._machine.outbox.sent_bytes)
+    assert sent_bytes[2:] == [800_000 * steps for steps in (3, 4, 5)]

@@ -1,0 +1,102 @@
+"""Particles beyond an offer's grant wait on their ranks, and hold nobody else up."""
+
+from unittest import mock
+
+import pytest
+
+from tailrace.protocol.control import memory
+from tests.simulated import particles, users
+from tests.simulated.jobs.test_jobs import STUCK_S
+from tests.simulated.jobs.test_neighbours import data_room
+from tests.simulated.scenario import MACHINE_BYTES
+from tests.simulated.story import Story
+
+STEP_BYTES = 8 * particles.MOST_ROWS
+ROOM_STEPS = 8
+"""A primary has room for this many of the largest steps, so one job's backlog gets about two."""
+
+
+@pytest.fixture(autouse=True)
+def little_room():
+    with users.with_particles(), data_room(2 * ROOM_STEPS * STEP_BYTES / memory.PARTICLE_SHARE):
+        yield
+
+
+@pytest.fixture
+def no_floods():
+    particles.by_rank.cache_clear()
+    with mock.patch.object(particles, "is_flood", lambda step: False):
+        yield
+    particles.by_rank.cache_clear()
+
+
+def statuses(reader):
+    return {got.status for got in reader.reading.results}
+
+
+def waiting_tiles(story):
+    return sum(len(node.machine._ranks._excess._waiting) for node in story.cluster.live_workers())
+
+
+@pytest.mark.parametrize("crashes", [False, True])
+def test_a_backlog_waits_on_the_ranks_and_is_then_analysed_whole(no_floods, crashes):
+    story, most_bytes = Story(3, waits=True), []
+
+    def check(_):
+        for node in story.cluster.live_workers():
+            items = node.machine._replicas.items.values()
+            most_bytes.append(sum(item.copy.excess_bytes for item in items if item.copy.key.particle_tile))
+
+    story.world.check, story.world.pipeline_task_s[100] = check, 1.0
+    story.world.run(6)
+    assert waiting_tiles(story) > 5
+    if crashes:
+        story.world.kill(story.primary(0))
+    del story.world.pipeline_task_s[100]
+    assert story.finish() == []
+    assert STEP_BYTES < max(most_bytes) <= memory.particle_room(MACHINE_BYTES)
+
+
+def test_a_step_that_can_never_fit_fails_alone_and_names_the_rank_and_the_limit():
+    story = Story()
+    other = story.submit(200, "chunked")
+    story.world.run(8)
+    (failed,) = (got for got in story.results if got.status != "ok")
+    assert (failed.status, particles.is_flood(failed.step)) == ("failed", True)
+    assert failed.reason.startswith("TooManyParticles: rank ") and "--memory-limit" in failed.reason
+    assert story.results[-1].step > failed.step and statuses(other) == {"ok"}
+    assert {own[failed.step][0].status for own in story.simulation.receipts} == {"accepted"}
+
+
+@pytest.mark.parametrize(
+    ("analysis", "buffer_bytes", "holds_gil"),
+    [("total", None, False), ("total", 16 * STEP_BYTES, True), ("fast", 16 * STEP_BYTES, False)],
+)
+@pytest.mark.parametrize("trouble", ["hangs", "lags"])
+def test_a_lower_priority_with_a_backlog_costs_a_higher_one_no_step(
+    no_floods, trouble, analysis, buffer_bytes, holds_gil
+):
+    """The two share their tiles if both are "total"."""
+    story = Story(analysis=analysis, period_s=0.5, buffer_bytes=buffer_bytes, holds_gil=holds_gil)
+    story.submit(200, "total", priority=-1)
+    if trouble == "hangs":
+        story.world.hung.add(200)
+    else:
+        story.world.pipeline_task_s[200] = 2.0
+    assert story.world.run(20, lambda: waiting_tiles(story))
+    story.world.run(2 * STUCK_S)
+    story.world.pipeline_task_s.clear()
+    assert story.finish() == []
+    assert statuses(story.reader) == {"ok"}
+    assert max(closed.took_s for closed in story.simulation.closed) < 15
+
+
+def test_lags_and_new_jobs_go_on_once_the_particles_leave_a_rank_few_slots():
+    """The scheduler's plan knows only the grant, by which the ranks would have room for 64 steps."""
+    story = Story(analysis="change", period_s=0.5, buffer_bytes=4 * STEP_BYTES)
+    story.world.run(15)
+    assert story.scheduler.registry.admission.budget.slots < 5
+    late, since = story.submit(200, "total"), story.simulation.position
+    story.world.run(15)
+    for reader in story.reader, late:
+        assert sum(got.status == "ok" and got.step >= since for got in reader.reading.results) > 20

@@ -1,0 +1,216 @@
+"""What a rank makes of its particles, and what an executor then reads."""
+
+import numpy as np
+import pytest
+from numpy.testing import assert_array_equal
+
+from tailrace import Block, Particles
+from tailrace.bridge.arrays.arguments import PutArguments
+from tailrace.bridge.arrays.cutting import RankContract
+from tailrace.bridge.outbox import Outbox, OutboxEntry
+from tailrace.bridge.particles.limits import PutLimits
+from tailrace.bridge.particles.memory import RECENT_STEPS, ParticleMemory
+from tailrace.executor.pieces import ColumnReader, PartIndex, TooManyParticles
+from tailrace.protocol.arrays.assembly import assemble
+from tailrace.protocol.arrays.particles import ColumnRead, Comparison
+from tailrace.protocol.control.jobs import Read, Steps
+from tailrace.protocol.wire.pushdown import MOST_FILTERS
+from tailrace.protocol.wire.tiles import Term
+from tailrace.simd import _native
+
+DTYPES = {"kind": "int8", "x": "float64", "u": "float32", "id": "uint64", "z": "complex128", "h": "float16"}
+DECLARED = {"e": Particles(DTYPES).cell(3, 4)}
+FIRST_ID = 2**63 + 1
+
+
+def table(rows):
+    rng = np.random.default_rng(rows)
+    columns = {name: rng.uniform(1, 9, rows).astype(dtype) for name, dtype in DTYPES.items()}
+    columns["u"][::7] = np.nan
+    return columns | {"id": FIRST_ID + np.arange(rows, dtype="u8")}
+
+
+def above(column, number):
+    return (Comparison.of(column, "greater", np.dtype(DTYPES[column]).type(number)),)
+
+
+def column(name, where=()):
+    return ColumnRead(name, DTYPES.get(name, "V0"), where)
+
+
+class Step:
+    """One put of rank 3. Each list of columns is a pipeline's, and earlier ones have higher priorities."""
+
+    def __init__(self, given, *pipelines, limits=None):
+        terms = [
+            Term(n, -1, Steps(), [Read("e", ((3, 4, 1),), column=read) for read in reads], -n)
+            for n, reads in enumerate(pipelines)
+        ]
+        cut, memory = RankContract(terms, DECLARED).largest.particles, ParticleMemory(None)
+        memory.pool.resize(1 << 20)
+        memory.pool.add(np.full(1 << 20, 0xFF, np.uint8))
+        arrays = PutArguments(DECLARED, 0).check({"e": given}, 0, ())
+        self.copied = cut.copy(arrays, limits or PutLimits(3, 0.2, None, Outbox(print), print), memory)
+        self.tiles = cut.tiles(self.copied, 0, 3)
+
+    def read(self, pipeline, wanted):
+        own = [(copy.parts, bytes(data)) for copy, data in self.tiles if pipeline in copy.key.readers]
+        parts, payloads = map(list, zip(*own, strict=True))
+        return ColumnReader("e", wanted).read(PartIndex(parts), payloads)
+
+
+LAYOUTS = {
+    "columns": lambda columns: columns,
+    "packed structs": lambda columns: np.rec.fromarrays(list(columns.values()), names=list(columns)),
+    "reversed views": lambda columns: {name: values[::-1].copy()[::-1] for name, values in columns.items()},
+}
+
+
+@pytest.mark.parametrize("layout", LAYOUTS)
+@pytest.mark.parametrize("rows", [0, 1, 9, 1024, 5003])
+def test_each_pipeline_reads_the_rows_that_numpy_selects_and_nothing_else_leaves(rows, layout):
+    columns = table(rows)
+    masks = {
+        (): np.ones(rows, bool),
+        above("u", 2): columns["u"] > 2,
+        above("u", 99): columns["u"] > 99,
+        above("x", 8) + above("id", FIRST_ID + 2): (columns["x"] > 8) & (np.arange(rows) > 2),
+    }
+    pipelines = [[column(name, where) for name in [*DTYPES, ""]] for where in masks]
+    step = Step(LAYOUTS[layout](columns), *pipelines)
+    for pipeline, (where, mask) in enumerate(masks.items()):
+        assert len(step.read(pipeline, column("", where))) == mask.sum()
+        for name, values in columns.items():
+            assert_array_equal(step.read(pipeline, column(name, where)), values[mask], strict=True)
+    for copy, payload in step.tiles:
+        padding = np.frombuffer(payload, np.uint8).copy()
+        for part in copy.parts:
+            padding[part.offset :][: part.column.size_bytes(part.rows)] = 0
+        assert not padding.any()
+
+
+def test_pipelines_share_a_column_and_each_value_counts_once_among_the_distinct_bytes():
+    columns = table(1000)
+    fast, far = columns["u"] > 5, columns["x"] > 5
+    pipelines = (
+        [column("x")],
+        [column("x"), column("kind")],
+        *([column("id", above(name, 5))] for name in "ux"),
+    )
+    copied = Step(columns, *pipelines).copied
+    assert copied.nbytes == 9000 + 8 * (fast.sum() + far.sum())
+    assert copied.distinct_bytes == 9000 + 8 * (fast | far).sum()
+
+
+@pytest.mark.parametrize(
+    "reads",
+    [
+        [column("x"), column("u"), column("x", above("u", 3))],
+        [column("x", above("u", level)) for level in range(MOST_FILTERS + 1)],
+    ],
+)
+def test_filters_that_would_only_slow_the_put_are_left_to_the_worker(reads):
+    step = Step(columns := table(100), [*reads, column("", above("u", 3))])
+    assert step.copied.nbytes == 100 * 12
+    assert_array_equal(step.read(0, column("x", above("u", 3))), columns["x"][columns["u"] > 3])
+    assert len(step.read(0, column("", above("u", 3)))) == (columns["u"] > 3).sum()
+
+
+@pytest.mark.parametrize(
+    ("put_timeout_s", "buffer_bytes", "limit"), [(13e-6, 10**6, "put_timeout"), (0.2, 13_000, "buffer_bytes")]
+)
+def test_beyond_a_limit_only_the_pipelines_that_do_not_fit_fail(put_timeout_s, buffer_bytes, limit):
+    limits = PutLimits(3, put_timeout_s, buffer_bytes, Outbox(print), print)
+    pipelines = [column("x")], [column("x"), column("id")], [column("x"), column("u")]
+    step = Step(columns := table(1000), *pipelines, limits=limits)
+    assert step.copied.nbytes == 12_000
+    assert_array_equal(step.read(0, column("x")), columns["x"])
+    assert_array_equal(step.read(2, column("u")), columns["u"])
+    with pytest.raises(TooManyParticles, match=f"rank 3 has 16,000 bytes .* {limit}"):
+        step.read(1, column("id"))
+
+
+@pytest.mark.parametrize("is_freed", [False, True])
+def test_a_put_waits_for_the_earlier_steps_that_are_in_its_way(is_freed):
+    outbox = Outbox(print)
+    outbox.entries[0] = OutboxEntry(buffer_bytes=8000)
+    limits = PutLimits(3, 0.2, 10_000, outbox, lambda *_: is_freed and outbox.abandon())
+    assert Step(table(1000), [column("x")], limits=limits).copied.nbytes == 8000 * is_freed
+
+
+def test_the_spare_buffer_grows_ahead_of_the_steps_and_shrinks_after_them():
+    memory = ParticleMemory(None)
+
+    def is_pooled(size_bytes):
+        memory.follow_steps()
+        if memory.needs_spare(slots=4):
+            memory.add_spare()
+        idle, buffer = len(memory.pool.idle), memory.take(size_bytes)
+        assert len(buffer) == size_bytes
+        return len(memory.pool.idle) < idle
+
+    assert [is_pooled(int(1000 * 1.05**step)) for step in range(50)] == [False] + [True] * 49
+    assert [is_pooled(size_bytes) for size_bytes in (10**6, 10, 10**6)] == [False, True, True]
+    assert all(is_pooled(100) for _ in range(RECENT_STEPS + 1))
+    assert memory.pool.current_bytes == 125
+
+
+@pytest.mark.parametrize(
+    ("given", "error", "words"),
+    [
+        (np.zeros(3), TypeError, "a dict of columns or a structured array"),
+        ({"x": np.zeros(3)}, ValueError, r"e\['kind'\] was declared"),
+        (table(3) | {"x": np.zeros(4)}, ValueError, "differ in length"),
+        (table(3) | {"x": np.zeros((3, 1))}, ValueError, "one axis"),
+        (table(3) | {"id": np.zeros(3)}, TypeError, "declared as uint64"),
+        (table(3) | {"x": np.ma.masked_all(3)}, TypeError, "masked"),
+    ],
+)
+def test_wrong_columns_are_refused(given, error, words):
+    with pytest.raises(error, match=words):
+        Step(given, [column("x")])
+
+
+def test_empty_lists_are_no_rows_of_any_type():
+    assert Step(dict.fromkeys(DTYPES, ()), [column("id")]).read(0, column("id")).shape == (0,)
+
+
+@pytest.mark.parametrize(
+    ("arguments", "words"),
+    [
+        (({},), "a dict of types"),
+        ((["x"],), "a dict of types"),
+        (({"x": "U3"},), "not a boolean"),
+        ((np.dtype([("x", "f8", 3)]),), "not a boolean"),
+        (({"x": "f8"}, "m"), "a dict by column"),
+        (({"x": "f8"}, {"y": "m"}), "the units name"),
+        (({"x": "f8"}, None, 0), "`every` must be"),
+    ],
+)
+def test_a_wrong_declaration_is_refused(arguments, words):
+    with pytest.raises((TypeError, ValueError), match=words):
+        Particles(*arguments)
+
+
+@pytest.mark.parametrize(
+    ("second", "words"),
+    [
+        ({}, "every rank must declare the particles 'e', but rank 1 did not"),
+        ({"e": Particles({"x": "f4"}).cell(1, 2)}, "disagree on the columns"),
+        ({"e": Block((2,), (1,), (1,), "uint8")}, "disagree on the columns"),
+        ({"e": Particles({"x": "f8"}, every=2).cell(1, 2)}, "disagree on the every"),
+    ],
+)
+def test_the_ranks_must_declare_their_particles_alike(second, words):
+    with pytest.raises(ValueError, match=words):
+        assemble([{"e": Particles({"x": "f8"}).cell(0, 2)}, second])
+
+
+@pytest.mark.parametrize(
+    ("offset", "length", "rows"), [(8, 4, 4), (-8, 4, 4), (0, 5, 4), (8, 4, 3), (0, 4, -1)]
+)
+def test_the_native_filter_never_writes_outside_its_piece(offset, length, rows):
+    memory = np.zeros(64, np.uint8)
+    with pytest.raises(ValueError, match=r"fit|room"):
+        _native.compress(memory[16:48].data, [(np.ones(4), offset)], np.ones(length, bool), rows)
+    assert not memory.any()
