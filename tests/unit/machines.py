@@ -7,7 +7,8 @@ from msgspec.structs import replace
 
 from tailrace.protocol.arrays.assembly import assemble, pack
 from tailrace.protocol.arrays.declaration import Block
-from tailrace.protocol.control.jobs import COORDINATOR, AnalysisSpec, JobSpec, Program, Read, Steps
+from tailrace.protocol.control.by_partition import NO_AMOUNTS, Amounts
+from tailrace.protocol.control.jobs import COORDINATOR, AnalysisSpec, JobSpec, Program, Read, Reads, Steps
 from tailrace.protocol.control.placement import JobEntry, Member, Pipeline, Placement, Watermark
 from tailrace.protocol.control.progress_report import ProgressReport, RankSummary
 from tailrace.protocol.control.run_state import Cursor, Offer, RunState, Schedule
@@ -50,7 +51,14 @@ def job_document(name, run=RUN.id, *, stateful=False, state_at=0, depth=0):
     reads = {rank: [Read("x", blocks["x"].box)] for rank, blocks in enumerate(BLOCKS)}
     state_bytes = {state_at: 8} if stateful else {}
     analysis = AnalysisSpec(
-        name, Steps(), depth, reads, [0, 1, COORDINATOR], state_bytes, {}, Program({}, {}, {})
+        name,
+        Steps(),
+        depth,
+        Reads.of(reads),
+        Amounts.of({0: 1, 1: 1, COORDINATOR: 1}),
+        Amounts.of(state_bytes),
+        NO_AMOUNTS,
+        Program({}, {}, {}),
     )
     return documents.pack(JobSpec(name, run, None, [analysis], 32))
 

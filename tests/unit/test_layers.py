@@ -7,7 +7,6 @@ from graphlib import TopologicalSorter
 
 import pytest
 
-import tailrace
 from tests.system import ROOT
 
 SOURCE = ROOT / "src" / "tailrace"
@@ -28,7 +27,7 @@ MAY_IMPORT = {
     "graph": {"protocol", "executor"},
     "analyses": {"protocol", "executor", "graph", "simd"},
 }
-GRAPH_LAYERS = ["ir", "rules", "dask", "api", "functions", "compile"]
+GRAPH_LAYERS = ["templates", "ir", "blockwise", "rules", "dask", "api", "functions", "compile"]
 
 
 def imports_of(package, leaving_out=None):
@@ -93,16 +92,9 @@ def test_a_layer_of_the_graph_imports_only_those_below_it(layer):
     assert {name.split(".")[2] for name in names} <= set(GRAPH_LAYERS[: GRAPH_LAYERS.index(layer) + 1])
 
 
-def test_the_built_in_analyses_use_only_the_public_names_of_the_graph():
-    """Except for the PCA, which places its own merges, picks a method by the job, and has optional state."""
-
-    def private_names(leaving_out=None):
-        used = (name for name in imports_of("analyses", leaving_out) if name.startswith("tailrace.graph"))
-        return {name.removeprefix("tailrace.graph.") for name in used} - set(tailrace.__all__)
-
-    of_particles = {"functions.columns.moments_of", "functions.columns.variables_of"}
-    assert private_names() <= {"api.tiling", "api.fallbacks", "dask.scans", *of_particles}
-    assert not private_names(leaving_out="pca")
+def test_no_built_in_analysis_is_written_with_dask():
+    """Dask lists each task in Python, so its graphs take seconds for thousands of ranks."""
+    assert not [name for name in imports_of("analyses") if "dask" in name.split(".")]
 
 
 def test_only_the_adapter_uses_private_names_of_dask():

@@ -1,4 +1,4 @@
-"""The built-in analyses. Only the PCA uses more of a virtual array than an analyst could.
+"""The built-in analyses. They are written with `graph.blockwise`, and so become templates.
 
 Only their values are imported here, so that reading a result needs no Dask.
 """

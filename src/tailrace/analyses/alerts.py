@@ -6,19 +6,15 @@ from functools import partial
 from numbers import Real
 from typing import Any
 
-import dask.array as da
 import numpy as np
-from dask.delayed import Delayed, delayed
 
 from tailrace.analyses.arguments import require_numbers
 from tailrace.analyses.peaks import Finding, Levels
 from tailrace.analyses.values import Alert
 from tailrace.executor.kernels.ranges import unless_out_of_range
-from tailrace.executor.kernels.summaries import TakesSummary
-from tailrace.graph import VirtualArray, chunk_starts, reduce_chunks, without_copies
+from tailrace.graph import VirtualArray
+from tailrace.graph.blockwise.calls import Searched, called
 from tailrace.protocol.state.public_calls import public_call
-
-_FINDING_BYTES = 128
 
 
 @public_call
@@ -47,15 +43,16 @@ def alert(x: VirtualArray, above: float | None = None, below: float | None = Non
     levels = Levels.over(watched.dtype, above, below)
     if x.ragged:
         return _watch_rows(levels, watched)
-    return watched.map(partial(_watch_step, levels, _Locator(x)))
+    search, announce = partial(_search, levels), partial(_announce, levels, _Locator(x))
+    return x.derive(Searched(watched.expression, search, levels.summary_spec, levels.merge, announce).view())
 
 
 def _watch_rows(watch: Levels, column: VirtualArray) -> VirtualArray:
     real = column.astype(watch.dtype)
     compared = real if column.dtype.kind == "f" else column
     count = (~((compared >= watch.low) & (compared <= watch.high))).sum()
-    announce = delayed(without_copies(partial(_announce_rows, watch)))
-    return real.min(initial=math.inf).map(announce, real.max(initial=-math.inf), count)
+    figures = real.min(initial=math.inf), real.max(initial=-math.inf), count
+    return figures[0].derive(called(partial(_announce_rows, watch), *(x.expression for x in figures)))
 
 
 def _announce_rows(watch: Levels, lowest: float, highest: float, count: int) -> Alert:
@@ -112,16 +109,12 @@ class _Locator:
         }
 
 
-def _watch_step(watch: Levels, locator: _Locator, step: da.Array) -> Delayed:
-    search = TakesSummary(without_copies(watch.search), watch.summary_spec)
-    merge = without_copies(watch.merge)
-    finding = reduce_chunks(search, merge, step, labels=chunk_starts(step), nbytes=_FINDING_BYTES)
-    announced: Delayed = delayed(without_copies(partial(_announce, watch, locator)))(finding)
-    return announced
+def _search(watch: Levels, start: tuple[int, ...], piece: Any) -> Finding:
+    return watch.search(piece, start)
 
 
-def _announce(watch: Levels, locator: _Locator, finding: Finding) -> Alert:
-    count, peak, position = finding
+def _announce(watch: Levels, locator: _Locator, *findings: Finding) -> Alert:
+    count, peak, position = watch.merge(*findings)
     return Alert(
         count > 0, count, float(peak), *locator.index(position), watch.excess(peak), locator.coords(position)
     )

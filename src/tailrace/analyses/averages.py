@@ -1,22 +1,23 @@
 """The mean over simulation time of the steps that an analysis used."""
 
-from functools import partial
 from operator import itemgetter
 from typing import Any, TypeAlias
 
-import dask.array as da
 import numpy as np
-from dask.delayed import delayed
 from numpy.typing import NDArray
 
 from tailrace.analyses.arguments import require_numbers
 from tailrace.executor.failures import ClockError
 from tailrace.executor.kernels.moments import precise
-from tailrace.graph import VirtualArray, map_chunks, scan, without_copies
+from tailrace.graph import VirtualArray
+from tailrace.graph.api.array import built_in_scan
+from tailrace.graph.blockwise.calls import Chunking, called, mapped
+from tailrace.graph.blockwise.scans import Initial
+from tailrace.graph.ir.expressions import Expression
 from tailrace.protocol.control import clocks
-from tailrace.protocol.state.public_calls import public_call
+from tailrace.protocol.state.public_calls import check_version, public_call
 
-State: TypeAlias = tuple[Any, da.Array, da.Array]
+State: TypeAlias = tuple[Expression, Expression, Expression]
 """The first and the latest time, the mean so far, and the latest step."""
 
 
@@ -32,24 +33,24 @@ def time_average(x: VirtualArray, *, version: int | str | None = None) -> Virtua
     require_numbers("time_average", x)
     if x.static:
         raise TypeError("a static array has no time axis, and so no time_average")
-    mean = scan(_advance, _initial, (x.with_wide_products(), x.time), version=version)
+    check_version(version)
+    mean = built_in_scan(_advance, _initial, (x.with_wide_products(), x.time))
     mean.place_on_cells_of(x)
     return mean.altered(axes=x.axes, units=x.units)
 
 
-def _initial(first: tuple[da.Array, da.Array]) -> State:
+def _initial(first: tuple[Expression, Expression]) -> tuple[Initial, ...]:
     step, _ = first
-    zeros = partial(da.zeros, step.shape, chunks=step.chunks)
-    return np.full(2, np.nan), zeros(dtype=precise(step.dtype)), zeros(dtype=step.dtype)
+    mean = Initial.zeros(Chunking.of(step, precise(step.dtype)))
+    return Initial.of(np.full(2, np.nan)), mean, Initial.zeros(Chunking.of(step))
 
 
 @clocks.following
-def _advance(state: State, now: tuple[da.Array, da.Array]) -> tuple[State, da.Array]:
+def _advance(state: State, now: tuple[Expression, Expression]) -> tuple[State, Expression]:
     (times, mean, previous), (step, time) = state, now
-    interval = delayed(without_copies(_next_interval))(times, time)
-    times = map_chunks(itemgetter(0), interval, chunks=times.chunks, dtype=times.dtype)
-    update = without_copies(_next_mean)
-    mean = map_chunks(update, mean, previous, step, interval[1], chunks=mean.chunks, dtype=mean.dtype)
+    interval = called(_next_interval, times, time)
+    times = mapped(itemgetter(0), interval, like=Chunking.of(times))
+    mean = mapped(_next_mean, mean, previous, step, called(itemgetter(1), interval), like=Chunking.of(mean))
     return (times, mean, step), mean
 
 

@@ -17,7 +17,7 @@ from msgspec.structs import replace
 from tailrace import storage
 from tailrace.campaign.partial.older_formats import with_kept_elements
 from tailrace.protocol.arrays import boxes
-from tailrace.protocol.control.jobs import StateMap, StateSlot
+from tailrace.protocol.control.jobs import StateMap, StateSlot, StateSlots
 from tailrace.protocol.state import formats, snapshots
 from tailrace.protocol.state.snapshots import Clock, History, Moment, Segment, Signature, Snapshot, Times
 
@@ -311,9 +311,9 @@ def decode_parts(text: bytes, path: Path) -> Parts:
     stored = parts.map
     states = StateMap(
         stored.arrays,
-        [*map(slot, stored.slots)],
+        StateSlots.of(map(slot, stored.slots)),
         stored.is_complete,
-        [*map(slot, stored.history)],
+        StateSlots.of(map(slot, stored.history)),
         keys=stored.keys,
         blocks=stored.blocks,
     )

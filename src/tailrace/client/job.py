@@ -128,7 +128,7 @@ class Job(ABC):
     def schema(self, analysis: str) -> ResultSchema:
         """What the dashboard needs to draw the analysis' values. A recording keeps it too."""
         spec = self.spec.by_name()[self._known(analysis)]
-        names, grids = {each.array for reads in spec.reads.values() for each in reads}, set()
+        names, grids = {form.array for form in spec.reads.forms}, set()
         with suppress(ClusterError):  # A job's results can outlast the description of its run.
             layouts = loops.call(self._directory.run(self.run)).layouts
             grids = {layouts[name].shape for name in names}

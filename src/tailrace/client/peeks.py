@@ -91,7 +91,7 @@ async def _with_program(directory: Directory, pipeline: Pipeline, spec: Analysis
             raise ClusterError(
                 f"no coordinator of {pipeline.name!r} gives its program at the moment: peek again"
             )
-    return replace(spec, program=fragments.join(payloads))
+    return replace(spec, program=fragments.join(spec.program, payloads))
 
 
 @contextmanager

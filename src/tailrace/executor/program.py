@@ -1,25 +1,35 @@
 """The compiled form of an analysis: what the compiler writes and an executor loads.
 
-Each partition's tasks are pickled apart, and so is each function or constant that they mention. An
-executor therefore unpickles its own partitions' tasks and what they use, and nothing else. Those may in
-turn refer to a call's copy of the analyst's code, and that to its tables, which are all kept apart too.
+A program is a few pages, each for a run of neighbouring partitions. A page has the templates of their tasks,
+and a compressed table of those tasks' numbers and inputs. An executor opens only the pages of its own
+partitions, and makes records only of those partitions' tasks.
+
+Each function or constant that a template mentions is pickled apart, once for all pages. Those may in turn
+refer to a call's copy of the analyst's code, and that to its tables, which are all kept apart too.
 """
 
 import io
 import pickle
-from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
+import zlib
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from enum import Enum
 from functools import cache
 from importlib.metadata import version
-from typing import Any, TypeAlias
+from itertools import groupby, islice
+from operator import itemgetter
+from typing import Any, NamedTuple, TypeAlias
 
+import numpy as np
 from msgspec import msgpack
 
-from tailrace.executor import bytecode, own_modules
+from tailrace.executor import bytecode, own_modules, templates
 from tailrace.executor.copies.opened import Opened
 from tailrace.executor.copies.tables import Table, number_for
 from tailrace.executor.copies.taking import Copy, refusing
+from tailrace.executor.kernels import elementwise
+from tailrace.executor.templates import Several, Varying, unpack_varying
+from tailrace.protocol.arrays.integers import Integers, pack_columns, unpack_columns
 from tailrace.protocol.control.jobs import MAX_RESULT_BYTES, Program
 from tailrace.protocol.state_machine import Payload
 
@@ -46,6 +56,8 @@ Record: TypeAlias = tuple[int, int, tuple[Any, ...], tuple[int, ...], tuple[int,
 
 DASK_VERSION = version("dask")
 _APART = Copy, Opened, Table
+_IN_PAGE = slice, range, Varying, Several
+"""Objects of these classes are part of a page's pickle, as numbers, strings and built-in containers are."""
 
 REMARK = -1
 """In a resumed state, in the place of a slot's number: the reason that the first step's result is to have."""
@@ -63,6 +75,39 @@ class Absent(Enum):
     ABSENT = 0
 
 
+class Page(NamedTuple):
+    """The tasks of some partitions, in the order of their numbers. The arrays are as in `Record`."""
+
+    templates: list[tuple[int, Any, int]]
+    """For each run of tasks: their kind, their details as in `executor.templates`, and how many they are."""
+    numbers: Integers
+    partitions: Integers
+    nbytes: Integers
+    input_counts: Integers
+    inputs: Integers
+    """Those of the first task, then those of the second, and so on."""
+    target_counts: Integers
+    targets: Integers
+
+    def records(self, partitions: Sequence[int]) -> list[tuple[int, Record]]:
+        """Instantiates the templates for these partitions. Each record comes with its partition."""
+        is_own, kinds, details, first = np.isin(self.partitions, partitions), list[int](), list[Any](), 0
+        for kind, template, count in self.templates:
+            if len(rows := is_own[first : first + count].nonzero()[0]):
+                kinds += [kind] * len(rows)
+                details += templates.instances(templates.take(template, rows), len(rows))
+            first += count
+
+        def tuples(items: Integers, counts: Integers) -> Iterator[tuple[int, ...]]:
+            own = iter(items[is_own.repeat(counts)].tolist())
+            return (tuple(islice(own, count)) for count in counts[is_own].tolist())
+
+        inputs, targets = tuples(self.inputs, self.input_counts), tuples(self.targets, self.target_counts)
+        numbers, nbytes = self.numbers[is_own].tolist(), self.nbytes[is_own].tolist()
+        records = zip(numbers, kinds, details, inputs, targets, nbytes, strict=True)
+        return sorted(zip(self.partitions[is_own].tolist(), records, strict=True), key=itemgetter(0))
+
+
 ABSENT = Absent.ABSENT
 
 
@@ -78,12 +123,9 @@ def evaluate(formula: Formula, *inputs: Any) -> Any:
     return function(*values, **{name: evaluate(arg, *inputs) for name, arg in keywords.items()})
 
 
-def as_bits(numbers: Collection[int]) -> bytes:
-    """A set of tasks' numbers, for `has_bit`."""
-    bits = bytearray(max(numbers, default=-1) // 8 + 1)
-    for number in numbers:
-        bits[number // 8] |= 1 << number % 8
-    return bytes(bits)
+def as_bits(mask: Integers) -> bytes:
+    """A set of tasks, for `has_bit`."""
+    return np.packbits(mask, bitorder="little").tobytes()
 
 
 def has_bit(bits: bytes, number: int) -> bool:
@@ -144,27 +186,28 @@ class _SharedPickler(bytecode.Pickler):
         return _table if type(item) is Table else _shared, (numbers[0],)
 
 
-def dump(partitions: Mapping[int, list[Record]], what: str = "the analysis") -> Program:
-    """`what` names the analysis in an error."""
+def dump(pages: Mapping[int, Page], width: int, what: str = "the analysis") -> Program:
+    """`width` is as in `Program`, and `what` names the analysis in an error."""
     shared = _SharedObjects(what)
-    uses: dict[int, list[int]] = {partition: [] for partition in partitions}
+    uses: dict[int, list[int]] = {number: [] for number in pages}
+    by_name = {*map(id, (_shared, unpack_varying, *_IN_PAGE))}
 
     class Pickler(pickle.Pickler):
         # Pickle asks this only about objects other than numbers, strings and built-in containers.
         def reducer_override(self, value: Any) -> Any:
-            if value is _shared or value is slice or type(value) is slice:
+            if type(value) in _IN_PAGE or id(value) in by_name:
                 return NotImplemented
-            uses[partition] += (numbers := shared.add(value))
+            uses[number] += (numbers := shared.add(value))
             return _shared, (numbers[0],)
 
-    pickled = {}
-    for partition, records in partitions.items():
+    packed = {}
+    for number, page in pages.items():
         (file := io.BytesIO()).write(f"{DASK_VERSION}\n".encode())
         # The modules come before the tasks, so that they are in place when a function is looked up in one.
-        Pickler(file, pickle.HIGHEST_PROTOCOL).dump((own_modules.to_send(), records))
-        pickled[partition] = file.getvalue()
-        uses[partition] = list(dict.fromkeys(uses[partition]))
-    return Program(pickled, uses, shared.pickles, shared.tables)
+        contents = own_modules.to_send(), page.templates, pack_columns(page[1:])
+        Pickler(file, pickle.HIGHEST_PROTOCOL).dump(contents)
+        packed[number], uses[number] = zlib.compress(file.getvalue(), 1), list(dict.fromkeys(uses[number]))
+    return Program(packed, uses, shared.pickles, shared.tables, width)
 
 
 def load(
@@ -192,13 +235,23 @@ def load(
             is_lookup = module == __name__ and name in lookups
             return lookups[name] if is_lookup else super().find_class(module, name)
 
-    for partition in partitions:
-        if partition in program.tasks:
-            file = io.BytesIO(program.tasks[partition])
+    for number, own in groupby(partitions, lambda partition: partition // program.width):
+        if number in program.pages:
+            file = io.BytesIO(zlib.decompress(program.pages[number]))
             with _naming_versions(file.readline().decode().strip()):
-                _, records = Unpickler(file).load()
-            for record in records:
-                yield partition, record
+                _, listed, table = Unpickler(file).load()
+            for partition, record in Page(listed, *unpack_columns(table)).records(list(own)):
+                yield partition, _on_loan(record, program.borrowed) if program.borrowed else record
+
+
+def _on_loan(record: Record, slots: Mapping[int, int]) -> Record:
+    """The task as it is in a program that recalls another's slots, and saves nothing."""
+    number, kind, details = record[:3]
+    if kind == RECALL:
+        details = (slots[number], *details[1:])
+    elif kind == SAVE:
+        kind, details = ALWAYS, (elementwise.nothing,)
+    return number, kind, details, *record[3:]
 
 
 @contextmanager
@@ -216,7 +269,7 @@ def _naming_versions(compiled_with: str) -> Iterator[None]:
 
 
 def _shared(number: int) -> Any:
-    """Stands in a partition's pickle for an object that is pickled apart. `load` puts in its own lookup."""
+    """Stands in a page's pickle for an object that is pickled apart. `load` puts in its own lookup."""
     raise pickle.UnpicklingError(f"shared object {number} can only be read by `load`")
 
 

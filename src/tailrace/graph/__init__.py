@@ -1,6 +1,7 @@
 """Virtual arrays, and the compiler from them to the workers' programs.
 
-Each subpackage imports only those before it: `ir`, `rules`, `dask`, `api`, `functions`, `compile`.
+Each subpackage imports only those before it:
+`templates`, `ir`, `blockwise`, `rules`, `dask`, `api`, `functions`, `compile`.
 """
 
 from tailrace.graph import functions
@@ -9,8 +10,7 @@ from tailrace.graph.api.reactions import Analysis, capture, steer
 from tailrace.graph.api.sources import source
 from tailrace.graph.compile.compiler import compile_job
 from tailrace.graph.compile.contract import Contract
-from tailrace.graph.compile.turnover import with_turnover
-from tailrace.graph.dask.chunks import chunk_starts, map_chunks, reduce_chunks, reduce_groups
+from tailrace.graph.dask.chunks import chunk_starts, map_chunks, reduce_chunks, reduce_groups, with_turnover
 from tailrace.graph.ir.origins import Origin
 from tailrace.graph.rules.foreign import without_copies
 

@@ -7,14 +7,14 @@ None of it goes to the scheduler.
 import time
 from collections import defaultdict, deque
 from collections.abc import Mapping
-from itertools import pairwise
+from itertools import chain, pairwise
 from statistics import median_low
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
 from tailrace.protocol.state_machine import Link
-from tailrace.protocol.wire.documents import bytes_by_rank
+from tailrace.protocol.wire.documents import bytes_by_form
 from tailrace.protocol.wire.messages import WorkerStats
 from tailrace.protocol.wire.messages.reading import ExecutorStats
 from tailrace.worker.execution.executors import Executor
@@ -117,9 +117,7 @@ class Meter:
         if pipeline.id not in self._shares:
             ranks = [rank for rank in view.ranks_of(pipeline) if rank in analysis.spec.reads]
             layouts, reads = view.run_of(pipeline).layouts, analysis.spec.reads
-            on_steps = {
-                rank: [read for read in reads[rank] if not layouts[read.array].static] for rank in ranks
-            }
-            sizes = bytes_by_rank([replace(analysis.spec, reads=on_steps)], layouts, ranks)
+            by_form = chain.from_iterable(bytes_by_form(reads[rank], layouts, rank).items() for rank in ranks)
+            sizes = [size_bytes for read, size_bytes in by_form if not layouts[read.array].static]
             self._shares[pipeline.id] = len(ranks), sum(sizes)
         return self._shares[pipeline.id]

@@ -58,8 +58,8 @@ class Pipelines:
             if analysis.pipeline.silent_coordinators:
                 continue
             # Rank 0's primary always has a driver, which reports a lost timestamp.
-            partitions = {*analysis.spec.partitions, *analysis.spec.reads, 0}
-            has_ranks = not partitions.isdisjoint(view.ranks_of(analysis.pipeline))
+            ranks = view.ranks_of(analysis.pipeline)
+            has_ranks = any(rank == 0 or rank in analysis.spec.partitions for rank in ranks)
             kind = PeekDriver if analysis.spec.loan else TaskDriver
             keep(pipeline, kind, analysis, has_work=has_ranks or pipeline in self.coordinators)
             keep(

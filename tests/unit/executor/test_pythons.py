@@ -49,10 +49,9 @@ def test_every_kind_of_literal_travels():
 
 
 def test_a_program_that_another_dask_cannot_load_names_both_versions(monkeypatch):
-    packed, mine = (
-        program.dump({0: [(0, program.CALL, (dask.is_dask_collection,), (), (), 0)]}).pack(),
-        dask.__version__,
-    )
+    zero, none = np.zeros(1, int), np.zeros(0, int)
+    page = program.Page([(program.CALL, (dask.is_dask_collection,), 1)], *[zero] * 4, none, zero, none)
+    packed, mine = program.dump({0: page}, width=1).pack(), dask.__version__
     monkeypatch.setattr(program, "DASK_VERSION", "2099.1")
     assert len(list(program.load(packed, [0]))) == 1
     monkeypatch.delattr(dask.base, "is_dask_collection")

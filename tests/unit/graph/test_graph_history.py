@@ -7,6 +7,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from tailrace import VirtualArray, alert, derivative, evaluate, scan, time_average
+from tailrace.executor import program
 from tailrace.graph import source
 from tailrace.graph.compile.compiler import compile_job
 from tailrace.graph.ir import history
@@ -74,7 +75,8 @@ def test_the_lags_of_a_reduction_do_not_compute_it_again():
         highest = peak(x)
         return np.stack([highest.lag(k) for k in (0, *range(2, 65))], axis=1)
 
-    assert len(large(lags).program.tasks[7]) < 1.1 * len(large(peak).program.tasks[7])
+    with_lags, alone = (list(program.load(large(analysis).program.pack(), [7])) for analysis in (lags, peak))
+    assert len(with_lags) == len(alone)
 
 
 @pytest.mark.parametrize("lag", [1, 3])

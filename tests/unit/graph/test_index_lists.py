@@ -12,6 +12,7 @@ from tailrace.graph.functions import lists
 from tailrace.net.frames import MAX_MESSAGE_BYTES
 from tailrace.protocol.arrays import index_lists
 from tailrace.protocol.arrays.assembly import assemble
+from tailrace.protocol.control.jobs import Reads
 from tailrace.protocol.control.placement import Placement
 from tailrace.protocol.wire import documents
 from tailrace.protocol.wire.messages import Submit
@@ -136,7 +137,7 @@ def test_the_scheduler_refuses_lists_that_a_rank_could_not_take():
         packed = np.array(indices, index_lists.DTYPE).tobytes()
         name = index_lists.digest(packed)
         reads = {n: [replace(x, lists=("", "", name)) for x in own] for n, own in spec.reads.items()}
-        changed = replace(job, analyses=[replace(spec, reads=reads, index_lists={name: packed})])
+        changed = replace(job, analyses=[replace(spec, reads=Reads.of(reads), index_lists={name: packed})])
         return validation.open_job(documents.pack(changed), run)
 
     assert not isinstance(answer(CELLS), str)

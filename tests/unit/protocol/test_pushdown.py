@@ -270,8 +270,10 @@ def test_the_plan_of_memory_covers_what_a_rank_sends(seed):
     ranks = Ranks("float64", rng)
     specs = compile_job("", {str(n): some_analysis(rng, ranks.x, n) for n in range(8)}, None).analyses
     priorities = {pipeline: rng.randrange(2) for pipeline in range(len(specs))}
-    planned = pushdown.planned([(n, priorities[n], spec) for n, spec in enumerate(specs)], ranks.layouts, [0])
-    apart_bytes = [documents.bytes_by_rank([spec], ranks.layouts, [0])[0] for spec in planned]
+    planned = pushdown.planned([(n, priorities[n], spec) for n, spec in enumerate(specs)], ranks.layouts, 0)
+    apart_bytes = [
+        sum(documents.bytes_by_form(planned[n], ranks.layouts, 0).values()) for n in range(len(specs))
+    ]
     for pipeline, spec in enumerate(specs):
         for lent in frozenset(), frozenset("x"):
             sent = forms(ranks.cut(specs, 0, lent, priorities))
@@ -291,7 +293,7 @@ def test_contracts_count_what_the_ranks_cut_out(seed):
     traffic = Traffic(readers := readers_of(job.analyses), ranks.layouts)
     apart = [reading.nbytes for reader in readers for reading in readings(traffic, [reader]).values()]
     assert max(apart) <= job.read_bytes <= sum(apart)
-    assert traffic.bytes_by_rank().items() <= sent.items()
+    assert dict(enumerate(traffic.bytes_by_rank())) == sent
 
 
 def test_the_contract_shows_what_is_sent(ranks):

@@ -11,7 +11,8 @@ from tailrace.client.status.survey import degradation_of
 from tailrace.protocol.arrays.declaration import Layout
 from tailrace.protocol.arrays.decomposition import Decomposition
 from tailrace.protocol.control import memory
-from tailrace.protocol.control.jobs import COORDINATOR, AnalysisSpec, Program, Read, Steps
+from tailrace.protocol.control.by_partition import NO_AMOUNTS, Amounts
+from tailrace.protocol.control.jobs import COORDINATOR, AnalysisSpec, Program, Read, Reads, Steps
 from tailrace.protocol.control.placement import Member, Placement
 from tailrace.protocol.control.run_state import RunState
 from tailrace.protocol.wire.documents import Run
@@ -20,13 +21,15 @@ from tailrace.scheduler.placement.demand import RESERVED_STEPS, Claim, Demand
 
 MB = 1_000_000
 RANKS = 24
+BY_PARTITION = "state_bytes", "scratch_bytes", "renewed_bytes"
 
 
-def reading(piece_bytes=2 * MB, **changes):
-    reads = {rank: [Read("x", ((rank, rank + 1, 1), (0, piece_bytes, 1)))] for rank in range(RANKS)}
-    return replace(
-        AnalysisSpec("light", Steps(), 0, reads, [COORDINATOR], {}, {}, Program({}, {}, {})), **changes
-    )
+def reading(piece_bytes=2 * MB, ranks=RANKS, **changes):
+    reads = {rank: [Read("x", ((rank, rank + 1, 1), (0, piece_bytes, 1)))] for rank in range(ranks)}
+    reads, partitions = Reads.of(changes.pop("reads", reads)), Amounts.of({COORDINATOR: 1})
+    changes |= {name: Amounts.of(sizes) for name, sizes in changes.items() if name in BY_PARTITION}
+    spec = AnalysisSpec("light", Steps(), 0, reads, partitions, NO_AMOUNTS, NO_AMOUNTS, Program({}, {}, {}))
+    return replace(spec, **changes)
 
 
 def backlog_bytes(limit):

@@ -204,11 +204,8 @@ def test_that_holds_for_the_loss_of_a_large_worker_beside_small_ones(seed):
 
 
 def test_a_slow_analysis_cannot_pile_up_tiles_for_free_that_it_shares_with_a_quick_one():
-    model, whole = Model(0), reading(PIECE_BYTES)
-    analyses = [
-        replace(whole, reads={rank: whole.reads[rank] for rank in range(ranks)}) for ranks in (RANKS, 2)
-    ]
-    model.admit([reading(PIECE_BYTES // 4)], priority=-1)
+    model, analyses = Model(0), [reading(PIECE_BYTES, ranks) for ranks in (RANKS, 2)]
+    model.admit([reading(PIECE_BYTES // 4, RANKS)], priority=-1)
     model.admit(analyses, priority=0)
     model.start_jobs()
     assert len(model.cursors) == 3

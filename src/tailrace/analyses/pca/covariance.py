@@ -2,11 +2,10 @@
 
 from dataclasses import replace
 from functools import partial
+from operator import attrgetter, itemgetter
 from typing import Any, NamedTuple, TypeAlias
 
-import dask.array as da
 import numpy as np
-from dask.delayed import delayed
 from numpy.typing import NDArray
 
 from tailrace.analyses.pca import lanczos
@@ -16,8 +15,11 @@ from tailrace.analyses.pca.spectrum import orientation, pivots
 from tailrace.analyses.pca.weighting import Inputs, checked
 from tailrace.analyses.values import PCA
 from tailrace.executor.kernels.moments import Moments, group_moments, merge_moments, precise
-from tailrace.graph import VirtualArray, map_chunks, reduce_groups, without_copies
-from tailrace.graph.dask import scans
+from tailrace.graph import VirtualArray
+from tailrace.graph.blockwise import scans
+from tailrace.graph.blockwise.calls import Chunking, MergedInGroups, called, mapped
+from tailrace.graph.blockwise.scans import Initial
+from tailrace.graph.ir.expressions import Expression
 
 State: TypeAlias = tuple[Any, Any, Any]
 """The fields of `Counts` as an array, the table of the moments, and the latest components."""
@@ -34,37 +36,31 @@ class _Directions(NamedTuple):
 def covariance_pca(inputs: Inputs, request: Request, has_moments: bool = False) -> VirtualArray:
     """If the input `has_moments`, each of its steps is what `Scatter` has made of the samples."""
     table, rows = (
-        da.zeros((count, request.features), dtype=precise(inputs.x.dtype), chunks=-1)
+        Initial.zeros(Chunking.of_rows([count, request.features], precise(inputs.x.dtype)))
         for count in (request.features + 1, request.n_components)
     )
-    pca = inputs.scan(
-        partial(_advance, request, has_moments), lambda step: (np.array(Counts(), float), table, rows)
-    )
+    counts = Initial.of(np.array(Counts(), float))
+    pca = inputs.scan(partial(_advance, request, has_moments), lambda step: (counts, table, rows))
     scans.mark_optional(pca.step, "signs", first=2)
     return pca
 
 
 def _advance(
-    request: Request, has_moments: bool, state: State, step: da.Array, weights: Any
+    request: Request, has_moments: bool, state: State, step: Expression, *weights: Expression
 ) -> tuple[State, PCA]:
     if has_moments:
-        moments = delayed(without_copies(_as_moments))(step)
+        moments = called(_as_moments, step)
     else:
         # Weights can bring any feature to the front, however small it is beside the others.
-        rank = request.n_components if weights is None else None
-        moments = reduce_groups(
-            without_copies(partial(group_moments, request.feature_axes, rank)),
-            without_copies(merge_moments),
-            regroup(step, request.feature_axes),
-            nbytes=state[1].size * state[1].dtype.itemsize,
-        )
-    updated = delayed(without_copies(partial(_absorb, request.forget)))(*state[:2], moments)
-    found = delayed(without_copies(partial(_directions, request.feature_shape)))(updated, weights, state[2])
-    counts, table, rows = (
-        map_chunks(np.asarray, new, chunks=old.chunks, dtype=old.dtype)
-        for new, old in zip((updated[0], updated[1], found.rows), state, strict=True)
-    )
-    answer = delayed(without_copies(partial(_describe, request)))(updated, found)
+        start = partial(group_moments, request.feature_axes, None if weights else request.n_components)
+        samples = regroup(step, request.feature_axes)
+        moments = MergedInGroups(samples, start, merge_moments, state[1].nbytes).view()
+    updated = called(partial(_absorb, request.forget), *state[:2], moments)
+    found = called(partial(_directions, request.feature_shape), updated, state[2], *weights)
+    counts = mapped(itemgetter(0), updated, like=Chunking.of(state[0]))
+    table = mapped(itemgetter(1), updated, like=Chunking.of(state[1]))
+    rows = mapped(attrgetter("rows"), found, like=Chunking.of(state[2]))
+    answer = called(partial(_describe, request), updated, found)
     return (counts, table, rows), request.by_field(answer, table.dtype, table.dtype)
 
 
@@ -86,7 +82,10 @@ def _absorb(
 
 
 def _directions(
-    shape: tuple[int, ...], updated: tuple[Any, Any, Any], weights: NDArray[Any] | None, last: NDArray[Any]
+    shape: tuple[int, ...],
+    updated: tuple[Any, Any, Any],
+    last: NDArray[Any],
+    weights: NDArray[Any] | None = None,
 ) -> _Directions:
     counts, table, offset = Counts(*updated[0].tolist()), updated[1], updated[2]
     if weights is None:

@@ -1,15 +1,11 @@
 """The PCA of many features: the graph that runs `svd` on a basis chunked as the field is."""
 
 import math
-from bisect import bisect_left
 from functools import partial
-from itertools import accumulate, pairwise, product
-from operator import attrgetter
+from operator import attrgetter, itemgetter
 from typing import Any, NamedTuple, TypeAlias
 
-import dask.array as da
 import numpy as np
-from dask.delayed import Delayed, delayed
 from numpy.typing import NDArray
 
 from tailrace.analyses.pca import basis, svd, weighting
@@ -19,7 +15,14 @@ from tailrace.analyses.pca.spectrum import merge_pivots, orientation, pivots
 from tailrace.analyses.pca.svd import Bookkeeping
 from tailrace.analyses.values import PCA
 from tailrace.executor.kernels.moments import precise
-from tailrace.graph import VirtualArray, map_chunks, reduce_chunks, with_turnover, without_copies
+from tailrace.executor.templates import Varying
+from tailrace.graph import VirtualArray
+from tailrace.graph.blockwise.calls import Chunking, Merged, called, mapped, regridded
+from tailrace.graph.blockwise.scans import Initial, Turnover
+from tailrace.graph.ir.chunkwise import Picked
+from tailrace.graph.ir.expressions import Expression
+from tailrace.graph.ir.fields import Constant
+from tailrace.graph.templates.regions import Edges, Regions, cell_around, cell_number, cut, edges_along
 from tailrace.protocol.control.jobs import MAX_RESULT_BYTES
 
 BATCHES = (1, 2, 3, 5, 7, 17)
@@ -27,12 +30,9 @@ BATCHES = (1, 2, 3, 5, 7, 17)
 as a worker has, renews its bases on different steps. With the longest, 16 chunks never share one."""
 BASIS_TRAFFIC = 1.9
 """A batch is long enough once the renewed bases are at most this many times the bytes of its steps."""
-_SAMPLE = -1
-"""A label for `da.blockwise`, beside the numbers of the step's own axes."""
 
-State: TypeAlias = tuple[Stack, da.Array]
+State: TypeAlias = tuple[Stack, Any]
 """The chunked arrays, and the record of the `Bookkeeping`."""
-_Chunks: TypeAlias = tuple[tuple[int, ...], ...]
 _Place: TypeAlias = tuple[tuple[int, ...], tuple[range, ...]]
 """A chunk's shape, and its published points along each axis."""
 
@@ -79,50 +79,52 @@ def truncated_pca(inputs: weighting.Inputs, request: Request, spare: int) -> Vir
     return inputs.scan(partial(_advance, request), partial(initial, request, form))
 
 
-def initial(request: Request, form: Form, step: da.Array) -> State:
-    chunks, samples = tuple(step.chunks[axis] for axis in request.feature_axes), request.samples_a_step
+def initial(request: Request, form: Form, step: Expression) -> State:
+    edges, samples = tuple(step.edges[axis] for axis in request.feature_axes), request.samples_a_step
     empty = partial(_empty_record, form.directions, samples, form.batch, precise(form.dtype))
-    stack = empty_stack(request.n_components, samples, form, chunks)
-    return stack, map_chunks(empty, chunks=((1,),), dtype=empty().dtype)
+    stack = empty_stack(request.n_components, samples, form, edges)
+    return stack, Initial(empty, Chunking.of_rows([1], empty((1,)).dtype))
 
 
-def empty_stack(count: int, samples: int, form: Form, chunks: _Chunks) -> Stack:
-    frozen = [zeros(kind, chunks, *rows) for kind, rows in form.frozen_rows(count)]
-    return Stack._make([*frozen, zeros(np.uint8, chunks), (zeros(form.dtype, chunks, samples),) * form.batch])
+def empty_stack(count: int, samples: int, form: Form, edges: Edges) -> Stack:
+    """The chunks take turns to renew their frozen arrays, and each drops its snapshots when it does."""
+    batch, snapshot = form.batch, Chunking.of_rows([samples], form.dtype, edges)
+    frozen = [
+        zeros(Chunking.of_rows(rows, kind, edges), Turnover(1 / batch, 1))
+        for kind, rows in form.frozen_rows(count)
+    ]
+    snapshots = tuple(zeros(snapshot, Turnover(age == 0, 1 - age / batch)) for age in range(batch))
+    return Stack._make([*frozen, zeros(Chunking.of_rows([], np.uint8, edges), Turnover(0, 0)), snapshots])
 
 
-def zeros(dtype: Any, chunks: _Chunks, *rows: int) -> da.Array:
+def zeros(like: Chunking, turnover: Turnover | None = None) -> Initial:
     """They take no memory."""
-    own = (*((count,) for count in rows), *chunks)
-    blank = without_copies(partial(basis.uniform, np.dtype(dtype).type(0)))
-    return map_chunks(blank, chunks=own, dtype=dtype, labels=product(*own))
+    return Initial(partial(basis.uniform, like.dtype.type(0)), like, turnover)
 
 
-def _empty_record(directions: int, samples: int, batch: int, dtype: np.dtype[Any]) -> NDArray[np.void]:
+def _empty_record(
+    directions: int, samples: int, batch: int, dtype: np.dtype[Any], shape: tuple[int, ...]
+) -> NDArray[np.void]:
     return Bookkeeping.empty(directions, samples, batch, dtype).to_record()
 
 
-def _advance(request: Request, state: State, step: da.Array, weights: Any) -> tuple[State, PCA]:
-    snapshot = _snapshot(request, step, state[0].snapshots[0].dtype)
-    following, taken, record = take(request.forget, state, snapshot, weights)
-    return following, _result(request, taken, record, state[0].mean.chunks, snapshot.dtype)
+def _advance(request: Request, state: State, step: Expression, *weights: Expression) -> tuple[State, PCA]:
+    snapshot = _snapshot(request, step, Chunking.of(state[0].snapshots[0]))
+    following, taken, record = take(request.forget, state, snapshot, *weights)
+    return following, _result(request, taken, record, state[0].mean.edges, snapshot.dtype)
 
 
-def take(forget: float, state: State, snapshot: da.Array, weights: Any) -> tuple[State, da.Array, Delayed]:
-    """Returns the next state, each chunk's `Taken`, and the next record in one piece."""
+def take(
+    forget: float, state: State, snapshot: Expression, *weights: Expression
+) -> tuple[State, Expression, Expression]:
+    """Returns the next state, each chunk's `Taken`, and the next record."""
     stack, record = state
-    before = delayed(without_copies(partial(with_probes, svd.PROBES)))(whole(record))
-    taken = take_in_chunks(stack, before, snapshot, weights)
-    height = record.dtype["gram"].shape[0] + len(snapshot)
-    overlaps = reduce_chunks(
-        attrgetter("overlaps"),
-        without_copies(svd.add_overlaps),
-        taken,
-        nbytes=height**2 * stack.mean.dtype.itemsize,
-    )
-    updated = delayed(without_copies(partial(_next_record, forget)))(before, overlaps)
-    next_record = map_chunks(np.asarray, updated, chunks=record.chunks, dtype=record.dtype)
-    return (next_stack(stack, taken), next_record), taken, updated
+    before = called(partial(with_probes, svd.PROBES), record)
+    taken = take_in_chunks(stack, before, snapshot, *weights)
+    height = record.dtype["gram"].shape[0] + snapshot.shape[0]
+    overlaps = Merged(taken, attrgetter("overlaps"), svd.add_overlaps, height**2 * stack.mean.dtype.itemsize)
+    updated = mapped(partial(_next_record, forget), before, overlaps.view(), like=Chunking.of(record))
+    return (next_stack(stack, taken), updated), taken, updated
 
 
 def with_probes(count: int, record: NDArray[np.void]) -> NDArray[np.void]:
@@ -132,63 +134,52 @@ def with_probes(count: int, record: NDArray[np.void]) -> NDArray[np.void]:
     return record if changed is tally else changed.to_record()
 
 
-def take_in_chunks(stack: Stack, record: Delayed, snapshot: da.Array, weights: Any) -> da.Array:
-    chunks, arrays = stack.mean.chunks, [*stack[:-1], *stack.snapshots]
-    return map_chunks(
-        without_copies(partial(_take_step, len(arrays))),
+def take_in_chunks(
+    stack: Stack, record: Expression, snapshot: Expression, *weights: Expression
+) -> Expression:
+    """An array with one element for each chunk: its `Taken`."""
+    edges, arrays = stack.mean.edges, [*stack[:-1], *stack.snapshots]
+    grid = tuple(tuple(range(len(axis))) for axis in edges)
+    return mapped(
+        partial(_take_step, len(arrays)),
         record,
         snapshot,
         *arrays,
-        *([] if weights is None else [weighting.in_chunks(weights, chunks)]),
-        chunks=tuple((1,) * len(sizes) for sizes in chunks),
-        dtype=object,
-        labels=range(math.prod(stack.mean.numblocks)),
+        *(weighting.in_chunks(given, edges) for given in weights),
+        like=Chunking(grid, np.dtype(object)),
+        label=lambda chunks: Varying.of_integers(chunks.cell_numbers(grid)),
     )
 
 
-def next_stack(stack: Stack, taken: da.Array) -> Stack:
-    batch = len(stack.snapshots)
+def next_stack(stack: Stack, taken: Expression) -> Stack:
+    def part(function: Any, old: Expression) -> Expression:
+        return mapped(function, taken, like=Chunking.of(old))
 
-    def part(old: da.Array, function: Any, renewed: float, held: float) -> da.Array:
-        marked = with_turnover(without_copies(function), renewed=renewed, held=held)
-        return map_chunks(marked, taken, chunks=old.chunks, dtype=old.dtype)
-
-    frozen = (
-        part(getattr(stack, name), attrgetter(f"stack.{name}"), 1 / batch, 1) for name in Stack._fields[:4]
-    )
-    snapshots = tuple(
-        part(old, partial(_kept_snapshot, age), renewed=age == 0, held=1 - age / batch)
-        for age, old in enumerate(stack.snapshots)
-    )
-    return Stack._make([*frozen, part(stack.age, attrgetter("stack.age"), 0, 0), snapshots])
+    arrays = (part(attrgetter(f"stack.{name}"), getattr(stack, name)) for name in Stack._fields[:-1])
+    snapshots = tuple(part(partial(_kept_snapshot, age), old) for age, old in enumerate(stack.snapshots))
+    return Stack._make([*arrays, snapshots])
 
 
-def _snapshot(request: Request, step: da.Array, dtype: np.dtype[Any]) -> da.Array:
+def _snapshot(request: Request, step: Expression, like: Chunking) -> Expression:
     """The step with its samples on the first axis, and its feature axes in their order."""
-    grid = request.feature_axes
-    snapshot: da.Array = da.blockwise(
-        without_copies(partial(_samples, grid, dtype)),
-        (_SAMPLE, *grid),
-        step,
-        tuple(range(step.ndim)),
-        new_axes={_SAMPLE: request.samples_a_step},
-        concatenate=True,
-        meta=np.empty((0,) * (1 + len(grid)), dtype),
-    )
-    return snapshot
+    sample_axes = [axis for axis in range(len(step.shape)) if axis not in request.feature_axes]
+    edges = (*((0, step.shape[axis]) for axis in sample_axes), *like.edges[1:])
+    arranged = regridded(step.arrange([*sample_axes, *request.feature_axes]), edges)
+    return mapped(partial(_samples, len(sample_axes), like.dtype), arranged, like=like)
 
 
-def _samples(feature_axes: tuple[int, ...], dtype: np.dtype[Any], chunk: NDArray[Any]) -> NDArray[Any]:
-    moved = np.moveaxis(chunk, feature_axes, range(-len(feature_axes), 0))
-    return np.ascontiguousarray(moved, dtype).reshape(-1, *moved.shape[-len(feature_axes) :])
+def _samples(sample_axes: int, dtype: np.dtype[Any], chunk: NDArray[Any]) -> NDArray[Any]:
+    return np.ascontiguousarray(chunk, dtype).reshape(-1, *chunk.shape[sample_axes:])
 
 
-def _take_step(count: int, record: NDArray[np.void], snapshot: NDArray[Any], *others: Any) -> Taken:
-    """`others` are the `count` arrays of the state, the weights if there are any, and the chunk's number."""
+def _take_step(
+    count: int, number: int, record: NDArray[np.void], snapshot: NDArray[Any], *others: Any
+) -> Taken:
+    """`number` is the chunk's. `others` are the `count` arrays of the state, and any weights."""
     single = len(Stack._fields) - 1
-    stack, weights = Stack._make([*others[:single], others[single:count]]), others[count:-1]
+    stack, weights = Stack._make([*others[:single], others[single:count]]), others[count:]
     tally = Bookkeeping.from_record(record)
-    return Taken(*basis.take_step(stack, snapshot, weights[0] if weights else None, tally, others[-1]))
+    return Taken(*basis.take_step(stack, snapshot, weights[0] if weights else None, tally, number))
 
 
 def _kept_snapshot(age: int, taken: Taken) -> Any:
@@ -199,53 +190,45 @@ def _next_record(forget: float, record: NDArray[np.void], overlaps: NDArray[Any]
     return svd.advance(Bookkeeping.from_record(record), overlaps, forget).to_record()
 
 
-def _result(request: Request, taken: da.Array, record: Delayed, chunks: Any, dtype: np.dtype[Any]) -> PCA:
+def _result(
+    request: Request, taken: Expression, record: Expression, edges: Edges, dtype: np.dtype[Any]
+) -> PCA:
     """Only the published points of the components are ever worked out, so those decide their signs."""
-    answer = delayed(without_copies(partial(_describe, request)))(record)
-    if request.points is None:
+    answer = called(partial(_describe, request), record)
+    if (points := request.points) is None:
         return request.by_field(answer, precise(dtype), dtype)
-    points = [
-        [_within(axis, *ends) for ends in pairwise(accumulate(sizes, initial=0))]
-        for sizes, axis in zip(chunks, request.points, strict=True)
-    ]
+    published = tuple(map(edges_along, points, edges))
+    for axis, (own, chunks) in enumerate(zip(points, edges, strict=True)):
+        with_points = [cell_number(chunks, part) for part in cut(chunks, own)]
+        if len(with_points) < len(chunks) - 1:
+            taken = Picked(taken, axis, np.array(with_points)).view()
 
-    def at_points(function: Any, rows: int, dtype: np.dtype[Any]) -> da.Array:
-        return map_chunks(
-            without_copies(function),
-            taken,
-            record,
-            labels=zip(product(*chunks), product(*points), strict=True),
-            chunks=((rows,), *(tuple(map(len, axis)) for axis in points)),
-            dtype=dtype,
-        )
+    def at_points(function: Any, rows: int, dtype: np.dtype[Any]) -> Expression:
+        like = Chunking.of_rows([rows], dtype, published)
+        return mapped(function, taken, record, like=like, label=partial(_places, points, edges))
 
     count = request.n_components
     components = at_points(partial(_components, count, dtype), count, dtype)
-    fields = {"mean": delayed(np.ravel)(whole(at_points(_mean, 1, precise(dtype))))}
-    signs: Any = np.ones((count, 1))
-    if _nbytes(components) < MAX_RESULT_BYTES:
-        largest = reduce_chunks(
-            without_copies(pivots), without_copies(merge_pivots), components, nbytes=count * dtype.itemsize
-        )
-        signs = delayed(without_copies(orientation))(largest)
-        fields["scores"] = delayed(without_copies(_oriented_scores))(answer, signs)
-    fields["components"] = delayed(without_copies(_oriented_components))(whole(components), signs)
+    fields = {"mean": called(np.ravel, at_points(_mean, 1, precise(dtype)))}
+    signs: Expression = Constant(np.ones((count, 1))).view()
+    if components.nbytes < MAX_RESULT_BYTES:
+        signs = called(orientation, Merged(components, pivots, merge_pivots, count * dtype.itemsize).view())
+        fields["scores"] = called(_oriented_scores, answer, signs)
+    fields["components"] = called(_oriented_components, components, signs)
     return request.by_field(answer, precise(dtype), dtype, **fields)
 
 
-def _within(points: range, start: int, stop: int) -> range:
-    """Those of the points that lie in a chunk, counted from its start."""
-    own = points[bisect_left(points, start) : bisect_left(points, stop)]
-    return range(own.start - start, own.stop - start, own.step)
+def _places(points: tuple[range, ...], edges: Edges, regions: Regions) -> tuple[Any, Any]:
+    """As details of a template: the `_Place` of each region of the published rows."""
+    axes = zip(regions.axes[1:], points, edges, strict=True)
+    found = [positions.map(partial(_in_chunk, own, chunks)) for positions, own, chunks in axes]
+    return tuple(axis.map(itemgetter(0)) for axis in found), tuple(axis.map(itemgetter(1)) for axis in found)
 
 
-def _nbytes(array: da.Array) -> int:
-    return int(math.prod(array.shape) * array.dtype.itemsize)
-
-
-def whole(array: da.Array) -> Delayed:
-    """Passing the array itself to `delayed` would copy the graph behind it, which slows `submit` down."""
-    return reduce_chunks(np.asarray, np.asarray, array.rechunk(-1, method="tasks"))
+def _in_chunk(points: range, edges: tuple[int, ...], positions: range) -> tuple[int, range]:
+    """The length of the chunk that has some of an axis' points, and those points counted from its start."""
+    chunk = cell_around(edges, own := points[positions.start : positions.stop])
+    return len(chunk), range(own.start - chunk.start, own.stop - chunk.start, own.step)
 
 
 def _describe(request: Request, record: NDArray[np.void]) -> PCA:
@@ -253,7 +236,7 @@ def _describe(request: Request, record: NDArray[np.void]) -> PCA:
 
 
 def _components(
-    count: int, dtype: np.dtype[Any], taken: Taken, record: NDArray[np.void], place: _Place
+    count: int, dtype: np.dtype[Any], place: _Place, taken: Taken, record: NDArray[np.void]
 ) -> NDArray[Any]:
     """The leading rows at unit length, which are not oriented yet."""
     tally = Bookkeeping.from_record(record)
@@ -261,7 +244,7 @@ def _components(
     return np.asarray(basis.within_range(rows.T / np.sqrt(np.where(scatters, scatters, 1))), dtype).T
 
 
-def _mean(taken: Taken, record: NDArray[np.void], place: _Place) -> NDArray[Any]:
+def _mean(place: _Place, taken: Taken, record: NDArray[np.void]) -> NDArray[Any]:
     return _at(place, taken.stack, Bookkeeping.from_record(record), slice(-1, None))
 
 

@@ -6,11 +6,11 @@ from operator import attrgetter
 from typing import Any, NamedTuple
 
 import numpy as np
-from dask.delayed import Delayed, delayed
 from numpy.typing import NDArray
 
 from tailrace.analyses.values import PCA
-from tailrace.graph import map_chunks
+from tailrace.graph.blockwise.calls import Chunking, called, mapped
+from tailrace.graph.ir.expressions import Expression
 
 
 class Counts(NamedTuple):
@@ -100,19 +100,18 @@ class Request:
         )
 
     def by_field(
-        self, answer: Delayed, dtype: np.dtype[Any], components_dtype: np.dtype[Any], **others: Delayed
+        self, answer: Expression, dtype: np.dtype[Any], components_dtype: np.dtype[Any], **others: Expression
     ) -> PCA:
-        """A PCA of Dask objects, so that only the fields that are published get computed.
+        """A PCA of expressions, so that only the fields that are published get computed.
 
         Each field is taken from `answer`, unless `others` has it. `dtype` is that of the mean and the scores.
         """
         names = [field.name for field in fields(PCA)]
-        lazy: dict[str, Any] = {name: delayed(attrgetter(name))(answer) for name in names} | others
-        count, points = (self.n_components,), (math.prod(self.published_shape),)
-        lazy["scores"] = map_chunks(np.asarray, lazy["scores"], chunks=(count,), dtype=dtype)
+        lazy: dict[str, Any] = {name: called(attrgetter(name), answer) for name in names} | others
+        count, points = self.n_components, math.prod(self.published_shape)
+        arrays = {"scores": Chunking.of_rows([count], dtype)}
         if self.points is not None:
-            lazy["mean"] = map_chunks(np.asarray, lazy["mean"], chunks=(points,), dtype=dtype)
-            lazy["components"] = map_chunks(
-                np.asarray, lazy["components"], chunks=(count, points), dtype=components_dtype
-            )
+            arrays["mean"] = Chunking.of_rows([points], dtype)
+            arrays["components"] = Chunking.of_rows([count, points], components_dtype)
+        lazy |= {name: mapped(np.asarray, lazy[name], like=like) for name, like in arrays.items()}
         return PCA(**lazy)

@@ -12,12 +12,10 @@ zero until that fit is good.
 import math
 from dataclasses import replace
 from functools import partial
-from operator import itemgetter
+from operator import itemgetter, methodcaller
 from typing import Any, NamedTuple
 
-import dask.array as da
 import numpy as np
-from dask.delayed import Delayed, delayed
 from numpy.typing import NDArray
 
 from tailrace.analyses.pca import basis, folding, pod
@@ -27,9 +25,13 @@ from tailrace.analyses.pca.svd import FEW_PROBES, Bookkeeping
 from tailrace.analyses.pca.weighting import Inputs
 from tailrace.analyses.values import PCA
 from tailrace.executor.kernels.moments import precise
-from tailrace.graph import VirtualArray, map_chunks, scan, without_copies
+from tailrace.graph import VirtualArray
 from tailrace.graph.api import tiling
-from tailrace.graph.dask import scans
+from tailrace.graph.api.array import built_in_scan
+from tailrace.graph.blockwise import scans
+from tailrace.graph.blockwise.calls import Chunking, called, mapped
+from tailrace.graph.blockwise.scans import Initial
+from tailrace.graph.ir.expressions import Expression
 
 POINT_FIELDS = ("components", "mean", "n_mode_samples")
 """The fields of a `PCA` that come from the published points."""
@@ -56,7 +58,7 @@ def sketched_pod(inputs: Inputs, request: Request, spare: int) -> VirtualArray:
     # The fold's errors are far larger than those of a basis with few bits.
     form = pod.Form.of(of_buckets, buckets.dtype, spare)._replace(batch=BATCH, is_single=True)
     advance = partial(_advance, request, folding.hidden_error(x.shape[1:]))
-    sketch = scan(advance, partial(pod.initial, of_buckets, form), buckets)
+    sketch = built_in_scan(advance, partial(pod.initial, of_buckets, form), buckets)
     scans.mark_sketch(sketch.step, x.shape[1:])
     if _was_scrambled(x, inputs.weights):
         scans.mark_revised(sketch.step, "earlier releases gave this sketch's weights to the wrong cells")
@@ -65,7 +67,7 @@ def sketched_pod(inputs: Inputs, request: Request, spare: int) -> VirtualArray:
         return pca
     points = _in_few_chunks(x.derive(x.expression.select(request.points)))
     form = form._replace(dtype=np.promote_types(x.dtype, np.float32), probes=FEW_PROBES)
-    kept = scan(
+    kept = built_in_scan(
         partial(_advance_points, request.n_components, request.forget),
         partial(_initial_points, request.n_components, form),
         (points, sketch["before"], sketch["after"]),
@@ -118,22 +120,16 @@ def _was_scrambled(x: VirtualArray, weights: Any) -> bool:
 
 
 def _advance(
-    request: Request, hidden_error: float, state: pod.State, buckets: da.Array
+    request: Request, hidden_error: float, state: pod.State, buckets: Expression
 ) -> tuple[pod.State, dict[str, Any]]:
-    snapshot = map_chunks(itemgetter(None), buckets, chunks=((1,), *buckets.chunks), dtype=buckets.dtype)
-    following, taken, record = pod.take(request.forget, state, snapshot, None)
+    snapshot = mapped(itemgetter(None), buckets, like=Chunking.of_rows([1], buckets.dtype, buckets.edges))
+    following, taken, record = pod.take(request.forget, state, snapshot)
     count = request.n_components
-    by_tile = map_chunks(
-        without_copies(partial(_fold_variances, count, hidden_error)),
-        taken,
-        record,
-        chunks=(buckets.chunks[0], (count,)),
-        dtype=np.float64,
-    )
-    answer = delayed(without_copies(partial(_describe, request)))(record, pod.whole(by_tile))
-    pca = request.by_field(answer, buckets.dtype, buckets.dtype)
-    for_points = delayed(without_copies(partial(pod.with_probes, FEW_PROBES)))
-    return following, {"pca": pca, "before": for_points(pod.whole(state[1])), "after": for_points(record)}
+    like = Chunking((buckets.edges[0], (0, count)), np.dtype(np.float64))
+    by_tile = mapped(partial(_fold_variances, count, hidden_error), taken, record, like=like)
+    pca = request.by_field(called(partial(_describe, request), record, by_tile), buckets.dtype, buckets.dtype)
+    for_points = partial(called, partial(pod.with_probes, FEW_PROBES))
+    return following, {"pca": pca, "before": for_points(state[1]), "after": for_points(record)}
 
 
 def _fold_variances(
@@ -190,54 +186,43 @@ class _Points(NamedTuple):
     """For each age of a frozen basis: the factors by which its rows were shortened beyond unit length."""
 
 
-def _initial_points(count: int, form: pod.Form, first: tuple[da.Array, Any, Any]) -> _Points:
-    chunks, rows = first[0].chunks, form.directions + FEW_PROBES + 1
-    stack, origin = pod.empty_stack(count, 1, form, chunks), pod.zeros(form.dtype, chunks)
+def _initial_points(count: int, form: pod.Form, first: tuple[Expression, ...]) -> _Points:
+    edges, rows = first[0].edges, form.directions + FEW_PROBES + 1
+    stack, origin = pod.empty_stack(count, 1, form, edges), pod.zeros(Chunking(edges, form.dtype))
     coverage, scales = np.zeros((rows, rows), precise(form.dtype)), np.ones((1 + form.batch, rows - 1))
-    return _Points(stack, origin, np.zeros(()), coverage, scales)
+    return _Points(stack, origin, *map(Initial.of, (np.zeros(()), coverage, scales)))
 
 
 def _advance_points(
-    count: int, forget: float, state: _Points, step: tuple[da.Array, Delayed, Delayed]
+    count: int, forget: float, state: _Points, step: tuple[Expression, ...]
 ) -> tuple[_Points, dict[str, Any]]:
-    (points, before, after), chunks, dtype = step, state.origin.chunks, state.origin.dtype
-    samples, coverage = pod.whole(state.samples), pod.whole(state.coverage)
-    covered = delayed(without_copies(partial(_covered, count, forget)))(samples, coverage, before, after)
-    is_partial = delayed(without_copies(_is_partial))(covered, after)
-    origin = map_chunks(
-        without_copies(_origin), state.origin, points, samples, is_partial, chunks=chunks, dtype=dtype
-    )
-    snapshot = map_chunks(without_copies(_offset), points, origin, chunks=((1,), *chunks), dtype=dtype)
+    (points, before, after), edges, dtype = step, state.origin.edges, state.origin.dtype
+    covered = called(partial(_covered, count, forget), state.samples, state.coverage, before, after)
+    is_partial = called(_is_partial, covered, after)
+    origin = mapped(_origin, state.origin, points, state.samples, is_partial, like=Chunking(edges, dtype))
+    snapshot = mapped(_offset, points, origin, like=Chunking.of_rows([1], dtype, edges))
 
-    def restored(old: da.Array) -> da.Array:
-        function = without_copies(_restored)
-        return map_chunks(function, old, state.origin, is_partial, chunks=old.chunks, dtype=old.dtype)
+    def restored(old: Expression) -> Expression:
+        return mapped(_restored, old, state.origin, is_partial, like=Chunking.of(old))
 
     mean, *snapshots = map(restored, (state.stack.mean, *state.stack.snapshots))
     stack = state.stack._replace(mean=mean, snapshots=tuple(snapshots))
-    fit = delayed(without_copies(partial(_fit, count)))(covered, after)
-    old_scales, rescaled = pod.whole(state.scales), delayed(without_copies(_rescaled))
-    scales = delayed(without_copies(_next_scales))(old_scales, covered, after)
-    taken = pod.take_in_chunks(stack, rescaled(before, old_scales), snapshot, None)
-    record = rescaled(after, scales)
+    fit = called(partial(_fit, count), covered, after)
+    scales = mapped(_next_scales, state.scales, covered, after, like=Chunking.of(state.scales))
+    taken = pod.take_in_chunks(stack, called(_rescaled, before, state.scales), snapshot)
+    record = called(_rescaled, after, scales)
 
-    def gathered(function: Any, rows: int, dtype: np.dtype[Any]) -> da.Array:
-        own = ((rows,), *chunks)
-        parts = map_chunks(without_copies(function), taken, record, fit, origin, chunks=own, dtype=dtype)
-        flat = delayed(np.reshape)(pod.whole(parts), (rows, -1))
-        return map_chunks(np.asarray, flat, chunks=((rows,), (origin.size,)), dtype=dtype)
+    def gathered(function: Any, dtype: np.dtype[Any], *rows: int) -> Expression:
+        parts = mapped(function, taken, record, fit, origin, like=Chunking.of_rows(rows or [1], dtype, edges))
+        shape = (*rows, math.prod(origin.shape))
+        return mapped(methodcaller("reshape", shape), parts, like=Chunking.of_rows(shape, dtype))
 
-    following = _Points(
-        pod.next_stack(state.stack, taken),
-        origin,
-        map_chunks(itemgetter(0), covered, chunks=(), dtype=np.float64),
-        map_chunks(itemgetter(1), covered, chunks=state.coverage.chunks, dtype=state.coverage.dtype),
-        map_chunks(np.asarray, scales, chunks=state.scales.chunks, dtype=np.float64),
-    )
-    return following, {
-        "components": gathered(_components, count, dtype),
-        "mean": gathered(_mean, 1, precise(dtype))[0],
-        "n_mode_samples": delayed(int)(covered[0]),
+    samples = mapped(itemgetter(0), covered, like=Chunking.of(state.samples))
+    coverage = mapped(itemgetter(1), covered, like=Chunking.of(state.coverage))
+    return _Points(pod.next_stack(state.stack, taken), origin, samples, coverage, scales), {
+        "components": gathered(_components, dtype, count),
+        "mean": gathered(_mean, precise(dtype)),
+        "n_mode_samples": called(int, samples),
     }
 
 

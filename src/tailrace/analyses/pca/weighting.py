@@ -2,15 +2,18 @@
 
 from collections.abc import Callable
 from functools import partial
-from itertools import product
 from typing import Any, NamedTuple
 
-import dask.array as da
 import numpy as np
 from numpy.typing import NDArray
 
 from tailrace.analyses.pca.request import Request
-from tailrace.graph import VirtualArray, map_chunks, scan, without_copies
+from tailrace.graph import VirtualArray
+from tailrace.graph.api.array import built_in_scan
+from tailrace.graph.blockwise.calls import Chunking, mapped, regridded
+from tailrace.graph.ir.expressions import Expression
+from tailrace.graph.ir.fields import Constant
+from tailrace.graph.templates.regions import Edges
 from tailrace.protocol.arrays import dlpack
 
 
@@ -21,38 +24,34 @@ class Inputs(NamedTuple):
     weights: VirtualArray | NDArray[np.float64] | None
     feature_axes: tuple[int, ...]
 
-    def scan(self, advance: Callable[..., Any], initial: Callable[[da.Array], Any]) -> VirtualArray:
-        """`advance` takes the state, a step and the weights, as a Dask array, a NumPy array or None."""
+    def scan(self, advance: Callable[..., Any], initial: Callable[[Expression], Any]) -> VirtualArray:
+        """`advance` takes the state, a step, and the weights if there are any."""
         x, weights, axes = self
+        if weights is None:
+            return built_in_scan(advance, initial, x)
+        has_gaps = isinstance(weights, VirtualArray) or not weights.all()
 
-        def weighted(state: Any, step: da.Array, weights: Any) -> Any:
-            return advance(state, _without_gaps(step, weights, axes), weights)
+        def weighted(state: Any, step: Expression, weights: Expression) -> Any:
+            return advance(state, _without_gaps(step, weights, axes) if has_gaps else step, weights)
 
         if isinstance(weights, VirtualArray):
-            return scan(
+            return built_in_scan(
                 lambda state, both: weighted(state, *both), lambda both: initial(both[0]), (x, weights)
             )
-        return scan(lambda state, step: weighted(state, step, weights), initial, x)
+        return built_in_scan(partial(weighted, weights=Constant(weights).view()), initial, x)
 
 
-def _without_gaps(step: da.Array, weights: Any, feature_axes: tuple[int, ...]) -> da.Array:
+def _without_gaps(step: Expression, weights: Expression, feature_axes: tuple[int, ...]) -> Expression:
     """NaN and infinity under a weight of 0, as on the land of an ocean model, count as 0."""
-    if weights is None or (isinstance(weights, np.ndarray) and weights.all()):
-        return step
-    spread = in_chunks(weights, tuple(step.chunks[axis] for axis in feature_axes))
-    axes = tuple(range(step.ndim))
-    fill = without_copies(partial(_fill_gaps, feature_axes))
-    meta = np.empty((0,) * step.ndim, step.dtype)
-    filled: da.Array = da.blockwise(fill, axes, step, axes, spread, feature_axes, meta=meta)
-    return filled
+    axes = [feature_axes.index(axis) if axis in feature_axes else None for axis in range(len(step.shape))]
+    step, spread = regridded(step, step.edges), regridded(weights.arrange(axes), step.edges)
+    return mapped(_fill_gaps, step, spread, like=Chunking.of(step))
 
 
-def _fill_gaps(feature_axes: tuple[int, ...], chunk: NDArray[Any], weights: NDArray[Any]) -> NDArray[Any]:
+def _fill_gaps(chunk: NDArray[Any], weights: NDArray[Any]) -> NDArray[Any]:
     if (finite := np.isfinite(chunk)).all():
         return chunk
-    lined_up = weights.reshape(*weights.shape, *[1] * (chunk.ndim - weights.ndim))
-    counted = np.moveaxis(lined_up != 0, range(weights.ndim), feature_axes)
-    return np.where(finite | counted, chunk, chunk.dtype.type(0))
+    return np.where(finite | (weights != 0), chunk, chunk.dtype.type(0))
 
 
 def attach(x: VirtualArray, weights: Any, request: Request) -> Inputs:
@@ -79,20 +78,10 @@ def attach(x: VirtualArray, weights: Any, request: Request) -> Inputs:
     return Inputs(x, weights, request.feature_axes)
 
 
-def in_chunks(weights: da.Array | NDArray[Any], chunks: tuple[tuple[int, ...], ...]) -> da.Array:
+def in_chunks(weights: Expression, edges: Edges) -> Expression:
     """The weights of every feature, in these chunks. Along an axis of length 1 they take no more memory."""
-    own = tuple(sizes if length > 1 else (1,) for length, sizes in zip(weights.shape, chunks, strict=True))
-    cut = weights.rechunk(own) if isinstance(weights, da.Array) else da.from_array(weights, chunks=own)
-    axes = tuple(range(len(chunks)))
-    shapes = map_chunks(tuple, chunks=chunks, dtype=np.float64, labels=product(*chunks))
-    spread: da.Array = da.blockwise(
-        without_copies(_spread), axes, shapes, axes, cut, axes, meta=np.empty((0,) * len(axes))
-    )
-    return spread
-
-
-def _spread(shape: tuple[int, ...], weights: NDArray[Any]) -> NDArray[Any]:
-    return np.broadcast_to(checked(weights), shape)
+    own = tuple(axis if length > 1 else (0, 1) for length, axis in zip(weights.shape, edges, strict=True))
+    return regridded(mapped(checked, regridded(weights, own), like=Chunking(own, weights.dtype)), edges)
 
 
 def checked(weights: NDArray[Any]) -> NDArray[Any]:

@@ -5,6 +5,7 @@ from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from pathlib import Path
 
+import numpy as np
 from msgspec import Struct
 from rich.filesize import decimal
 
@@ -19,7 +20,7 @@ from tailrace.client.recipe_job import state_names
 from tailrace.errors import JobRefused
 from tailrace.graph.compile.contract import HEADINGS, Reading, aligned, readings
 from tailrace.graph.compile.traffic import Reader, Traffic
-from tailrace.graph.ir.tasks import without_collecting
+from tailrace.graph.templates.tasks import without_collecting
 from tailrace.protocol.wire.campaign_messages import Propose
 from tailrace.protocol.wire.documents import Run
 from tailrace.recording.manifest import STATES
@@ -118,10 +119,10 @@ def _plan_for(recipes: Sequence[CompiledRecipe], run: Run, cluster: Cluster, per
     for job in registry.jobs.values():
         arrays = {pipeline.id: readings(traffic, [readers[pipeline.id]]) for pipeline in job.pipelines}
         for name, pipeline in job.by_name().items():
-            state_bytes = sum(readers[pipeline.id].spec.state_bytes.values())
+            state_bytes = readers[pipeline.id].spec.state_bytes.total
             resumed = pipeline.past.note if pipeline.past else ""
             plan.analyses.append(AnalysisPlan(job.name, name, arrays[pipeline.id], state_bytes, resumed))
-    by_rank = demand.by_rank(traffic.bytes_by_rank())
+    by_rank = np.pad(sent := traffic.bytes_by_rank(), (0, run.size - len(sent)))
     now, after_loss = loads.of_ranks(by_rank, copies=1).max(axis=1).tolist()
     limit_bytes = least_limit(cluster, placement, demand, [len(recipe.recipe) for recipe in recipes])
     plan.needs = Needs(int(by_rank.sum()), int(by_rank.max()), now, after_loss, loads.loss, limit_bytes)

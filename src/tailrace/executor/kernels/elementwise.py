@@ -156,10 +156,6 @@ def reduce_or_widen(narrow: Kernel, wide: Kernel, reducer: Reducer, *chunks: Any
         return wide.reduce(replace(reducer, dtype=wide.dtype), *chunks)
 
 
-class Places(tuple[Index, ...]):
-    """Where the chunks of a join go. Unlike a plain tuple, it is pickled once for all tasks."""
-
-
 def join(shape: tuple[int, ...], places: Sequence[Index], *chunks: Any) -> Array:
     whole = np.empty(shape, np.result_type(*{np.asarray(chunk).dtype for chunk in chunks}))
     for place, chunk in zip(places, chunks, strict=True):

@@ -5,7 +5,7 @@ A partial result is one array that keeps the reduced axes with length 1, as its 
 
 from dataclasses import dataclass
 from functools import reduce
-from typing import Any, TypeAlias
+from typing import Any, NamedTuple, TypeAlias
 
 import numpy as np
 from numpy.typing import NDArray
@@ -80,3 +80,34 @@ def _square(values: Array) -> Array:
 
 
 Reducer: TypeAlias = Fold | Variance
+
+
+class Patch(NamedTuple):
+    """A partial result for some of the elements of a region."""
+
+    shape: tuple[int, ...]
+    """That of the region."""
+    place: tuple[Any, ...]
+    partial: Array
+    is_filled: Any = True
+    """Which elements at that place it has."""
+
+
+@dataclass(frozen=True)
+class Patchwork:
+    """Merges the partial results of staggered blocks, each of which covers another part of the answer."""
+
+    reducer: Reducer
+
+    def merge(self, *patches: Patch) -> Patch:
+        shape, first = patches[0].shape, patches[0].partial
+        dtype = np.result_type(*{patch.partial.dtype for patch in patches})
+        total, is_filled = np.zeros((*first.shape[: -len(shape)], *shape), dtype), np.zeros(shape, bool)
+        for _, place, partial, is_new in patches:
+            merged = np.where(is_filled[place], self.reducer.merge(total[..., *place], partial), partial)
+            np.copyto(total[..., *place], merged, where=is_new)
+            is_filled[place] |= is_new
+        return Patch(shape, (), total, is_filled)
+
+    def finish(self, *patches: Patch) -> Array:
+        return self.reducer.finish(self.merge(*patches).partial)

@@ -1,7 +1,5 @@
 """What tasks do with a summary, and how a worker makes one that its rank has left to it."""
 
-from collections.abc import Callable
-from dataclasses import dataclass
 from math import isnan, nan
 from typing import Any
 
@@ -10,17 +8,6 @@ from numpy.typing import NDArray
 
 from tailrace.protocol.arrays.summaries import SUMMARY, BoxSummary, SummarySpec, native_reduction
 from tailrace.simd import _native
-
-
-@dataclass(frozen=True)
-class TakesSummary:
-    """Marks a leaf of `reduce_chunks` that gives the same for a chunk and for this summary of it."""
-
-    function: Callable[..., Any]
-    spec: SummarySpec
-
-    def __call__(self, *args: Any) -> Any:
-        return self.function(*args)
 
 
 def summarise(values: NDArray[Any], spec: SummarySpec) -> BoxSummary:

@@ -13,13 +13,13 @@ import numpy as np
 
 from tailrace.executor import nested
 from tailrace.graph.api.base import ArrayBase
-from tailrace.graph.ir.expressions import with_axis
 from tailrace.graph.ir.fields import Constant
 from tailrace.graph.rules import labelling, selecting
 from tailrace.graph.rules.axis_arrays import AxisArray, was_handed_out
 from tailrace.graph.rules.calls import constant
 from tailrace.graph.rules.labelling import Axis
 from tailrace.graph.rules.timeline import Timeline
+from tailrace.graph.templates.regions import with_axis
 from tailrace.protocol.arrays.labels import TIME_DIM
 
 _BY_POSITION = "to pair them by position, drop the labels of one with y.labelled(None), or pass np.asarray(y)"

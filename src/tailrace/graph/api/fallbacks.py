@@ -7,12 +7,14 @@ from threading import RLock
 
 from tailrace.executor import nested
 from tailrace.graph.api.array import VirtualArray
-from tailrace.graph.dask.scans import scans_behind
-from tailrace.graph.ir.expressions import Expression, Region
+from tailrace.graph.blockwise.scans import scans_behind
+from tailrace.graph.ir.expressions import Expression
 from tailrace.graph.ir.fields import Derived
 from tailrace.graph.ir.lowering import compute
 from tailrace.graph.ir.subexpressions import fields_behind
-from tailrace.graph.ir.tasks import Graph, Task
+from tailrace.graph.templates.groups import Tasks
+from tailrace.graph.templates.regions import Regions
+from tailrace.graph.templates.tasks import Graph
 
 _LOCK = RLock()
 
@@ -49,8 +51,8 @@ class _Item(Derived):
         self.edges, self.dtype, self.opaque = like.edges, like.dtype, like.opaque
         self.replayable, self.keeps_own_past = like.replayable, like.keeps_own_past
 
-    def build(self, graph: Graph, region: Region, lag: int) -> Task:
-        return compute(graph, self.arguments[0], region, lag)
+    def build(self, graph: Graph, regions: Regions, lag: int) -> Tasks:
+        return compute(graph, self.arguments[0], regions, lag)
 
 
 def _items_behind(expressions: Iterable[Expression]) -> list[_Item]:

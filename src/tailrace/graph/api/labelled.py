@@ -8,11 +8,11 @@ import numpy as np
 from numpy.typing import NDArray
 
 from tailrace.graph.api.base import ArrayBase
-from tailrace.graph.ir.expressions import with_axis
 from tailrace.graph.rules import labelling, selecting
 from tailrace.graph.rules.axis_arrays import AxisArray, note_handed_out
 from tailrace.graph.rules.calls import PUT_IT_FIRST, constant
 from tailrace.graph.rules.labelling import Axis
+from tailrace.graph.templates.regions import with_axis
 from tailrace.protocol.arrays.labels import Labels
 from tailrace.protocol.state.public_calls import public_call
 

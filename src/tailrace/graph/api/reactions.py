@@ -10,7 +10,7 @@ from tailrace.executor import nested
 from tailrace.graph.api.array import VirtualArray, common_timeline
 from tailrace.graph.ir.expressions import Expression
 from tailrace.graph.ir.history import Ticks
-from tailrace.graph.ir.tasks import SMALL_BYTES
+from tailrace.graph.templates.tasks import SMALL_BYTES
 from tailrace.protocol.control import steering
 from tailrace.protocol.state.captures import MAX_STEPS
 from tailrace.protocol.state.public_calls import public_call

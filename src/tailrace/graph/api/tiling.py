@@ -3,21 +3,26 @@
 from bisect import bisect_right
 from collections import defaultdict
 from collections.abc import Callable, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from functools import lru_cache
 from itertools import product
 from math import prod
-from typing import Any, NamedTuple, TypeAlias
+from typing import Any, TypeAlias
 
 import numpy as np
 
 from tailrace.executor.kernels.reducers import Array
 from tailrace.executor.program import CALL
+from tailrace.executor.templates import Several, Varying
 from tailrace.graph.api.array import VirtualArray, common_timeline
-from tailrace.graph.ir.expressions import Edges, Expression, Region, cells, count, cut, index_of
+from tailrace.graph.blockwise.calls import Regridded
+from tailrace.graph.ir.expressions import Expression, index_of
 from tailrace.graph.ir.fields import Constant, Derived
 from tailrace.graph.ir.lowering import compute, gather
-from tailrace.graph.ir.tasks import Graph, Task
+from tailrace.graph.templates.groups import Groups, Tasks
+from tailrace.graph.templates.regions import Edges, Region, Regions, cut
+from tailrace.graph.templates.tasks import Graph
+from tailrace.protocol.arrays.integers import Integers, in_runs, starts_of
 
 GROUP_RATIO = 2
 """Small pieces share a task until they are this many times as large as its sums, which take time to clear."""
@@ -45,7 +50,7 @@ def sums_by_tile(
 ) -> VirtualArray:
     """A row of `length` sums for each tile, to which `deposit` adds each part of that tile where it lies.
 
-    The `others` have as many axes as one step of `x`, and broadcast to it.
+    There are at most 64 tiles. The `others` have as many axes as one step of `x`, and broadcast to it.
     """
     arguments = [Constant(y).view() if isinstance(y, np.ndarray) else y.expression for y in (x, *others)]
     timeline = common_timeline([y for y in (x, *others) if isinstance(y, VirtualArray)])
@@ -53,14 +58,9 @@ def sums_by_tile(
     return VirtualArray(_TileSums(adder, arguments).view(), timeline)
 
 
-class _Regridded(Derived):
-    def __init__(self, argument: Expression, edges: Edges) -> None:
-        super().__init__([argument])
-        self.edges, self.dtype = edges, argument.dtype
-
-    def build(self, graph: Graph, region: Region, lag: int) -> Task:
-        number = np.ravel_multi_index(self.locate(region), [len(axis) - 1 for axis in self.edges])
-        return gather(graph, self.arguments[0], region, lag, turn=int(number) * TURN_STEP)
+class _Regridded(Regridded):
+    def turns(self, regions: Regions) -> Integers:
+        return regions.cell_numbers(self.edges) * TURN_STEP
 
 
 @dataclass(frozen=True)
@@ -112,25 +112,16 @@ def _row(tile: int, sums: _Sums) -> Array:
     return sums[tile][None]
 
 
-@dataclass
-class _Group:
-    """The cells of neighbouring ranks that one task adds up."""
-
-    regions: list[Region] = field(default_factory=list)
-    inputs: list[Task] = field(default_factory=list)
-    tiles: set[int] = field(default_factory=set)
-    size_bytes: int = 0
-
-
-class _Partial(NamedTuple):
-    """A task that gives some of the sums of these tiles."""
-
-    task: Task
-    tiles: set[int]
+def _unions(tile_sets: Integers, counts: Integers) -> Integers:
+    """The union of each run of sets of tiles."""
+    return np.bitwise_or.reduceat(tile_sets, starts_of(counts))
 
 
 class _TileSums(Derived):
-    """Sums merge between consecutive ranks first, which mostly share a worker, so few of them travel."""
+    """Sums merge between consecutive ranks first, which mostly share a worker, so few of them travel.
+
+    A set of tiles is a 64-bit word with a bit for each.
+    """
 
     in_whole_cells = True
 
@@ -140,57 +131,59 @@ class _TileSums(Derived):
         rows = prod(len(axis) - 1 for axis in adder.tiles)
         self.edges, self.dtype = (tuple(range(rows + 1)), (0, adder.length)), adder.dtype
 
-    def build(self, graph: Graph, region: Region, lag: int) -> Task:
+    def build(self, graph: Graph, regions: Regions, lag: int) -> Tasks:
         """Builds all the tiles at once, since they share their first tasks."""
-        rows: dict[int, list[Task]] = defaultdict(list)
-        for task, tiles in self._partials(graph, lag):
-            for tile in tiles:
-                rows[tile].append(graph.add(CALL, (_row, tile), [task], self._row_bytes))
-        for tile, tasks in sorted(rows.items()):
-            graph.known[self, (range(tile, tile + 1), region[1]), lag] = self._total(graph, tile, tasks)
-        return graph.known[self, region, lag]
+        if (self, lag) not in graph.known:
+            partials, tile_sets = self._partials(graph, lag)
+            tiles, places = (tile_sets >> np.arange(self.edges[0][-1])[:, None] & 1).nonzero()
+            rows = graph.add(CALL, (_row, Varying.of_integers(tiles)), [partials[places]], self._row_bytes)
+            graph.known[self, lag] = self._totals(graph, Groups(rows, np.bincount(tiles)))
+        return graph.known[self, lag][regions.cell_numbers(self.edges)]
 
-    def _total(self, graph: Graph, tile: int, tasks: list[Task]) -> Task:
-        """Adds in pairs towards one of the tile's ranks, which is chosen so that tiles end far apart."""
-        end = int(tile * GOLDEN_RATIO % 1 * len(tasks))
-        while len(tasks) > 1:
-            pairs = [tasks[n : n + 2] for n in range(0, len(tasks), 2)]
-            tasks = [
-                graph.add(CALL, (np.add,), pair, self._row_bytes, pair[end % 2].partition)
-                if pair[1:]
-                else pair[0]
-                for pair in pairs
-            ]
-            end //= 2
-        return tasks[0]
+    def _totals(self, graph: Graph, by_tile: Groups) -> Tasks:
+        """Adds in pairs towards one of each tile's ranks, which is chosen so that tiles end far apart."""
+        tasks, counts = by_tile
+        ends = (np.arange(len(counts)) * GOLDEN_RATIO % 1 * counts).astype(int)
+        while counts.max() > 1:
+            places = in_runs(0, counts)
+            firsts = ((places % 2 == 0) & (places + 1 < counts.repeat(counts))).nonzero()[0]
+            partitions = graph.homes.partitions[tasks[firsts + ends.repeat(counts)[firsts] % 2]]
+            pairs = [tasks[firsts], tasks[firsts + 1]]
+            tasks[firsts] = graph.add(CALL, (np.add,), pairs, self._row_bytes, partitions)
+            tasks, counts, ends = tasks[places % 2 == 0], (counts + 1) // 2, ends // 2
+        return tasks
 
-    def _partials(self, graph: Graph, lag: int) -> list[_Partial]:
-        def added(details: tuple[Any, ...], inputs: list[Task], tiles: set[int]) -> _Partial:
-            nbytes = len(tiles) * self._row_bytes
-            return _Partial(graph.add(CALL, details, inputs, nbytes, inputs[0].partition), tiles)
+    def _partials(self, graph: Graph, lag: int) -> tuple[Tasks, Integers]:
+        """A few hundred tasks at most that give some of the sums, and the set of tiles of each."""
 
-        add_up = self._adder.add_up
-        partials = [added((add_up, x.regions), x.inputs, x.tiles) for x in self._groups(graph, lag)]
-        while len(partials) > MOST_PARTIALS:
-            runs = [partials[n : n + NEIGHBOURS] for n in range(0, len(partials), NEIGHBOURS)]
-            partials = [
-                added((_merge,), [each.task for each in run], {tile for each in run for tile in each.tiles})
-                for run in runs
-            ]
-        return partials
+        def added(details: tuple[Any, ...], inputs: Groups, tile_sets: Integers) -> Tasks:
+            nbytes = np.bitwise_count(tile_sets.view(np.uint64)).astype(int) * self._row_bytes
+            return graph.add(CALL, details, [inputs], nbytes, graph.homes.partitions[inputs.firsts])
 
-    def _groups(self, graph: Graph, lag: int) -> list[_Group]:
         x, *others = self.arguments
-        pieces = [(compute(graph, x, cell, lag), cell) for cell in product(*map(cells, x.edges))]
-        groups = [group := _Group()]
-        for piece, cell in sorted(pieces, key=lambda each: each[0].partition or 0):
-            if group.inputs and group.size_bytes >= GROUP_RATIO * len(group.tiles) * self._row_bytes:
-                groups.append(group := _Group())
-            group.regions.append(cell)
-            group.inputs += [
-                piece,
-                *(gather(graph, y, _broadcast(cell, y.shape, range(1)), lag) for y in others),
-            ]
-            group.tiles.update(tile for tile, _, _ in _parts(self._adder.tiles, cell))
-            group.size_bytes += count(cell) * x.dtype.itemsize
-        return groups
+        pieces = compute(graph, x, regions := x.all_parts(), lag)
+        regions = regions.take(order := graph.homes.partitions[pieces].argsort(kind="stable"))
+        beside = [
+            gather(graph, y, regions.like(_broadcast(regions.axes, y.shape, range(1))), lag) for y in others
+        ]
+        parts = regions.cut_at(self._adder.tiles)
+        tile_sets = _unions(1 << parts.regions.cell_numbers(self._adder.tiles), parts.counts)
+        counts = self._group_sizes(tile_sets, regions.sizes() * x.dtype.itemsize)
+        inputs = Groups(np.column_stack([pieces[order], *beside]).ravel(), counts * len(self.arguments))
+        details = (self._adder.add_up, Several.of(counts, regions.axes))
+        partials = added(details, inputs, tile_sets := _unions(tile_sets, counts))
+        while len(partials) > MOST_PARTIALS:
+            counts = np.bincount(np.arange(len(partials)) // NEIGHBOURS)
+            partials = added((_merge,), Groups(partials, counts), tile_sets := _unions(tile_sets, counts))
+        return partials, tile_sets
+
+    def _group_sizes(self, tile_sets: Integers, nbytes: Integers) -> Integers:
+        """Divides the pieces into runs, each of which one task adds up."""
+        counts, tiles, size_bytes, bytes_a_tile = [], 0, 0, GROUP_RATIO * self._row_bytes
+        for own_tiles, own_bytes in zip(tile_sets.view(np.uint64).tolist(), nbytes.tolist(), strict=True):
+            if size_bytes >= tiles.bit_count() * bytes_a_tile:
+                counts.append(0)
+                tiles = size_bytes = 0
+            counts[-1] += 1
+            tiles, size_bytes = tiles | own_tiles, size_bytes + own_bytes
+        return np.array(counts)

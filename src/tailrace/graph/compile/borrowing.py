@@ -7,23 +7,23 @@ that start alike are taken for equal, and are told apart round by round, until a
 """
 
 import hashlib
-from collections import defaultdict
-from collections.abc import Hashable, Mapping
+from collections.abc import Hashable
 
 from msgspec.structs import replace
 
 from tailrace.executor import program
-from tailrace.executor.kernels import elementwise
-from tailrace.executor.program import ALWAYS, PIECE, RECALL, SAVE, Record
-from tailrace.protocol.control.jobs import AnalysisSpec, Loan, Program
+from tailrace.executor.program import PIECE, RECALL, SAVE
+from tailrace.protocol.control.by_partition import NO_AMOUNTS, Amounts
+from tailrace.protocol.control.jobs import AnalysisSpec, Loan
 
 
 class _Outline:
     """A program's tasks, with a digest in the place of each function and constant."""
 
-    def __init__(self, compiled: Program) -> None:
+    def __init__(self, spec: AnalysisSpec) -> None:
         found = {
-            r[0]: (partition, r) for partition, r in program.load(compiled.pack(), compiled.tasks, _digest)
+            r[0]: (partition, r)
+            for partition, r in program.load(spec.program.pack(), spec.partitions, _digest)
         }
         self.tasks: list[tuple[int, Hashable, tuple[int, ...]]] = []
         """Each after its inputs: its number, what it does, and its inputs."""
@@ -60,7 +60,7 @@ def _digest(pickled: bytes) -> str:
 
 def borrow(peek: AnalysisSpec, pipeline: int, lender: AnalysisSpec) -> AnalysisSpec | None:
     """The peek as it runs on that pipeline's state, or None if the state lacks something that it needs."""
-    own, other = outlines = [_Outline(peek.program), _Outline(lender.program)]
+    own, other = outlines = [_Outline(peek), _Outline(lender)]
     count = 0
     while count != (count := len({each for outline in outlines for each in outline.classes.values()})):
         classes: dict[Hashable, int] = {}
@@ -69,32 +69,17 @@ def borrow(peek: AnalysisSpec, pipeline: int, lender: AnalysisSpec) -> AnalysisS
         if not set(own.classes.values()) <= set(other.classes.values()):
             return None
     slots = {other.classes[number]: slot for number, (slot, _) in other.slots.items()}
-    rewritten = _with_slots(peek.program, {number: slots[each] for number, each in own.classes.items()})
+    rewritten = replace(peek.program, borrowed={number: slots[each] for number, each in own.classes.items()})
     partitions = sorted(peek.state_bytes)
-    scratch = peek.scratch_bytes | {
-        h: peek.scratch_bytes.get(h, 0) + lender.state_bytes[h] for h in partitions
-    }
+    scratch, lent = peek.scratch_bytes.unpacked(), lender.state_bytes.unpacked()
+    scratch |= {partition: scratch.get(partition, 0) + lent[partition] for partition in partitions}
     return replace(
         peek,
         program=rewritten,
         stretch=max(peek.stretch, peek.depth + 1),
-        state_bytes={},
-        renewed_bytes={},
-        scratch_bytes=scratch,
+        state_bytes=NO_AMOUNTS,
+        renewed_bytes=NO_AMOUNTS,
+        scratch_bytes=Amounts.of(scratch),
         states=replace(peek.states, follows_clock=False),
         loan=Loan(pipeline, partitions),
     )
-
-
-def _with_slots(compiled: Program, slots: Mapping[int, int]) -> Program:
-    """The program that recalls other slots, by the numbers of its tasks, and saves nothing."""
-    partitions: dict[int, list[Record]] = defaultdict(list)
-    for partition, (number, kind, details, inputs, targets, nbytes) in program.load(
-        compiled.pack(), compiled.tasks
-    ):
-        if kind == RECALL:
-            details = (slots[number], *details[1:])
-        elif kind == SAVE:
-            kind, details = ALWAYS, (elementwise.nothing,)
-        partitions[partition].append((number, kind, details, inputs, targets, nbytes))
-    return program.dump(partitions)

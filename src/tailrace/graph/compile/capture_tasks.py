@@ -1,17 +1,20 @@
 """The tasks that give the store an array's shards, for a capture."""
 
-from collections import defaultdict
-from itertools import product
+import numpy as np
 
-from tailrace.executor.kernels import elementwise
 from tailrace.executor.program import SHARD
+from tailrace.executor.templates import Several
 from tailrace.graph.api.reactions import Capturing
-from tailrace.graph.ir.expressions import cells, count, widest
+from tailrace.graph.ir.expressions import widest
 from tailrace.graph.ir.fields import TIME
 from tailrace.graph.ir.history import gates
 from tailrace.graph.ir.lowering import compute
-from tailrace.graph.ir.tasks import ANYWHERE, Graph, Task
+from tailrace.graph.templates.groups import Groups, Tasks
+from tailrace.graph.templates.regions import SCALAR
+from tailrace.graph.templates.tasks import Graph
 from tailrace.protocol.arrays import boxes
+from tailrace.protocol.arrays.integers import distinct
+from tailrace.protocol.control.by_partition import Amounts
 from tailrace.protocol.control.jobs import COORDINATOR
 from tailrace.protocol.state.captures import ShardPlan
 
@@ -23,21 +26,21 @@ class Sharding:
         """Adds the tasks for the array's chunks. Their partitions are known only once the state is placed."""
         self._graph, self._capturing = graph, capturing
         x = capturing.array.expression
-        self._chunks = {cell: compute(graph, x, cell, 0) for cell in product(*map(cells, x.edges))}
+        self._parts = x.all_parts()
+        self._chunks = compute(graph, x, self._parts, 0)
         self._gates = gates(graph, x.warmup)
 
-    def finish(self) -> tuple[ShardPlan, list[Task]]:
+    def finish(self) -> tuple[ShardPlan, Tasks]:
         """Returns what is captured, and a few tasks by which the result can wait for every shard."""
         graph, (array, before, after) = self._graph, self._capturing
-        x, time = array.expression, TIME.chunk(graph, (), 0)
-        by_partition: dict[int, list[tuple[range, ...]]] = defaultdict(list)
-        for cell, task in self._chunks.items():
-            owner = COORDINATOR if task.partition is None or task.partition == ANYWHERE else task.partition
-            by_partition[owner].append(cell)
-        tasks, sizes = [], {}
-        for partition, own in sorted(by_partition.items()):
-            details = (x.dtype.name, [tuple(map(boxes.span, cell)) for cell in own])
-            tasks.append(graph.add(SHARD, details, [time, *map(self._chunks.__getitem__, own)], 0, partition))
-            sizes[partition] = sum(map(count, own)) * x.dtype.itemsize
+        x, time = array.expression, TIME.chunks(graph, SCALAR, 0)
+        owners = np.maximum(graph.homes.partitions[self._chunks], COORDINATOR)
+        partitions, numbers = distinct(owners - COORDINATOR)
+        order, counts = Groups.by_number(np.arange(len(owners)), numbers)
+        details = (x.dtype.name, Several.of(counts, self._parts.take(order).per_axis(boxes.span)))
+        shards = graph.add(
+            SHARD, details, [time, Groups(self._chunks[order], counts)], 0, partitions + COORDINATOR
+        )
+        sizes = Amounts.totals(owners, self._parts.sizes() * x.dtype.itemsize).unpacked()
         plan = ShardPlan(before, after, x.shape, x.dtype.name, array.labels, (*map(widest, x.edges),), sizes)
-        return plan, graph.narrow(elementwise.nothing, [*tasks, *self._gates], 0)
+        return plan, graph.waiting_for(np.concatenate([shards, *self._gates]))

@@ -1,41 +1,47 @@
 """Turns virtual arrays into a job: each partition's tasks, and the elements that they read."""
 
 import sys
-from collections import defaultdict
 from collections.abc import Iterator, Mapping
 from contextlib import contextmanager
 from dataclasses import replace
 from threading import Lock
 
+import numpy as np
+
 from tailrace.executor import nested, outcomes, program
-from tailrace.executor.kernels import elementwise, ranges
-from tailrace.executor.program import ALWAYS, CALL, PIECE, PUBLISH, RECALL, SAVE, STEPS, TIMESTAMP, Record
+from tailrace.executor.kernels import ranges
+from tailrace.executor.program import ALWAYS, CALL, PIECE, PUBLISH, STEPS, TIMESTAMP
 from tailrace.graph.api import fallbacks
 from tailrace.graph.api.array import VirtualArray
 from tailrace.graph.api.reactions import Analysis, Reaction
-from tailrace.graph.compile import narrow_windows, narrowing, overwriting, resumable, sharing, turnover
+from tailrace.graph.compile import narrow_windows, narrowing, overwriting, resumable, sharing
 from tailrace.graph.compile.capture_tasks import Sharding
+from tailrace.graph.compile.paging import write_program
+from tailrace.graph.compile.placing import end_trees_at_coordinator, place_the_rest
+from tailrace.graph.compile.reading import reads_of
+from tailrace.graph.compile.states import map_state, save_state, state_sizes
 from tailrace.graph.compile.traffic import bytes_read
-from tailrace.graph.dask import scans
+from tailrace.graph.compile.uses import scratch_bytes, uses_of
 from tailrace.graph.ir import history
-from tailrace.graph.ir.draws import Draws
 from tailrace.graph.ir.expressions import Expression, Selection
-from tailrace.graph.ir.fields import JOIN_BYTES, MOST_STAGES, Source
+from tailrace.graph.ir.fields import MOST_STAGES, Source
 from tailrace.graph.ir.gather import Applied
 from tailrace.graph.ir.lowering import gather
 from tailrace.graph.ir.precision import widen_range
 from tailrace.graph.ir.subexpressions import fields_behind
-from tailrace.graph.ir.tasks import ANYWHERE, Graph, Task, without_collecting
 from tailrace.graph.ir.warmup import together
 from tailrace.graph.rules.extremes import is_made_of_rounded
 from tailrace.graph.rules.timeline import one_run
-from tailrace.protocol.arrays import boxes
-from tailrace.protocol.arrays.boxes import Box
-from tailrace.protocol.arrays.summaries import SummarySpec
-from tailrace.protocol.control.jobs import COORDINATOR, MAX_RESULT_BYTES, AnalysisSpec, JobSpec, Read, Sharer
-from tailrace.protocol.wire import documents, pushdown
+from tailrace.graph.templates.draws import Draws
+from tailrace.graph.templates.groups import Groups, Tasks
+from tailrace.graph.templates.homes import ANYWHERE
+from tailrace.graph.templates.regions import Regions
+from tailrace.graph.templates.tasks import Graph, without_collecting
+from tailrace.protocol.control.by_partition import Amounts
+from tailrace.protocol.control.jobs import COORDINATOR, MAX_RESULT_BYTES, AnalysisSpec, JobSpec, Sharer
+from tailrace.protocol.wire import documents
 
-FRAMES_A_STAGE = 12
+FRAMES_A_STAGE = 24
 _RECURSION_LOCK = Lock()
 
 
@@ -95,44 +101,42 @@ def _compile(
         result = _bundle(graph, arrays) if is_shared else _result(graph, name, array)
         sharding = reaction.capturing and Sharding(graph, reaction.capturing)
         gates = [] if is_shared else history.gates(graph, warmup)
-        saved = graph.narrow(elementwise.nothing, _save_state(graph), 0)
+        saved = graph.waiting_for(save_state(graph))
     if draws.has_grown:
         return _compile(analyses, is_recipe, is_resumable, draws)
-    graph.end_trees_at_coordinator()
-    shard_plan, shards_made = sharding.finish() if sharding else (None, [])
-    tasks = graph.needed_by(
-        graph.add(
-            PUBLISH, (reaction.acts, len(shards_made)), [result, *gates, *saved, *shards_made], 0, COORDINATOR
-        )
-    )
-    overwriting.copy_shared_arguments(graph, tasks)
-    records = _records(tasks, is_shared)
-    pickled = program.dump(records, f"analysis {name!r}")
+    end_trees_at_coordinator(graph)
+    shard_plan, shards_made = sharding.finish() if sharding else (None, saved[:0])
+    inputs = Groups.of_all(np.concatenate([result, *gates, saved, shards_made]))
+    publish = graph.add(PUBLISH, (reaction.acts, len(shards_made)), [inputs], 0, COORDINATOR)
+    place_the_rest(graph, is_needed := graph.behind(graph.mask(publish)))
+    overwriting.copy_shared_arguments(graph, uses := uses_of(graph, is_needed))
     depth = max(
-        (task.details[-1] or 0 for task in tasks if task.kind in (PIECE, TIMESTAMP, STEPS)), default=0
+        (template.details[-1] or 0 for template in graph.having(is_needed, PIECE, TIMESTAMP, STEPS)),
+        default=0,
     )
-    state_bytes, renewed_bytes = turnover.state_sizes(tasks)
-    states = resumable.with_blocks(scans.map_state(graph, expressions), expressions)
+    state_bytes, renewed_bytes = state_sizes(graph)
+    states = resumable.with_blocks(map_state(graph, expressions), expressions)
     if is_recipe and state_bytes:
-        states = resumable.with_observed_tasks(states, graph, tasks)
-    reads = _reads(tasks)
-    listed = sorted(documents.lists_of(read for own in reads.values() for read in own))
+        states = resumable.with_observed_tasks(states, graph)
+    reads = reads_of(graph, is_needed)
+    partitions = graph.homes.partitions[: len(graph)][is_needed]
+    listed = sorted(documents.lists_of(reads.forms))
     return AnalysisSpec(
         name,
         steps,
         depth,
         reads,
-        sorted(records),
+        Amounts.totals(partitions[partitions != ANYWHERE], 1),
         state_bytes,
-        _scratch(tasks),
-        pickled,
+        scratch_bytes(graph, is_needed, uses),
+        write_program(graph, is_needed, uses, is_shared, name),
         warmup.stretch,
         array.published_labels(),
         _origin(array),
         [Sharer(label, x.published_labels(), _origin(x)) for label, x in arrays.items() if is_shared],
         steers=reaction.steers,
         shards=shard_plan,
-        states=resumable.with_history(states, graph, tasks, expressions) if is_resumable else states,
+        states=resumable.with_history(states, graph, is_needed, expressions) if is_resumable else states,
         renewed_bytes=renewed_bytes,
         result_bytes=min(MAX_RESULT_BYTES, sum(map(_result_bytes, arrays.values()))),
         concurrent=max(
@@ -146,7 +150,7 @@ def _result_bytes(array: VirtualArray) -> int:
     return sum(x.nbytes for x in nested.split(array.step, Expression)[1])
 
 
-def _result(graph: Graph, name: str, array: VirtualArray) -> Task:
+def _result(graph: Graph, name: str, array: VirtualArray) -> Tasks:
     skeleton, expressions = nested.split(array.step, Expression)
     if (nbytes := _result_bytes(array)) > MAX_RESULT_BYTES:
         raise ValueError(f"analysis {name!r}: {program.too_large(nbytes)}")
@@ -154,16 +158,16 @@ def _result(graph: Graph, name: str, array: VirtualArray) -> Task:
     return graph.add(CALL, (nested.fill, skeleton), values, 0, COORDINATOR)
 
 
-def _whole(graph: Graph, x: Expression) -> Task:
+def _whole(graph: Graph, x: Expression) -> Tasks:
     """The task for one array of a result."""
-    region = tuple(map(range, x.shape))
+    region = Regions.whole(x.shape)
     if not is_made_of_rounded(x):
         return gather(graph, _published(x), region, 0, COORDINATOR)
     wide = gather(graph, widen_range(x), region, 0, COORDINATOR)
     return graph.add(CALL, (ranges.narrowed_if_in_range, x.dtype), [wide], x.nbytes, COORDINATOR)
 
 
-def _bundle(graph: Graph, arrays: Mapping[str, VirtualArray]) -> Task:
+def _bundle(graph: Graph, arrays: Mapping[str, VirtualArray]) -> Tasks:
     """The task that gives the outcomes of several analyses, each of which waits for its own gates."""
     pickled = []
     for name, array in arrays.items():
@@ -208,112 +212,3 @@ def _published(x: Expression) -> Expression:
     if isinstance(x, Selection) and x.plain and not x.lag:
         return replace(x, field=x.field.published())
     return x
-
-
-def _partition(task: Task) -> int:
-    assert task.partition is not None
-    return task.partition
-
-
-def _save_state(graph: Graph) -> list[Task]:
-    # An update can recall further slots, which then join the list that is being walked.
-    updates = [slot.find_update() for slot in graph.slots]
-    graph.place_state(updates)
-    numbers = defaultdict(list)
-    for number, slot in enumerate(graph.slots):
-        numbers[_partition(slot.recall)].append(number)
-    saves = []
-    for partition, held in sorted(numbers.items()):
-        gates = dict.fromkeys(gate for n in held for gate in graph.slots[n].gates)
-        positions = {gate: position for position, gate in enumerate(gates, len(held))}
-        details = tuple((n, tuple(positions[gate] for gate in graph.slots[n].gates)) for n in held)
-        saves.append(graph.add(SAVE, details, [*(updates[n] for n in held), *gates], 0, partition))
-    return saves
-
-
-def _records(tasks: list[Task], is_shared: bool) -> dict[int, list[Record]]:
-    targets: dict[Task, set[int]] = defaultdict(set)
-    for task in tasks:
-        for source in task.inputs:
-            if source.partition != task.partition:
-                targets[source].add(_partition(task))
-    records: dict[int, list[Record]] = defaultdict(list)
-    for task in tasks:
-        others = tuple(targets[task]) if task in targets else ()
-        partitions, others = (others, ()) if task.partition == ANYWHERE else ((_partition(task),), others)
-        inputs = tuple([source.number for source in task.inputs])
-        details = (outcomes.attempt, *task.details) if is_shared and task.kind == CALL else task.details
-        record = (task.number, task.kind, details, inputs, others, task.nbytes or 0)
-        for partition in partitions:
-            records[partition].append(record)
-    return records
-
-
-def _reads(tasks: list[Task]) -> dict[int, list[Read]]:
-    """By rank. A summary is left to the worker if the pipeline waits for its elements anyway."""
-    asked: dict[int, list[Read]] = defaultdict(list)
-    for task in tasks:
-        if task.kind == PIECE:
-            array, _, box, narrowed, summary, lists, column, _ = task.details
-            asked[_partition(task)].append(
-                Read(array, box, narrowed, summary and SummarySpec(*summary), lists, column)
-            )
-    reads = {}
-    for rank, own in sorted(asked.items()):
-        summaries = dict.fromkeys(read for read in own if read.summary)
-        forms = documents.by_form(read for read in own if not read.summary)
-        elements = [form.read(box) for form, found in sorted(forms.items()) for box in _union(found)]
-        reads[rank] = elements + [read for read in summaries if pushdown.in_place_of(read, elements) is read]
-    return reads
-
-
-def _union(read: set[Box]) -> list[Box]:
-    """One box if the reads fill one, so that each of them is a view of one part."""
-    if len(read) == 1:
-        return list(read)
-    if (hull := boxes.hull(read)) in read:
-        return [hull]
-    union = boxes.disjoint(boxes.coalesce(read))
-    return [hull] if sum(map(boxes.size, union)) == boxes.size(hull) else union
-
-
-def _scratch(tasks: list[Task]) -> dict[int, int]:
-    """Estimates, by partition, the memory of the intermediate values that wait during a step.
-
-    A value waits if it is combined with one that takes more exchanges between partitions to make. The rest
-    are used at once.
-
-    A join is held beside the chunks that it is made of, so a large one needs room for twice its size.
-    """
-    exchanges: dict[Task, int] = {}
-    waiting: set[tuple[int, Task]] = set()
-    for task in tasks:
-        if task.kind == CALL and len(task.inputs) == 1 and task.inputs[0].partition == task.partition:
-            exchanges[task] = exchanges[task.inputs[0]]
-            continue
-        sources = [source for source in task.inputs if source.partition != ANYWHERE]
-        latest = exchanges[task] = max(
-            [exchanges[source] + (source.partition != task.partition) for source in sources],
-            default=task.kind == RECALL,
-        )
-        for source in sources:
-            if source.partition != task.partition:
-                waiting.add((_partition(task), source))
-            elif exchanges[source] < latest and (owner := _owner(source)).kind == CALL:
-                waiting.add((_partition(task), owner))
-    scratch: dict[int, int] = defaultdict(int)
-    for partition, source in waiting:
-        scratch[partition] += source.nbytes or 0
-    for task in tasks:
-        if (
-            task.kind == CALL
-            and task.details[0] is elementwise.join
-            and (nbytes := task.nbytes or 0) > JOIN_BYTES
-        ):
-            scratch[_partition(task)] = max(scratch[_partition(task)], 2 * nbytes)
-    return dict(sorted(scratch.items()))
-
-
-def _owner(task: Task) -> Task:
-    """The task whose memory holds the value."""
-    return _owner(task.inputs[0]) if task.kind == CALL and task.details[0] is elementwise.pick else task

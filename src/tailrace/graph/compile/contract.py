@@ -1,18 +1,19 @@
 """What a job reads from the simulation, for people to look at."""
 
 from collections import defaultdict
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from html import escape
 
 import numpy as np
 from msgspec import Struct
 from rich.filesize import decimal
 
-from tailrace.graph.compile.traffic import Reader, Sent, Traffic, readers_of, size_of
+from tailrace.graph.compile.traffic import Reader, Sent, Traffic, readers_of
 from tailrace.graph.rules.timeline import describe
 from tailrace.protocol.arrays import boxes, index_lists
 from tailrace.protocol.arrays.declaration import Layout
-from tailrace.protocol.control.jobs import JobSpec, Steps
+from tailrace.protocol.arrays.integers import rows_by_number
+from tailrace.protocol.control.jobs import AnalysisSpec, JobSpec, Read, Steps
 
 HEADINGS = ("array", "region", "steps", "sent", "ranks", "bytes", "share")
 _SIGNS = {
@@ -98,14 +99,30 @@ def readings(traffic: Traffic, readers: Sequence[Reader]) -> dict[str, Reading]:
     extents: dict[str, list[boxes.Box]] = defaultdict(list)
     steps: dict[str, dict[Steps, None]] = defaultdict(dict)
     for _, _, spec in readers:
-        for read in (read for reads in spec.reads.values() for read in reads):
-            extents[read.array].append(index_lists.extent(read.box, read.lists, spec.index_lists))
-            steps[read.array][spec.steps] = None
+        for array, extent in _extents(spec):
+            extents[array].append(extent)
+            steps[array][spec.steps] = None
     sent = traffic.sent_for(readers)
     return {
         name: _reading(traffic.layouts[name], boxes.hull(extents[name]), list(steps[name]), sent[name])
         for name in sorted(extents)
     }
+
+
+def _extents(spec: AnalysisSpec) -> Iterator[tuple[str, boxes.Box]]:
+    """A few boxes of each array that have the same hull as all that the pipeline reads of it."""
+    table = spec.reads.table()
+    for number, rows in rows_by_number(table.form_numbers):
+        form, own = table.forms[number], table.take(rows)
+        if form.lists:
+            for _, read in own.placed():
+                yield read.array, index_lists.extent(read.box, read.lists, spec.index_lists)
+            continue
+        starts, stops, strides = own.spans[: len(form.box)].transpose(1, 0, 2)
+        firsts = starts.min(axis=1)
+        distances = np.hstack([starts - firsts[:, None], strides * (stops - starts > 1)])
+        hull = np.array([firsts, stops.max(axis=1), np.gcd.reduce(distances, axis=1).clip(1)])
+        yield form.array, tuple(map(tuple, hull.T.tolist()))
 
 
 def _percent(share: float) -> str:
@@ -119,21 +136,21 @@ def _reading(layout: Layout, hull: boxes.Box, steps: list[Steps], sent: list[Sen
     if layout.columns:
         return _reading_of_particles(layout, when, sent)
     count = sum(
-        ranks * boxes.size(box)
-        for ranks, reads in sent
+        total(Read(layout.name, box), boxes.size(box))
+        for _, reads, total in sent
         for box in boxes.disjoint([read.box for read in reads if not read.lists])
     )
     axes = map(_as_index, hull, layout.shape)
     region = f"{'part of ' * (count < boxes.size(hull))}[{', '.join(axes)}]"
-    every_read = [read for _, reads in sent for read in reads]
+    every_read = [read for kind in sent for read in kind.reads]
     forms = sorted({read.narrowed or "elements" for read in every_read if not read.summary})
     forms += ["summaries"] * any(read.summary for read in every_read)
-    senders = sum(ranks for ranks, _ in sent)
-    return Reading(size_of(sent, layout), layout.nbytes, senders, region, when, " and ".join(forms))
+    senders, nbytes = sum(kind.ranks for kind in sent), sum(kind.size_bytes(layout.dtype) for kind in sent)
+    return Reading(nbytes, layout.nbytes, senders, region, when, " and ".join(forms))
 
 
 def _reading_of_particles(layout: Layout, when: str, sent: list[Sent]) -> Reading:
-    columns = {read.column for _, reads in sent for read in reads if read.column}
+    columns = {read.column for kind in sent for read in kind.reads if read.column}
     filters = (
         " & ".join(f"{test.column} {_SIGNS[test.relation]} {test.number!s}" for test in where) or "all rows"
         for where in sorted({column.where for column in columns})

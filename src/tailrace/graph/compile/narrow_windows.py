@@ -12,7 +12,7 @@ from tailrace.graph.ir.fields import Kept
 from tailrace.graph.ir.history import Window
 from tailrace.graph.ir.precision import double, is_item
 from tailrace.graph.ir.subexpressions import fields_behind
-from tailrace.graph.ir.tasks import Graph
+from tailrace.graph.templates.tasks import Graph
 
 
 def substitutes(graph: Graph, expressions: Sequence[Expression]) -> dict[Field, Field]:

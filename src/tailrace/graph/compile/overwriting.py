@@ -1,27 +1,32 @@
 """Keeps an analyst's function under `without_copies` from overwriting what another task also reads."""
 
-from collections import Counter
-from collections.abc import Sequence, Set
+from collections.abc import Set
+
+import numpy as np
 
 from tailrace.executor.kernels import guards
 from tailrace.executor.program import APPLY, CALL, INPUT, Formula
-from tailrace.graph.ir.tasks import Graph, Task
+from tailrace.graph.compile.uses import Uses
+from tailrace.graph.templates.tasks import Graph
+from tailrace.protocol.arrays.integers import starts_of
 
 
-def copy_shared_arguments(graph: Graph, tasks: Sequence[Task]) -> None:
+def copy_shared_arguments(graph: Graph, uses: Uses) -> None:
     """Makes each such call copy those of its arguments that are not its own."""
     if not graph.uncopied:
         return
-    users = Counter(source for task in tasks for source in task.inputs)
-    shared: set[Task] = set()
-    for task in tasks:
-        places = {place for place, source in enumerate(task.inputs) if source in shared}
-        if task in graph.uncopied and places:
-            task.details = (task.details[0], _copying(task.details[1], places))
+    is_uncopied = graph.mask(np.array(graph.uncopied))
+    is_shared = np.bincount(uses.sources, minlength=len(graph)) > 1
+    for template in graph.templates:
+        inputs, rows = template.inputs, template.rows
+        gets_shared, starts = inputs.reduce(np.logical_or, is_shared[inputs.tasks]), starts_of(inputs.sizes)
+        for row in (gets_shared & is_uncopied[rows]).nonzero()[0]:
+            places = is_shared[inputs.tasks[starts[row] :][: inputs.sizes[row]]].nonzero()[0]
+            formulas = template.details[1].values
+            formulas[row] = _copying(formulas[row], set(places))
         # A value may be a view of its one input, as a slice or a checked chunk is.
-        may_be_view = task.kind == CALL and len(task.inputs) == 1 and task not in graph.uncopied
-        if users[task] > 1 or (may_be_view and places):
-            shared.add(task)
+        may_be_view = (template.kind == CALL) & (inputs.sizes == 1) & ~is_uncopied[rows]
+        is_shared[rows] |= may_be_view & gets_shared
 
 
 def _copying(formula: Formula, places: Set[int]) -> Formula:

@@ -10,19 +10,21 @@ from collections.abc import Iterable, Sequence
 from math import inf
 from numbers import Number
 
+import numpy as np
 from msgspec.structs import replace
 
-from tailrace.executor.kernels import histories
 from tailrace.executor.program import ALWAYS, CALL, PIECE, RECALL, TIMESTAMP, as_bits
-from tailrace.graph.dask.scans import describe, scans_behind
+from tailrace.graph.blockwise.scans import scans_behind
+from tailrace.graph.compile.states import describe, longest_looks_back
 from tailrace.graph.ir.expressions import Elementwise, Expression, Field, in_order
 from tailrace.graph.ir.fields import TIME, Derived, Drawn, Source
 from tailrace.graph.ir.history import Window, lagged_views, longest_leased_lag
-from tailrace.graph.ir.indices import IndexList
 from tailrace.graph.ir.subexpressions import fields_behind, inputs_of
-from tailrace.graph.ir.tasks import Graph, Slot, Task
+from tailrace.graph.templates.indices import IndexList
+from tailrace.graph.templates.tasks import Graph, Slots
 from tailrace.protocol.arrays import boxes
-from tailrace.protocol.control.jobs import IN_RANGE, NO_ROLE, StateMap, StateSlot
+from tailrace.protocol.arrays.integers import Integers
+from tailrace.protocol.control.jobs import IN_RANGE, NO_ROLE, StateMap, StateSlot, StateSlots
 
 MOST_BYTES = 64 << 20
 """An analysis whose lags and windows hold more than this, and feed no scan, warms up again in each run."""
@@ -64,63 +66,53 @@ def with_blocks(states: StateMap, expressions: Sequence[Expression]) -> StateMap
     return replace(states, blocks={source.layout.name: [*map(list, source.edges)] for source in sources})
 
 
-def with_observed_tasks(states: StateMap, graph: Graph, tasks: Sequence[Task]) -> StateMap:
+def with_observed_tasks(states: StateMap, graph: Graph) -> StateMap:
     """Marks the tasks whose reads belong to the state's definition: all but those that only follow its scans.
 
     A task beside the scans counts too, since a library may keep what that has read, for the others.
     """
-    slots = [graph.slots[slot.number] for slot in states.slots]
-    after, before = {slot.recall for slot in slots}, {slot.find_update() for slot in slots}
-    for task in tasks:
-        if not after.isdisjoint(task.inputs):
-            after.add(task)
-    for task in reversed(tasks):
-        if task in before:
-            before.update(task.inputs)
-    calls = (task for task in tasks if task.kind in (CALL, ALWAYS, RECALL))
-    observed = [task.number for task in calls if task in before or task not in after]
-    return replace(states, observed_tasks=as_bits(observed))
+    numbers = states.slots.numbers
+    after = graph.after(graph.mask(np.concatenate([slots.recalls for slots in graph.slots])[numbers]))
+    before = graph.behind(graph.mask(np.concatenate([slots.updates for slots in graph.slots])[numbers]))
+    is_call = np.isin(graph.homes.kinds[: len(graph)], (CALL, ALWAYS, RECALL))
+    return replace(states, observed_tasks=as_bits(is_call & (before | ~after)))
 
 
 def with_history(
-    states: StateMap, graph: Graph, tasks: Sequence[Task], expressions: Sequence[Expression]
+    states: StateMap, graph: Graph, is_needed: Integers, expressions: Sequence[Expression]
 ) -> StateMap:
     """Adds the slots of the lags and windows to the map, if they can go with a checkpoint."""
     states = replace(states, lags_feed_scans=bool(graph.scanned_lags))
-    slots = [(slot, slot.past_of) for slot in graph.slots if slot.past_of]
+    pasts = [slots for slots in graph.slots if slots.kind != "value"]
     behind = _fields_behind(graph, _inputs_of_scans(expressions)) | _fields_behind(graph, expressions)
-    with_past = {_original(graph, past.field) for _, past in slots}
-    feeds, scanned = _behind_scans(graph.slots)
+    with_past = {_original(graph, slots.field) for slots in pasts}
+    feeds, is_scanned = _behind_scans(graph, pasts)
     fields = [field for field in behind if field in with_past]
-    sizes = [slot.recall.nbytes or 0 for slot, _ in slots]
-    needed = scanned if states.lags_feed_scans else tasks
+    needed = graph.having(is_scanned if states.lags_feed_scans else is_needed, PIECE, TIMESTAMP)
+    size_bytes = sum(graph.homes.nbytes[slots.recalls].sum() for slots in pasts)
     if (
-        any(task.details[-1] for task in needed if task.kind in (PIECE, TIMESTAMP))
-        or (sum(sizes) > MOST_BYTES and not states.lags_feed_scans)
+        any(template.details[-1] for template in needed)
+        or (size_bytes > MOST_BYTES and not states.lags_feed_scans)
         or len(fields) < len(with_past)
     ):
         return states
     numbers = {field: n for n, field in enumerate(fields)}
-    roles = _roles(fields, {_original(graph, past.field) for slot, past in slots if slot.recall in feeds})
+    roles = _roles(fields, {_original(graph, slots.field) for slots in pasts if feeds[slots.recalls].any()})
     history = []
-    for slot, (kind, field, region) in slots:
-        assert slot.recall.partition is not None
-        original = _original(graph, field)
-        lists = tuple(axis.packed if isinstance(axis, IndexList) else b"" for axis in region)
-        history.append(
-            StateSlot(
-                slot.recall.details[0],
-                slot.recall.partition,
-                f"{kind} 0 of {numbers[original]} {_kind(field)}{IN_RANGE * field.rounds_as_original}",
-                tuple(boxes.span(x if isinstance(x, range) else range(x.start, x.stop)) for x in region),
-                kind,
-                slot.find_update().details[1],
-                feeds.get(slot.recall, 0),
-                f"{kind} of {roles[original]}" if original in roles else NO_ROLE,
-                lists if any(lists) else (),
+    for slots in pasts:
+        kind, field, original = slots.kind, slots.field, _original(graph, slots.field)
+        name = f"{kind} 0 of {numbers[original]} {_kind(field)}{IN_RANGE * field.rounds_as_original}"
+        role = f"{kind} of {roles[original]}" if original in roles else NO_ROLE
+        figures = slots.numbers, graph.homes.partitions[slots.recalls], slots.lengths, feeds[slots.recalls]
+        for region, (number, partition, length, fed) in zip(
+            slots.regions, np.column_stack(figures).tolist(), strict=True
+        ):
+            box = tuple(boxes.span(x if isinstance(x, range) else range(x.start, x.stop)) for x in region)
+            lists = tuple(axis.packed if isinstance(axis, IndexList) else b"" for axis in region)
+            history.append(
+                StateSlot(number, partition, name, box, kind, length, fed, role, lists if any(lists) else ())
             )
-        )
-    return replace(states, history=history)
+    return replace(states, history=StateSlots.of(history))
 
 
 def _original(graph: Graph, field: Field) -> Field:
@@ -156,7 +148,7 @@ def _outlines(fields: Sequence[Field]) -> dict[Field, str]:
     """A rough digest of how each is computed. They must come after those that they are computed from."""
     found: dict[Field, str] = {}
     for field in fields:
-        parts: list[object] = [type(field).__name__, field.identity if isinstance(field, Source) else ""]
+        parts: list[object] = [field.saved_name, field.identity if isinstance(field, Source) else ""]
         for x in field.arguments if isinstance(field, Derived) else ():
             steps = in_order(x) if isinstance(x, Elementwise) else []
             parts += [(found[view.field], view.ranges, view.lag) for view in x.views]
@@ -167,23 +159,21 @@ def _outlines(fields: Sequence[Field]) -> dict[Field, str]:
     return found
 
 
-def _behind_scans(slots: Sequence[Slot]) -> tuple[dict[Task, int], set[Task]]:
+def _behind_scans(graph: Graph, pasts: Sequence[Slots]) -> tuple[Integers, Integers]:
     """How many steps the scans' states need of each lag or window, by its recall, and all that they need."""
-    feeds: dict[Task, int] = {}
-    stack = [task for slot in slots if not slot.past_of for task in (slot.recall, slot.find_update())]
-    seen = set(stack)
-    while stack:
-        task = stack.pop()
-        inputs = list(task.inputs)
-        if task.details[0] is histories.look_back:
-            feeds[inputs[0]] = max(feeds.get(inputs[0], 0), task.details[1])
-        elif task.kind == RECALL and (slot := slots[task.details[0]]).past_of:
-            inputs.append(update := slot.find_update())
-            if slot.past_of.kind == "window":
-                feeds[task] = update.details[1]
-        stack += [each for each in inputs if each not in seen]
-        seen.update(inputs)
-    return feeds, seen
+    scans = [slots for slots in graph.slots if slots.kind == "value"]
+    is_scanned = graph.behind(
+        graph.mask(*(tasks for slots in scans for tasks in (slots.recalls, slots.updates)))
+    )
+    while (
+        more := graph.mask(*(slots.updates[is_scanned[slots.recalls]] for slots in pasts)) & ~is_scanned
+    ).any():
+        is_scanned |= graph.behind(more)
+    feeds = longest_looks_back(graph, is_scanned)
+    for slots in pasts:
+        if slots.kind == "window":
+            feeds[slots.recalls] = slots.lengths * is_scanned[slots.recalls]
+    return feeds, is_scanned
 
 
 def _fields_behind(graph: Graph, expressions: Iterable[Expression]) -> dict[Field, None]:

@@ -14,6 +14,7 @@ import numpy as np
 
 from tailrace.executor import nested
 from tailrace.graph.api.reactions import Reaction
+from tailrace.graph.blockwise.calls import Searched
 from tailrace.graph.dask.tracing import Traced
 from tailrace.graph.ir import precision
 from tailrace.graph.ir.expressions import Elementwise, Expression, Field, in_order
@@ -55,7 +56,7 @@ class _Candidate:
         return {
             field.trace if isinstance(field, Traced) else self.common.first[field]
             for field in self.fields
-            if isinstance(field, Traced | Applied)
+            if isinstance(field, Traced | Applied | Searched)
             or (isinstance(field, Along) and field.arguments[0].nbytes >= least_bytes)
         }
 

@@ -1,14 +1,18 @@
 """What the ranks send for some pipelines. It is worked out by the functions that the ranks use."""
 
-from collections import Counter, defaultdict
-from collections.abc import Iterator, Mapping, Sequence
+from collections import defaultdict
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from functools import partial
 from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
 
 from tailrace.protocol.arrays import boxes
 from tailrace.protocol.arrays.declaration import Layout
 from tailrace.protocol.control.jobs import AnalysisSpec, Read
 from tailrace.protocol.wire import documents, pushdown, tiles
-from tailrace.protocol.wire.rank_kinds import kinds_of_rank
+from tailrace.protocol.wire.rank_kinds import RankKinds
 
 
 class Reader(NamedTuple):
@@ -18,10 +22,15 @@ class Reader(NamedTuple):
 
 
 class Sent(NamedTuple):
-    """So many ranks send these reads of one array, or the same with a shift. A second copy is listed too."""
+    """So many ranks send these reads of one array, or ones like them. A second copy is listed too."""
 
     ranks: int
     reads: list[Read]
+    total: Callable[[Read, int], int]
+    """It takes a part of those reads, and an amount that grows with it. It adds that up over the ranks."""
+
+    def size_bytes(self, dtype: str) -> int:
+        return sum(self.total(read, documents.sent_bytes(read, dtype)) for read in self.reads)
 
 
 class Traffic:
@@ -29,44 +38,41 @@ class Traffic:
 
     def __init__(self, readers: Sequence[Reader], layouts: Mapping[str, Layout]) -> None:
         self.layouts = layouts
-        ranks = 1 + max(max(spec.reads, default=0) for _, _, spec in readers)
-        kinds = zip(*(kinds_of_rank(spec, layouts, ranks) for _, _, spec in readers), strict=True)
-        firsts: dict[tuple[int, ...], int] = {}
-        self._sample_of = [firsts.setdefault(kind, rank) for rank, kind in enumerate(kinds)]
-        """By rank: the first rank of its kind, which stands for it."""
-        chosen = pushdown.planned(readers, layouts, firsts.values(), all_lent=False)
-        self._reads = {reader.pipeline: spec.reads for reader, spec in zip(readers, chosen, strict=True)}
-        self._tiles = {rank: self._divide(readers, rank) for rank in firsts.values()}
-
-    def bytes_by_rank(self) -> dict[int, int]:
-        """Static arrays are left out, since they are sent only once."""
-        sizes = {
-            rank: sum(tiles.read_bytes(tile.reads, self.layouts) for tile in divided)
-            for rank, divided in self._tiles.items()
+        ranks = 1 + max((int(layout.blocks.ranks[-1]) for layout in layouts.values()), default=0)
+        self._kinds = RankKinds((spec for _, _, spec in readers), layouts, ranks)
+        self._reads = {
+            rank: pushdown.planned(readers, layouts, rank, all_lent=False) for rank in self._kinds.alike
         }
-        return {rank: sizes[sample] for rank, sample in enumerate(self._sample_of)}
+        """For one rank of each kind, and by pipeline."""
+        self._tiles = {rank: self._divide(readers, sent) for rank, sent in self._reads.items()}
+
+    def bytes_by_rank(self) -> NDArray[np.float64]:
+        """Static arrays are left out, since they are sent only once."""
+        return self._kinds.by_rank(
+            [(read, tiles.read_bytes([read], self.layouts)) for tile in divided for read in tile.reads]
+            for divided in self._tiles.values()
+        )
 
     def sent_for(self, readers: Sequence[Reader]) -> dict[str, list[Sent]]:
         """By array: what these pipelines of one job get of the tiles, and of the static arrays."""
         sent: dict[str, list[Sent]] = defaultdict(list)
-        for rank, alike in Counter(self._sample_of).items():
-            wanted = {pipeline: self._reads[pipeline].get(rank, []) for pipeline, _, _ in readers}
-            static = (
-                [read for read in reads if self.layouts[read.array].static] for reads in wanted.values()
-            )
-            reads = tiles.static_tile(static).reads
+        for rank, alike in self._kinds.alike.items():
+            wanted = {pipeline: self._reads[rank][pipeline] for pipeline, _, _ in readers}
+            asked = (spec.reads.get(rank, ()) for _, _, spec in readers)
+            reads = tiles.static_tile(
+                [read for read in own if self.layouts[read.array].static] for own in asked
+            ).reads
             reads += [read for tile in self._tiles[rank] for read in _part_of(tile, wanted)]
             for array in {read.array for read in reads}:
-                sent[array].append(Sent(alike, [read for read in reads if read.array == array]))
+                own = [read for read in reads if read.array == array]
+                sent[array].append(Sent(len(alike), own, partial(self._total, rank)))
         return sent
 
-    def _divide(self, readers: Sequence[Reader], rank: int) -> list[tiles.Tile]:
-        terms = []
-        for pipeline, priority, spec in readers:
-            reads = [
-                read for read in self._reads[pipeline].get(rank, ()) if not self.layouts[read.array].static
-            ]
-            terms.append(tiles.Term(pipeline, 0, spec.steps, reads, priority, spec.depth))
+    def _total(self, sample: int, read: Read, amount: int) -> int:
+        return int(self._kinds.scaled(sample, read, amount).sum())
+
+    def _divide(self, readers: Sequence[Reader], sent: Mapping[int, list[Read]]) -> list[tiles.Tile]:
+        terms = [tiles.Term(n, 0, spec.steps, sent[n], priority, spec.depth) for n, priority, spec in readers]
         return tiles.divide(terms, self.layouts)
 
 
@@ -74,16 +80,15 @@ def readers_of(specs: Sequence[AnalysisSpec], job: int = 0, priority: int = 0) -
     return [Reader(pipeline, priority, spec) for pipeline, spec in enumerate(specs, job)]
 
 
-def size_of(sent: Sequence[Sent], layout: Layout) -> int:
-    return sum(ranks * documents.sent_bytes(read, layout.dtype) for ranks, reads in sent for read in reads)
-
-
 def bytes_read(specs: Sequence[AnalysisSpec], layouts: Mapping[str, Layout]) -> int:
     """What all ranks send of the fields for one step of a job's pipelines, while no other job runs."""
     readers = readers_of(specs)
     by_array = Traffic(readers, layouts).sent_for(readers)
     return sum(
-        size_of(sent, layouts[array]) for array, sent in by_array.items() if not layouts[array].columns
+        kind.size_bytes(layouts[array].dtype)
+        for array, sent in by_array.items()
+        if not layouts[array].columns
+        for kind in sent
     )
 
 

@@ -5,7 +5,7 @@ The tasks of a call are one layer of the graph. Thousands of `dask.delayed` call
 
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass
-from itertools import product
+from itertools import islice, product
 from math import prod
 from typing import Any
 from uuid import uuid4
@@ -16,6 +16,8 @@ from dask.delayed import Delayed
 from dask.task_spec import DataNode, Task, TaskRef
 from dask.utils import cached_cumsum
 
+from tailrace.graph.blockwise.calls import group_sizes
+from tailrace.graph.blockwise.scans import Turnover
 from tailrace.graph.dask import adapter
 from tailrace.graph.dask.adapter import Chunks
 
@@ -32,6 +34,26 @@ class Hinted:
 
     def __call__(self, *args: Any) -> Any:
         return self.function(*args)
+
+
+@dataclass(frozen=True)
+class WithTurnover:
+    function: Callable[..., Any]
+    turnover: Turnover
+
+    def __call__(self, *args: Any) -> Any:
+        return self.function(*args)
+
+
+def with_turnover(function: Callable[..., Any], *, renewed: float, held: float = 1.0) -> Callable[..., Any]:
+    """Marks a function for `map_chunks` that gives read-only chunks of a scan's state, and seldom new ones.
+
+    `renewed` is the share of the chunks that are new on a step, and `held` the share that take any memory.
+    Workers reserve memory by these shares, so the chunks must take turns evenly.
+    """
+    if not 0 <= renewed <= held <= 1:
+        raise ValueError(f"the shares must be 0 <= renewed <= held <= 1, not {renewed} and {held}")
+    return WithTurnover(function, Turnover(renewed, held))
 
 
 def chunk_starts(array: da.Array) -> Iterable[tuple[int, ...]]:
@@ -80,14 +102,9 @@ def reduce_groups(
     leaf: Callable[..., Any], merge: Callable[..., Any], array: da.Array, nbytes: int
 ) -> Delayed:
     """Like `reduce_chunks`, but `leaf` takes as many chunks in a row as fit the size of a partial result."""
-    groups: list[list[TaskRef]] = []
-    room_bytes = -1
-    for key, shape in zip(adapter.keys_of(array), product(*array.chunks), strict=True):
-        if (size_bytes := prod(shape) * array.dtype.itemsize) > room_bytes:
-            groups.append([])
-            room_bytes = nbytes
-        groups[-1].append(TaskRef(key))
-        room_bytes -= size_bytes
+    sizes_bytes = (prod(shape) * array.dtype.itemsize for shape in product(*array.chunks))
+    chunks = map(TaskRef, adapter.keys_of(array))
+    groups = [list(islice(chunks, count)) for count in group_sizes(sizes_bytes, nbytes)]
     return _reduce(leaf, merge, groups, [array], nbytes)
 
 

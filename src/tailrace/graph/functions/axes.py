@@ -13,9 +13,9 @@ from tailrace.graph.api.array import VirtualArray
 from tailrace.graph.api.dispatch import apply_elementwise
 from tailrace.graph.ir import precision
 from tailrace.graph.ir.chunkwise import Picked, reshaped
-from tailrace.graph.ir.expressions import with_axis
 from tailrace.graph.rules.calls import constant, implements, lengths_of, refuse_argument
 from tailrace.graph.rules.labelling import Axis
+from tailrace.graph.templates.regions import with_axis
 from tailrace.protocol.control.jobs import FOREVER
 
 

@@ -11,9 +11,10 @@ from tailrace.graph.api.dispatch import virtual_among
 from tailrace.graph.functions.axes import along
 from tailrace.graph.functions.joins import extended
 from tailrace.graph.ir.chunkwise import Gradient
-from tailrace.graph.ir.expressions import Expression, with_axis
+from tailrace.graph.ir.expressions import Expression
 from tailrace.graph.ir.fields import Constant
 from tailrace.graph.rules.calls import constant, implements
+from tailrace.graph.templates.regions import with_axis
 
 
 @implements(np.diff, virtual=("prepend", "append"))

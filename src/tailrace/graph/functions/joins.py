@@ -11,13 +11,13 @@ from numpy.lib.array_utils import normalize_axis_index
 from tailrace.graph.api import alignment
 from tailrace.graph.api.array import VirtualArray, common_timeline
 from tailrace.graph.functions.axes import along
-from tailrace.graph.ir.expressions import with_axis
 from tailrace.graph.ir.fields import Along, Joined, Stored
 from tailrace.graph.ir.origins import Origin
 from tailrace.graph.ir.precision import promoted
 from tailrace.graph.rules import labelling
 from tailrace.graph.rules.calls import USE_APPLY, implements, public_name
 from tailrace.graph.rules.spellings import pad_each_axis
+from tailrace.graph.templates.regions import with_axis
 
 
 def end_to_end(arrays: Sequence[VirtualArray], axis: int, origin: Origin | None = None) -> VirtualArray:

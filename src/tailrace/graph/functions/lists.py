@@ -14,10 +14,11 @@ from tailrace.graph.api.dispatch import virtual_among
 from tailrace.graph.functions.axes import along, one_spatial_axis
 from tailrace.graph.functions.joins import end_to_end
 from tailrace.graph.ir.chunkwise import Picked
-from tailrace.graph.ir.expressions import as_slice, with_axis
+from tailrace.graph.ir.expressions import as_slice
 from tailrace.graph.ir.fields import Along
 from tailrace.graph.rules import indexing
 from tailrace.graph.rules.calls import USE_APPLY, constant, implements
+from tailrace.graph.templates.regions import with_axis
 
 MOST_SLICES = 1000
 """Each run of neighbouring indices is a read and a task of its own, unless a list has more than this."""

@@ -2,29 +2,23 @@
 
 from collections.abc import Callable, Sequence
 from functools import cache, partial
-from itertools import pairwise
 from math import ceil, prod
+from operator import itemgetter
 from typing import Any
 
 import numpy as np
 
 from tailrace.executor.kernels import chunkwise, elementwise, ranges
 from tailrace.executor.program import CALL
-from tailrace.graph.ir.expressions import (
-    Expression,
-    Region,
-    as_slice,
-    cells,
-    count,
-    index_of,
-    widest,
-    with_axis,
-)
+from tailrace.executor.templates import Varying
+from tailrace.graph.ir.expressions import Expression, as_slice, index_of, widest
 from tailrace.graph.ir.fields import JOIN_BYTES, Passing, Shifting
-from tailrace.graph.ir.gather import whole
-from tailrace.graph.ir.indices import IndexList, Indices, ascending
-from tailrace.graph.ir.lowering import compute, gather
-from tailrace.graph.ir.tasks import Graph, Task
+from tailrace.graph.ir.lowering import compute, gather, whole
+from tailrace.graph.templates.groups import Groups, Inputs, Tasks
+from tailrace.graph.templates.indices import IndexList, Indices, ascending
+from tailrace.graph.templates.regions import Regions, cell_around, cells, subdivided, with_axis
+from tailrace.graph.templates.tasks import Graph
+from tailrace.protocol.arrays.integers import Integers
 
 
 class AlongCells(Passing):
@@ -35,13 +29,16 @@ class AlongCells(Passing):
         self._argument, self._axis, self.dtype = argument, axis, dtype
         self.edges = with_axis(argument.edges, axis, tuple(edges))
         self.places = with_axis(argument.places, axis, None)
+        self.blocks = (
+            argument.blocks and argument.blocks.resized([axis], self.edges) if len(edges) == 2 else None
+        )
 
-    def enclosing(self, region: Region, lag: int) -> Region:
-        edges, number = self.edges[self._axis], self.locate(region)[self._axis]
-        return with_axis(region, self._axis, range(edges[number], edges[number + 1]))
+    def enclosing(self, regions: Regions, lag: int) -> Regions:
+        along = regions.axes[self._axis].map(partial(cell_around, self.edges[self._axis]))
+        return regions.with_axis(self._axis, along)
 
-    def _input(self, graph: Graph, region: Region, cell: Indices, lag: int) -> Task:
-        return compute(graph, self._argument, with_axis(region, self._axis, cell), lag)
+    def _inputs(self, graph: Graph, regions: Regions, along: Varying[Indices] | Indices, lag: int) -> Tasks:
+        return compute(graph, self._argument, regions.with_axis(self._axis, along), lag)
 
 
 class Picked(AlongCells):
@@ -58,15 +55,17 @@ class Picked(AlongCells):
         self._wanted = cache(self._distinct)
         self.passes_on([argument])
 
-    def enclosing(self, region: Region, lag: int) -> Region:
-        return region
+    def enclosing(self, regions: Regions, lag: int) -> Regions:
+        return regions
 
-    def build(self, graph: Graph, region: Region, lag: int) -> Task:
-        distinct, order = self._wanted(region[self._axis])
-        picked = self._input(graph, region, distinct, lag)
-        if len(distinct) == len(order):
-            return picked
-        return graph.add(CALL, (chunkwise.take, order, self._axis), [picked], self.nbytes(region))
+    def build(self, graph: Graph, regions: Regions, lag: int) -> Tasks:
+        wanted = regions.axes[self._axis].map(self._wanted)
+        distinct, orders = wanted.map(itemgetter(0)), wanted.map(itemgetter(1))
+        tasks = self._inputs(graph, regions, distinct, lag)
+        if (repeats := distinct.integers(len) < orders.integers(len)).any():
+            details = (chunkwise.take, orders.take(repeats), self._axis)
+            tasks[repeats] = graph.add(CALL, details, [tasks[repeats]], self.nbytes(regions)[repeats])
+        return tasks
 
     def _distinct(self, positions: Indices) -> tuple[Indices, np.ndarray[Any, Any]]:
         """The argument's indices behind these positions, each once, and each position's place among them."""
@@ -83,20 +82,27 @@ class Accumulated(AlongCells):
         super().__init__(argument, axis, argument.edges[axis], dtype)
         self._ufunc, self.places, self.origin = ufunc, argument.places, argument.origin
 
-    def build(self, graph: Graph, region: Region, lag: int) -> Task:
-        along = region[self._axis]
-        plane_bytes = count(region) // len(along) * self.dtype.itemsize
-        before: list[Task] = []
-        for cell in cells(self.edges[self._axis])[: self.locate(region)[self._axis]]:
-            if (key := (self, "total", with_axis(region, self._axis, cell), lag)) not in graph.known:
-                details = (chunkwise.total, self._ufunc, self._axis, self.dtype)
-                own = graph.add(CALL, details, [self._input(graph, region, cell, lag)], plane_bytes)
-                graph.known[key] = (
-                    graph.add(CALL, (self._ufunc,), [own, *before], plane_bytes) if before else own
-                )
-            before = [graph.known[key]]
-        inputs = [self._input(graph, region, along, lag), *before]
-        return graph.add(CALL, (chunkwise.accumulate, self._ufunc, self._axis), inputs, self.nbytes(region))
+    def build(self, graph: Graph, regions: Regions, lag: int) -> Tasks:
+        numbers = regions.positions(self.edges)[self._axis]
+        lines, line_of = regions.with_axis(self._axis, range(1)).distinct()
+        last_numbers = np.zeros(len(lines), int)
+        np.maximum.at(last_numbers, line_of, numbers)
+        totals = self._totals(graph, lines, last_numbers, lag)
+        before = Groups(totals[numbers, line_of][numbers > 0], np.minimum(numbers, 1))
+        inputs: Inputs = [compute(graph, self._argument, regions, lag), before]
+        return graph.add(CALL, (chunkwise.accumulate, self._ufunc, self._axis), inputs, self.nbytes(regions))
+
+    def _totals(self, graph: Graph, lines: Regions, last_numbers: Integers, lag: int) -> Tasks:
+        """By a cell's number, up to each line's last, and by line: the total of the cells before that one."""
+        totals = np.zeros((last_numbers.max() + 1, len(lines)), int)
+        details = (chunkwise.total, self._ufunc, self._axis, self.dtype)
+        for number, cell in enumerate(cells(self.edges[self._axis][: len(totals)])):
+            planes = lines.take(rows := (last_numbers > number).nonzero()[0])
+            total = graph.add(CALL, details, [self._inputs(graph, planes, cell, lag)], self.nbytes(planes))
+            if number:
+                total = graph.add(CALL, (self._ufunc,), [total, totals[number, rows]], self.nbytes(planes))
+            totals[number + 1, rows] = total
+        return totals
 
 
 class PlaceOfExtreme(AlongCells):
@@ -106,14 +112,18 @@ class PlaceOfExtreme(AlongCells):
         super().__init__(argument, axis, (0, 1), np.dtype(np.intp))
         self._search = chunkwise.Search(find, axis, skips_nan and argument.dtype.kind in "fc")
 
-    def build(self, graph: Graph, region: Region, lag: int) -> Task:
-        nbytes = count(region) * (self.dtype.itemsize + self._argument.dtype.itemsize)
-        found = [
-            graph.add(CALL, (self._search.start, cell.start), [self._input(graph, region, cell, lag)], nbytes)
-            for cell in cells(self._argument.edges[self._axis])
-        ]
-        merged = graph.narrow(self._search.merge, found, nbytes)
-        return graph.add(CALL, (self._search.finish,), merged, self.nbytes(region))
+    def build(self, graph: Graph, regions: Regions, lag: int) -> Tasks:
+        x, search = self._argument, self._search
+        nbytes = regions.sizes() * (self.dtype.itemsize + x.dtype.itemsize)
+        edges = with_axis([(0, length) for length in x.shape], self._axis, x.edges[self._axis])
+        parts, counts, _ = regions.whole_along([self._axis], x.shape).cut_at(edges)
+        details = (search.start, parts.starts()[self._axis])
+        found = Groups(
+            graph.add(CALL, details, [compute(graph, x, parts, lag)], nbytes.repeat(counts)), counts
+        )
+        return graph.add(
+            CALL, (search.finish,), [graph.narrow(search.merge, found, nbytes)], self.nbytes(regions)
+        )
 
 
 class Reshaped(Passing):
@@ -133,33 +143,42 @@ class Reshaped(Passing):
         self.dtype = argument.dtype
         self.passes_on([argument])
 
-    def _row_edges(self) -> list[int]:
+    def _row_edges(self) -> tuple[int, ...]:
         """Cuts across the rows, so that the ranks along them share the work of joining them."""
         edges = self._argument.edges
         joined = prod(len(axis) - 1 for axis in edges[self._first + 1 : self._last])
         nbytes = joined * prod(map(widest, edges)) * self._argument.dtype.itemsize
         parts = min(joined, ceil(nbytes / JOIN_BYTES))
-        return [a + (b - a) * n // parts for a, b in pairwise(edges[self._first]) for n in range(parts + 1)]
+        return subdivided(edges[self._first], parts)
 
-    def enclosing(self, region: Region, lag: int) -> Region:
-        first, numbers = self._first, self.locate(region)
-        return tuple(
-            range(edges[numbers[n]], edges[numbers[n] + 1])
-            if 0 <= n - first < len(self._lengths)
-            else region[n]
-            for n, edges in enumerate(self.edges)
+    def enclosing(self, regions: Regions, lag: int) -> Regions:
+        return regions.like(
+            axis.map(partial(cell_around, self.edges[n]))
+            if 0 <= n - self._first < len(self._lengths)
+            else axis
+            for n, axis in enumerate(regions.axes)
         )
 
-    def build(self, graph: Graph, region: Region, lag: int) -> Task:
-        first, along = self._first, region[self._first]
-        start, stop = along.start * self._new_row, along.stop * self._new_row
-        rows = range(start // self._old_row, -(-stop // self._old_row))
+    def build(self, graph: Graph, regions: Regions, lag: int) -> Tasks:
+        first, axes = self._first, regions.axes
         within = map(range, self._argument.shape[first + 1 : self._last])
-        source = (*region[:first], rows, *within, *region[first + len(self._lengths) :])
-        joined = gather(graph, self._argument, source, lag, turn=sum(self.locate(region)))
-        kept = as_slice(range(start, stop), rows.start * self._old_row)
-        details = (chunkwise.reshape, first, self._last, kept, tuple(map(len, region)))
-        return graph.add(CALL, details, [joined], self.nbytes(region))
+        sources = regions.like(
+            [*axes[:first], axes[first].map(self._old_rows), *within, *axes[first + len(self._lengths) :]]
+        )
+        joined = gather(graph, self._argument, sources, lag, turns=sum(regions.positions(self.edges)))
+        details = (chunkwise.reshape, first, self._last, axes[first].map(self._kept), regions.shapes())
+        return graph.add(CALL, details, [joined], self.nbytes(regions))
+
+    def _old_rows(self, rows: range) -> range:
+        """The old rows that hold some new ones."""
+        return range(
+            rows.start * self._new_row // self._old_row, -(-rows.stop * self._new_row // self._old_row)
+        )
+
+    def _kept(self, rows: range) -> slice:
+        """Where the new rows lie among the elements of those old ones."""
+        elements = range(rows.start * self._new_row, rows.stop * self._new_row)
+        return as_slice(elements, self._old_rows(rows).start * self._old_row)
 
 
 def reshaped(x: Expression, shape: Sequence[int]) -> Expression:
@@ -189,26 +208,34 @@ class Gradient(Shifting):
         line = np.ones(argument.shape[axis], argument.dtype)
         trial = np.arange(spacing.shape[0]) if spacing.shape else 1.0
         self.edges, self.dtype = argument.edges, np.gradient(line, trial, edge_order=edge_order).dtype
-        self.origin, self.places = argument.origin, argument.places
+        self.origin, self.places, self.blocks = argument.origin, argument.places, argument.blocks
         self.passes_on([argument])
 
     @property
     def form(self) -> tuple[Any, ...]:
         return self._argument, self._spacing, self._axis, self._order
 
-    def enclosing(self, region: Region, lag: int) -> Region:
-        whole = super().enclosing(region, lag)
-        along = whole[self._axis]
-        is_listed = isinstance(along, IndexList)
-        return with_axis(whole, self._axis, range(along.start, along.stop)) if is_listed else whole
+    def enclosing(self, regions: Regions, lag: int) -> Regions:
+        def unlisted(along: Indices) -> range:
+            return range(along.start, along.stop) if isinstance(along, IndexList) else along
 
-    def build(self, graph: Graph, region: Region, lag: int) -> Task:
-        along, length = region[self._axis], self.edges[self._axis][-1]
-        assert isinstance(along, range)
+        wholes = super().enclosing(regions, lag)
+        return wholes.with_axis(self._axis, wholes.axes[self._axis].map(unlisted))
+
+    def build(self, graph: Graph, regions: Regions, lag: int) -> Tasks:
+        along = regions.axes[self._axis]
+        wider = gather(graph, self._argument, regions.with_axis(self._axis, along.map(self._with_halo)), lag)
+        inputs = [wider, whole(graph, self._spacing, lag)]
+        return graph.add(CALL, (along.map(self._stencil),), inputs, self.nbytes(regions))
+
+    def _with_halo(self, along: range) -> range:
+        length = self.edges[self._axis][-1]
         start = max(0, min(along[0] - 1, length - self._order - 1))
-        stop = min(length, max(along[-1] + 2, self._order + 1))
-        wider = gather(graph, self._argument, with_axis(region, self._axis, range(start, stop)), lag)
-        details: Any = (elementwise.gradient, self._axis, self._order, start, as_slice(along, start))
+        return range(start, min(length, max(along[-1] + 2, self._order + 1)))
+
+    def _stencil(self, along: range) -> Callable[..., Any]:
+        start = self._with_halo(along).start
+        stencil = partial(elementwise.gradient, self._axis, self._order, start, as_slice(along, start))
         if self.original and self.rounds_as_original:
-            details = (ranges.stencil_in_range, partial(*details), self._axis, self.original.dtype)
-        return graph.add(CALL, details, [wider, whole(graph, self._spacing, lag)], self.nbytes(region))
+            return partial(ranges.stencil_in_range, stencil, self._axis, self.original.dtype)
+        return stencil

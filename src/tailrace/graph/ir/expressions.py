@@ -2,8 +2,8 @@
 
 A field is something that yields chunks: a simulation array, a reduction, the output of Dask code.
 Slicing, transposing and lagging an expression rewrite only its views, which is how they pass through
-elementwise maths. Compiling asks an expression for one region at a time, each inside one cell of its
-grid, so only what is asked for is ever read.
+elementwise maths. Compiling asks an expression for some regions, each inside one cell of its grid, so only
+what is asked for is ever read. It asks for all of them at once, and gets the tasks of one template.
 """
 
 from abc import ABC, abstractmethod
@@ -11,28 +11,38 @@ from bisect import bisect_left, bisect_right
 from collections.abc import Callable, Hashable, Sequence
 from dataclasses import dataclass, replace
 from functools import cache, cached_property, lru_cache, partial
-from itertools import pairwise
 from math import prod
-from operator import call
 from statistics import multimode
-from typing import Any, TypeAlias, TypeVar
+from typing import Any, TypeAlias
 
 import numpy as np
 
 from tailrace.executor.kernels import elementwise, histories
 from tailrace.executor.nested import Leaf
-from tailrace.executor.program import ALWAYS, CALL, LITERAL
-from tailrace.graph.ir.indices import IndexList, Indices
+from tailrace.executor.program import ALWAYS, CALL
+from tailrace.executor.templates import Varying
 from tailrace.graph.ir.origins import Origin, Place
-from tailrace.graph.ir.tasks import SMALL_BYTES, Graph, Past, Task
 from tailrace.graph.ir.warmup import Warmup, together
+from tailrace.graph.templates.blocks import Blocks
+from tailrace.graph.templates.groups import Tasks
+from tailrace.graph.templates.indices import IndexList, Indices
+from tailrace.graph.templates.joining import join
+from tailrace.graph.templates.regions import (
+    Cutter,
+    Edges,
+    Parts,
+    Region,
+    Regions,
+    cell_around,
+    cells,
+    cut,
+    edges_along,
+)
+from tailrace.graph.templates.tasks import SMALL_BYTES, Graph
 from tailrace.protocol.arrays.index_lists import orthogonal
+from tailrace.protocol.arrays.integers import Integers
+from tailrace.protocol.control.jobs import FOREVER
 
-T = TypeVar("T")
-IndicesT = TypeVar("IndicesT", bound=Indices)
-Region: TypeAlias = tuple[Indices, ...]
-Edges: TypeAlias = tuple[tuple[int, ...], ...]
-"""A grid: where its cells start on each axis, and then the axis' length."""
 Places: TypeAlias = tuple[Place | None, ...]
 """For each axis, its elements' indices on an axis of the simulation's array, or None if they have none."""
 
@@ -48,10 +58,6 @@ CARRY_RATIO = 8
 LEAST_LEASE_BYTES = 512
 """About what it costs to lease a step, however little is read of it."""
 _ALL = slice(None)
-
-
-def cells(edges: Sequence[int]) -> list[range]:
-    return [range(start, stop) for start, stop in pairwise(edges)]
 
 
 def widest(edges: Sequence[int]) -> int:
@@ -96,19 +102,21 @@ def _slice_of(inner: range, outer: range) -> slice:
     return _ALL if inner == outer else as_slice(inner, outer.start)
 
 
-def with_axis(items: Sequence[T], axis: int, item: T) -> tuple[T, ...]:
-    return (*items[:axis], item, *items[axis + 1 :])
-
-
-def count(region: Region) -> int:
-    return prod(map(len, region))
+def indexes_of(regions: Regions, wholes: Regions) -> Any:
+    """As details of a template: `index_of` for each region and its whole."""
+    if regions.has_lists():
+        return Varying.listed([*map(index_of, regions, wholes)])
+    axes = zip(regions.axes, wholes.axes, strict=True)
+    return tuple([inner.beside(outer).map(lambda pair: _slice_of(*pair)) for inner, outer in axes])
 
 
 class Field(ABC):
-    """An array on a grid of cells, which can make the task for any region of one cell."""
+    """An array on a grid of cells, which can make the tasks for any regions that each lie in one cell."""
 
     edges: Edges
     dtype: np.dtype[Any]
+    blocks: Blocks | None = None
+    """The blocks that its values lie in, if those are staggered. It is then asked for any regions."""
     warmup = Warmup()
     read_bytes = 0.0
     """The size of the largest part of a changing simulation array that it is computed from."""
@@ -127,7 +135,7 @@ class Field(ABC):
     stage = 0
     """How many fields in a row it is computed from."""
     in_whole_cells = False
-    """Whether `build` takes only whole cells of its grid, from which smaller regions are then picked."""
+    """Whether `build` takes only whole cells or `blocks`, from which smaller regions are then picked."""
     shifted = False
     """Whether the regions that it asks of other fields can be shifted against its own."""
     hides_products = False
@@ -152,80 +160,94 @@ class Field(ABC):
         """What it has in common with the other fields that read the same simulation array, if it is one."""
         return self
 
-    def chunk(self, graph: Graph, region: Region, lag: int) -> Task:
-        """The task for an ascending region within one cell, as it was `lag` used steps ago."""
-        key = (self, region, lag)
-        task = graph.known.get(key)
-        if task is None:
-            # Equal ranges can have different ends and strides, so `build` gets the one that it asked for.
-            whole = self.enclosing(region, lag)
-            task = self.build(graph, whole, lag) if whole == region else self._part(graph, whole, region, lag)
-            graph.known[key] = task
-        return task
+    @property
+    def saved_name(self) -> str:
+        """The name of its class in the digests that saved states know their lags by."""
+        return type(self).__name__
 
-    def remembered(self, graph: Graph, region: Region, lag: int) -> Task:
-        """The same value as `chunk` gives, from one slot that keeps the region's latest values."""
-        key, nbytes = (self, region, lag, "remembered"), self.nbytes(region)
-        if key not in graph.known:
-            past, update = self.history(graph, region, lag)
-            if lag > update.details[1]:
-                update.details = (self.remember, lag, graph.stride)
-                past.nbytes = update.nbytes = nbytes and nbytes * lag
-            details = (histories.look_back, lag, graph.stride)
-            graph.known[key] = graph.add(CALL, details, [past, graph.step_numbers(1)], nbytes)
-        return graph.known[key]
+    @property
+    def is_staggered(self) -> bool:
+        """Whether it takes any regions, because its grid does not follow the ranks' blocks."""
+        return self.blocks is not None
 
-    def to_carry(self, graph: Graph, region: Region) -> Task:
-        """The task for the value that a lag keeps as state."""
-        return self.chunk(graph, region, 0)
-
-    def history(self, graph: Graph, region: Region, length: int) -> tuple[Task, Task]:
-        """The tasks for a slot's value before and after the step. `length` counts only on the first call."""
-        key, nbytes = (self, region, "history"), self.nbytes(region)
-        if key not in graph.known:
-            value, nbytes = self.to_carry(graph, region), nbytes and nbytes * length
-            past = graph.carry(
-                (LITERAL, None),
-                (),
-                lambda: graph.known[key],
-                gates=(),
-                nbytes=nbytes,
-                chunked=self.chunked,
-                past_of=Past("lag", self, region),
+    def chunks(self, graph: Graph, regions: Regions, lag: int) -> Tasks:
+        """The tasks for ascending regions within one cell each, as they were `lag` used steps ago."""
+        if (
+            self.blocks
+            and self.in_whole_cells
+            and len((parts := self.blocks.cut(regions)[0]).regions) > len(regions)
+        ):
+            return join(graph, regions, parts, self.chunks(graph, parts.regions, lag), self.dtype)
+        wholes = self.enclosing(regions, lag)
+        tasks = graph.once((self, lag), wholes, lambda wanted: self.build(graph, wanted, lag))
+        if len(smaller := regions.differ_from(wholes)):
+            tasks[smaller] = graph.once(
+                (self, lag, "parts"),
+                regions.take(smaller),
+                lambda wanted: self._picked(graph, wanted, self.enclosing(wanted, lag), lag),
             )
-            details, inputs = (self.remember, length, graph.stride), [past, graph.step_numbers(1), value]
-            graph.known[key] = graph.add(ALWAYS, details, inputs, nbytes, past.fixed_partition)
-        return graph.known[key].inputs[0], graph.known[key]
+        return tasks
+
+    def remembered(self, graph: Graph, regions: Regions, lag: int) -> Tasks:
+        """The same values as `chunks` gives, each from a slot that keeps the region's latest values."""
+
+        def look_back(wanted: Regions) -> Tasks:
+            inputs = [self.history(graph, wanted, lag), graph.step_numbers(1)]
+            return graph.add(CALL, (histories.look_back, lag, graph.stride), inputs, self.nbytes(wanted))
+
+        return graph.once((self, lag, "remembered"), regions, look_back)
+
+    def to_carry(self, graph: Graph, regions: Regions) -> Tasks:
+        """The tasks for the values that a lag keeps as state."""
+        return self.chunks(graph, regions, 0)
+
+    def history(self, graph: Graph, regions: Regions, length: int) -> Tasks:
+        """The tasks that recall the regions' earlier values.
+
+        A slot keeps the `length` that it is first asked for, or as many steps as any task looks back in it.
+        """
+
+        def recall(wanted: Regions) -> Tasks:
+            values, nbytes = self.to_carry(graph, wanted), self.nbytes(wanted) * length
+            slots = graph.carry("lag", self, wanted, lambda: updates, nbytes=nbytes, length=length)
+            details = (self.remember, Varying(range(FOREVER), slots.lengths), graph.stride)
+            inputs = [slots.recalls, graph.step_numbers(1), values]
+            updates: Tasks = graph.add(
+                ALWAYS, details, inputs, nbytes, graph.homes.where_pinned(slots.recalls)
+            )
+            return slots.recalls
+
+        return graph.once((self, "history"), regions, recall)
 
     @property
     def chunked(self) -> bool:
         return any(len(edges) > 2 for edges in self.edges)
 
-    def enclosing(self, region: Region, lag: int) -> Region:
-        """The smallest region around this one that `build` takes."""
+    def enclosing(self, regions: Regions, lag: int) -> Regions:
+        """For each region, the smallest one around it that `build` takes."""
         if not self.in_whole_cells:
-            return region
-        return tuple([range(e[n], e[n + 1]) for e, n in zip(self.edges, self.locate(region), strict=True)])
+            return regions
+        if self.blocks:
+            return self.blocks.regions.take(self.blocks.cut(regions)[1])
+        axes = zip(regions.axes, self.edges, strict=True)
+        return regions.like([axis.map(partial(cell_around, edges)) for axis, edges in axes])
 
     @abstractmethod
-    def build(self, graph: Graph, region: Region, lag: int) -> Task: ...
+    def build(self, graph: Graph, regions: Regions, lag: int) -> Tasks:
+        """Adds the templates that compute the regions, and returns one task for each region."""
 
     @cached_property
-    def cutters(self) -> list[Callable[[Indices], tuple[Indices, ...]]]:
-        return [cache(partial(cut, edges)) for edges in self.edges]
+    def cutters(self) -> list[Cutter]:
+        """They cut any region into the parts that `chunks` takes."""
+        return [cache(partial(cut, (0, edges[-1]) if self.is_staggered else edges)) for edges in self.edges]
 
-    def locate(self, region: Region) -> tuple[int, ...]:
-        return tuple(
-            [bisect_right(edges, axis.start) - 1 for edges, axis in zip(self.edges, region, strict=True)]
-        )
+    def nbytes(self, regions: Regions) -> Integers:
+        """The size of each region's value, or 0 if that is unknown."""
+        return regions.sizes() * (0 if self.opaque else self.dtype.itemsize)
 
-    def nbytes(self, region: Region) -> int | None:
-        return None if self.opaque else count(region) * self.dtype.itemsize
-
-    def _part(self, graph: Graph, whole: Region, region: Region, lag: int) -> Task:
-        source = graph.known.get((self, whole, lag)) or self.chunk(graph, whole, lag)
-        index = index_of(region, whole)
-        return graph.add(CALL, (elementwise.pick, index), [source], self.nbytes(region))
+    def _picked(self, graph: Graph, regions: Regions, wholes: Regions, lag: int) -> Tasks:
+        details = (elementwise.pick, indexes_of(regions, wholes))
+        return graph.add(CALL, details, [self.chunks(graph, wholes, lag)], self.nbytes(regions))
 
     def widened(self) -> "Field":
         """For a field that hides products: one that computes them in float64."""
@@ -272,7 +294,7 @@ class Expression(Leaf, ABC):
         A slice is taken to read its share of what the field does.
         """
         return max(
-            view.field.read_bytes * count(view.ranges) / prod(edges[-1] for edges in view.field.edges)
+            view.field.read_bytes * prod(view.shape) / prod(edges[-1] for edges in view.field.edges)
             for view in self.views
         )
 
@@ -311,6 +333,22 @@ class Expression(Leaf, ABC):
     def _by_precedence(self) -> list["Selection"]:
         return sorted(self.views, key=lambda view: (view.field.static, view.field.stage > 0))
 
+    @cached_property
+    def blocks(self) -> Blocks | None:
+        """As in `Field`. Of several arrays with staggered blocks, the first counts."""
+        for view in self._by_precedence():
+            if view.field.blocks and view.shape == self.shape:
+                return view.field.blocks.seen_through(view.ranges, view.axes, self.edges)
+        return None
+
+    def cut(self, regions: Regions) -> Parts:
+        """Cuts ascending regions into the parts that are computed apart, each where its values lie."""
+        return self.blocks.cut(regions)[0] if self.blocks else regions.cut_at(self.edges)
+
+    def all_parts(self) -> Regions:
+        """Its cells in C order, or else its staggered blocks."""
+        return self.blocks.regions if self.blocks else Regions.of_grid(self.edges)
+
     @abstractmethod
     def rewrite(
         self, change: Callable[["Selection"], "Selection"], done: dict[int, "Expression"]
@@ -344,7 +382,7 @@ class Selection(Expression):
         self.shape = tuple(1 if axis is None else len(self.ranges[axis]) for axis in self.axes)
         self.dtype, self.weak, self.views = self.field.dtype, self.field.weak, (self,)
         self.edges = tuple(
-            (0, 1) if axis is None else _edges_along(self.ranges[axis], self.field.edges[axis])
+            (0, 1) if axis is None else edges_along(self.ranges[axis], self.field.edges[axis])
             for axis in self.axes
         )
         self.varying = [
@@ -365,29 +403,31 @@ class Selection(Expression):
         rolled = None if whole.rolled is None else whole.rolled[as_slice(self.ranges[axis])]
         return replace(whole, indices=_within(whole.indices, self.ranges[axis]), rolled=rolled)
 
-    def ranges_of(self, region: tuple[IndicesT, ...]) -> tuple[IndicesT | range, ...]:
+    def ranges_of(self, region: tuple[range, ...]) -> tuple[range, ...]:
         """Maps a region of the view to the field's indices.
 
         On an axis of length 1, which is broadcast, the region is ignored.
         """
-        if self._is_whole:
-            return region
-        ranges: list[Any] = list(self.ranges)
+        ranges = list(self.ranges)
         for n, axis in self.varying:
-            ranges[axis] = within(ranges[axis], region[n])
+            ranges[axis] = _within(ranges[axis], region[n])
         return tuple(ranges)
 
-    def parts(self, region: Region) -> list[tuple[Indices, ...]]:
-        """For each of the field's axes, the region's indices there, cut at the field's edges."""
-        return [*map(call, self.field.cutters, self.ranges_of(region))]
+    def in_field(self, regions: Regions) -> Regions:
+        """As `ranges_of`, for many regions."""
+        axes: list[Any] = list(self.ranges)
+        for n, axis in self.varying:
+            is_whole = axes[axis] == range(len(axes[axis]))
+            axes[axis] = regions.axes[n] if is_whole else regions.axes[n].map(partial(within, axes[axis]))
+        return regions.like(axes)
 
-    def chunk(self, graph: Graph, part: Region, lag: int) -> Task:
-        """Returns the task for `part`, which is a region of the field within one of its cells."""
+    def chunks(self, graph: Graph, parts: Regions, lag: int) -> Tasks:
+        """Returns the tasks for `parts`, which are regions of the field as its `cutters` leave them."""
         lag = 0 if self.field.static else self.lag + lag
         field: Field = graph.substitutes.get(self.field, self.field)
         if lag and self.is_carried(graph, lag):
-            return field.remembered(graph, part, lag)
-        return field.chunk(graph, part, lag)
+            return field.remembered(graph, parts, lag)
+        return field.chunks(graph, parts, lag)
 
     def is_carried(self, graph: Graph, lag: int) -> bool:
         """Whether its value `lag` steps ago is better kept as state than computed again."""
@@ -404,30 +444,9 @@ class Selection(Expression):
         return small and not (is_leased or field.opaque)
 
     @cached_property
-    def _is_whole(self) -> bool:
-        """Whether its indices are the field's own."""
-        return self.plain and all(axis == range(len(axis)) and len(axis) > 1 for axis in self.ranges)
-
-    @cached_property
     def plain(self) -> bool:
         """Whether it has the field's own axes, in their order and direction."""
         return self.axes == tuple(range(len(self.ranges))) and all(axis.step > 0 for axis in self.ranges)
-
-
-def cut(edges: Sequence[int], indices: Indices) -> tuple[Indices, ...]:
-    """The indices in ascending order, for each cell that holds any."""
-    if isinstance(indices, IndexList):
-        return indices.cut(edges)
-    ascending = indices if indices.step > 0 else indices[::-1]
-    return tuple(ascending[start:stop] for start, stop in pairwise(_edges_along(ascending, edges)))
-
-
-def _edges_along(indices: range, edges: Sequence[int]) -> tuple[int, ...]:
-    """The grid that `edges` makes of the indices' own positions."""
-    if indices.step < 0:
-        return tuple(len(indices) - edge for edge in reversed(_edges_along(indices[::-1], edges)))
-    inner = edges[bisect_right(edges, indices[0]) : bisect_right(edges, indices[-1])]
-    return (0, *sorted({bisect_left(indices, edge) for edge in inner}), len(indices))
 
 
 class Elementwise(Expression):

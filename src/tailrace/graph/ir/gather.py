@@ -1,7 +1,6 @@
 """Fields that a NumPy function computes from whole steps, or from every chunk of one."""
 
 from collections.abc import Callable, Sequence
-from itertools import product
 from typing import Any
 
 import numpy as np
@@ -9,18 +8,14 @@ import numpy as np
 from tailrace.executor import remote_calls
 from tailrace.executor.kernels.groups import ByLabel
 from tailrace.executor.program import CALL
-from tailrace.graph.ir.expressions import Expression, Region, cells
+from tailrace.graph.ir.expressions import Expression
 from tailrace.graph.ir.fields import Derived
 from tailrace.graph.ir.lowering import gather
-from tailrace.graph.ir.tasks import Graph, Task
+from tailrace.graph.templates.groups import Groups, Tasks
+from tailrace.graph.templates.homes import NOWHERE
+from tailrace.graph.templates.regions import Regions
+from tailrace.graph.templates.tasks import Graph
 from tailrace.protocol.control.jobs import COORDINATOR
-
-
-def whole(graph: Graph, x: Expression, lag: int) -> Task:
-    """The task that has all of one step in one array. Its users share it."""
-    if (whole, x, lag) not in graph.known:
-        graph.known[whole, x, lag] = gather(graph, x, tuple(map(range, x.shape)), lag)
-    return graph.known[whole, x, lag]
 
 
 class Applied(Derived):
@@ -45,12 +40,17 @@ class Applied(Derived):
         self._function, self.repeats, self.concurrent = function, False, concurrent
         self.edges, self.dtype = tuple((0, length) for length in shape), dtype
 
-    def build(self, graph: Graph, region: Region, lag: int) -> Task:
-        home = COORDINATOR if self.concurrent > 1 else None
-        inputs = [gather(graph, x, tuple(map(range, x.shape)), lag, home) for x in self.arguments]
-        joined = tuple(any(len(edges) > 2 for edges in x.edges) for x in self.arguments)
+    def build(self, graph: Graph, regions: Regions, lag: int) -> Tasks:
+        home = COORDINATOR if self.concurrent > 1 else NOWHERE
+        inputs = [gather(graph, x, Regions.whole(x.shape), lag, home) for x in self.arguments]
+        joined = tuple(map(_is_joined_afresh, self.arguments))
         marks = (remote_calls.call, self.concurrent) if self.concurrent > 1 else ()
-        return graph.add(CALL, (*marks, self._function, joined), inputs, self.nbytes(region), home)
+        return graph.add(CALL, (*marks, self._function, joined), inputs, self.nbytes(regions), home)
+
+
+def _is_joined_afresh(x: Expression) -> bool:
+    """A field with staggered blocks joins them itself, once for all of its users."""
+    return any(len(edges) > 2 for edges in x.edges) and not any(view.field.is_staggered for view in x.views)
 
 
 class Grouped(Derived):
@@ -68,16 +68,18 @@ class Grouped(Derived):
         self.edges = () if reducer.groups is None else (*values.edges[: self._leading], (0, reducer.groups))
         self.dtype = np.dtype(object) if self.opaque else reducer.dtype
 
-    def build(self, graph: Graph, region: Region, lag: int) -> Task:
-        (values, labels), reducer, nbytes = self.arguments, self._reducer, self.nbytes(region)
-        kept = tuple(map(range, values.shape[: self._leading])) if self.opaque else region[:-1]
-        partials = [
-            graph.add(
-                CALL,
-                (reducer.start,),
-                [gather(graph, values, (*kept, *cell), lag), gather(graph, labels, cell, lag)],
-                nbytes,
-            )
-            for cell in product(*map(cells, values.edges[self._leading :]))
+    def build(self, graph: Graph, regions: Regions, lag: int) -> Tasks:
+        (values, labels), reducer, nbytes = self.arguments, self._reducer, self.nbytes(regions)
+        kept = [*map(range, values.shape[: self._leading])] if self.opaque else regions.axes[:-1]
+        lines = regions.like([*kept, *map(range, labels.shape)])
+        if values.blocks and values.blocks.are_whole_along(range(self._leading)):
+            parts, counts, _ = values.cut(lines)
+        else:
+            uncut = [(0, length) for length in values.shape[: self._leading]]
+            parts, counts, _ = lines.cut_at([*uncut, *values.edges[self._leading :]])
+        inputs = [
+            gather(graph, values, parts, lag),
+            gather(graph, labels, parts.like(parts.axes[self._leading :]), lag),
         ]
-        return graph.add(CALL, (reducer.merge,), graph.narrow(reducer.merge, partials, nbytes or 0), nbytes)
+        partials = Groups(graph.add(CALL, (reducer.start,), inputs, nbytes.repeat(counts)), counts)
+        return graph.add(CALL, (reducer.merge,), [graph.narrow(reducer.merge, partials, nbytes)], nbytes)

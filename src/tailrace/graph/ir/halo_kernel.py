@@ -15,7 +15,7 @@ import numpy as np
 
 from tailrace.executor.kernels.reducers import Array, Reducer
 from tailrace.executor.kernels.tiles import stretches
-from tailrace.graph.ir.expressions import with_axis
+from tailrace.graph.templates.regions import with_axis
 
 SLAB_ELEMENTS = 1 << 15
 THICKEST_SLAB = 8

@@ -18,18 +18,21 @@ from typing import Any
 import numpy as np
 
 from tailrace.executor.kernels import histories
-from tailrace.executor.program import ALWAYS, CALL, LITERAL
-from tailrace.graph.ir.expressions import Expression, Field, Region, Selection, count
+from tailrace.executor.program import ALWAYS, CALL
+from tailrace.graph.ir.expressions import Expression, Field, Selection
 from tailrace.graph.ir.fields import TIME, Derived, Passing, Source
 from tailrace.graph.ir.lowering import compute
-from tailrace.graph.ir.tasks import SMALL_BYTES, Graph, Past, Task
 from tailrace.graph.ir.warmup import Gate, Warmup
+from tailrace.graph.templates.blocks import Blocks
+from tailrace.graph.templates.groups import Tasks
+from tailrace.graph.templates.regions import SCALAR, Regions
+from tailrace.graph.templates.tasks import SMALL_BYTES, Graph
 from tailrace.protocol.control.jobs import COORDINATOR
 
 LONGEST_LEASED_WINDOW = 512
 
 
-def gates(graph: Graph, warmup: Warmup) -> list[Task]:
+def gates(graph: Graph, warmup: Warmup) -> list[Tasks]:
     """Returns the gates' tasks. A value exists exactly when none of them gives ABSENT."""
     leases = (lag for field, lag, is_carried in warmup.gates if not (field or is_carried))
     leased = max((lag for lag in leases if lag <= graph.replayed_lag), default=0)
@@ -38,11 +41,11 @@ def gates(graph: Graph, warmup: Warmup) -> list[Task]:
         if isinstance(field, Ticks) and not lag:
             tasks += gates(graph, field.warmup)
         elif is_carried:
-            tasks.append(TIME.remembered(graph, (), lag))
+            tasks.append(TIME.remembered(graph, SCALAR, lag))
         elif field is not None or lag >= leased:
             view = (field or TIME).view()
-            tasks.append(view.chunk(graph, view.ranges, lag))
-    return list(dict.fromkeys(tasks))
+            tasks.append(view.chunks(graph, Regions.whole(view.shape), lag))
+    return list({task.item(): task for task in tasks}.values())
 
 
 class Ticks(Derived):
@@ -56,9 +59,9 @@ class Ticks(Derived):
         super().__init__(arguments)
         self.static = False
 
-    def build(self, graph: Graph, region: Region, lag: int) -> Task:
+    def build(self, graph: Graph, regions: Regions, lag: int) -> Tasks:
         if lag:
-            return self.remembered(graph, region, lag)
+            return self.remembered(graph, regions, lag)
         return graph.add(CALL, (histories.tick,), gates(graph, self.warmup), self.dtype.itemsize, COORDINATOR)
 
 
@@ -74,6 +77,7 @@ class Window(Passing):
         self._argument, self._n, self._hop, self._gate = argument, n, hop, gate or self
         self.edges, self.dtype = ((0, n), *argument.edges), argument.dtype
         self.static, self.places = False, (None, *argument.places)
+        self.blocks = self._blocks_of(argument)
         self.passes_on([argument])
         inner = self._inner = self.warmup
         span = (n - 1) * inner.period
@@ -92,31 +96,32 @@ class Window(Passing):
         vars(other).pop("cutters", None)  # They belong to this one's grid.
         other.arguments, other._argument, other.holds_operand, other.original = [x], x, True, None
         other.edges, other.dtype, other.rounds_as_original = (self.edges[0], *x.edges), x.dtype, False
+        other.blocks = other._blocks_of(x)
         return other
 
-    def enclosing(self, region: Region, lag: int) -> Region:
-        return (range(self._n), *region[1:])
+    def enclosing(self, regions: Regions, lag: int) -> Regions:
+        return regions.with_axis(0, range(self._n))
 
-    def build(self, graph: Graph, region: Region, lag: int) -> Task:
-        nbytes = count(region) * self.dtype.itemsize
+    def _blocks_of(self, x: Expression) -> Blocks | None:
+        return x.blocks and Blocks(
+            x.blocks.regions.like([range(self._n), *x.blocks.regions.axes]), self.edges
+        )
+
+    def build(self, graph: Graph, regions: Regions, lag: int) -> Tasks:
+        nbytes, of_step = self.nbytes(regions), regions.like(regions.axes[1:])
         if self._is_leased(graph):
-            steps = [compute(graph, self._argument, region[1:], age) for age in reversed(range(self._n))]
+            steps = [compute(graph, self._argument, of_step, age) for age in reversed(range(self._n))]
             return graph.add(CALL, (histories.stack,), [*gates(graph, self.warmup), *steps], nbytes)
-        value = compute(graph, self._argument, region[1:], 0)
+        value = compute(graph, self._argument, of_step, 0)
         inner, is_gate = self._inner, self._gate is self
         counts_every_step = is_gate and inner.period == 1
+        own_gates = () if counts_every_step else gates(graph, inner)
         before = graph.carry(
-            (LITERAL, None),
-            (),
-            lambda: after,
-            gates=() if counts_every_step else gates(graph, inner),
-            nbytes=nbytes,
-            chunked=self.chunked,
-            past_of=Past("window", self, region[1:]),
-        )
+            "window", self, of_step, lambda: after, nbytes=nbytes, gates=own_gates, length=self._n
+        ).recalls
         inputs, stride = [before, graph.step_numbers(0), value], graph.stride * inner.period
-        partition = before.fixed_partition
-        after: Task
+        partition = graph.homes.where_pinned(before)
+        after: Tasks
         if is_gate:
             kind = ALWAYS if counts_every_step else CALL
             details: tuple[Any, ...] = (histories.pace, self._n, stride, self._head_start)
@@ -139,9 +144,9 @@ class Window(Passing):
         """Whether it is a gate that hops, and counts every step."""
         return self._gate is self and self._hop > 1 and self._inner.period == 1
 
-    def _latest_state(self, graph: Graph) -> Task:
+    def _latest_state(self, graph: Graph) -> Tasks:
         """The task for a gate's state after the step."""
-        self.chunk(graph, self.view().ranges, 0)
+        self.chunks(graph, Regions.whole([self._n]), 0)
         return graph.known[self, "state"]
 
     def _is_leased(self, graph: Graph) -> bool:

@@ -1,19 +1,23 @@
-"""The tasks that compute a region of an expression."""
+"""The tasks that compute regions of an expression."""
 
 from collections.abc import Callable, Sequence
-from functools import lru_cache
-from itertools import accumulate, pairwise, product
 from typing import Any
 
 import numpy as np
 
-from tailrace.executor.kernels import elementwise
+from tailrace.executor import templates
+from tailrace.executor.kernels import reducers
 from tailrace.executor.kernels.reducers import Reducer
-from tailrace.executor.program import CALL
-from tailrace.graph.ir.expressions import Expression, Region, Selection, count, cut
+from tailrace.executor.program import CALL, PIECE
+from tailrace.graph.ir.expressions import Expression, Selection
 from tailrace.graph.ir.fusing import kernel
 from tailrace.graph.ir.halo_kernel import HaloKernel
-from tailrace.graph.ir.tasks import Graph, Task
+from tailrace.graph.templates.groups import Groups, Tasks, side_by_side
+from tailrace.graph.templates.homes import NOWHERE
+from tailrace.graph.templates.joining import join
+from tailrace.graph.templates.regions import Regions
+from tailrace.graph.templates.tasks import Graph
+from tailrace.protocol.arrays.integers import Integers
 
 
 class KernelCall:
@@ -26,62 +30,68 @@ class KernelCall:
         axes = [{n: (axis, view.ranges[axis].step < 0) for n, axis in view.varying} for view in views]
         self._patched = HaloKernel(function, axes, len(views[0].shape), reducer).run
 
-    def task(self, graph: Graph, region: Region, lag: int, nbytes: int) -> Task:
-        parts = [view.parts(region) for view in self._views]
-        inputs = [
-            view.chunk(graph, part, lag)
-            for view, axes in zip(self._views, parts, strict=True)
-            for part in product(*axes)
-        ]
-        if len(inputs) == len(parts):
-            return graph.add(CALL, self._details, inputs, nbytes)
-        counts = tuple([tuple(map(len, axes)) for axes in parts])
-        return graph.add(CALL, (self._patched, counts), inputs, nbytes)
+    def tasks(self, graph: Graph, regions: Regions, lag: int, nbytes: Integers) -> Tasks:
+        parts = [view.in_field(regions).cut(view.field.cutters) for view in self._views]
+        chunks = [view.chunks(graph, own.regions, lag) for view, own in zip(self._views, parts, strict=True)]
+        if all(len(tasks) == len(regions) for tasks in chunks):
+            return graph.add(CALL, self._details, chunks, nbytes)
+        inputs = side_by_side([*map(Groups, chunks, [own.counts for own in parts])], len(regions))
+        counts = tuple([tuple([axis.map(len) for axis in own.by_axis]) for own in parts])
+        is_patched, tasks = inputs.sizes > len(parts), np.empty(len(regions), int)
+        for rows, details in (~is_patched, self._details), (is_patched, (self._patched, counts)):
+            if rows.any():
+                tasks[rows] = graph.add(
+                    CALL, templates.take(details, rows), [inputs.take(rows)], nbytes[rows]
+                )
+        return tasks
 
 
-def compute(graph: Graph, x: Expression, region: Region, lag: int) -> Task:
-    """Returns the task that computes an ascending region of an expression, within one of its cells."""
+def compute(graph: Graph, x: Expression, regions: Regions, lag: int) -> Tasks:
+    """Returns the tasks that compute ascending regions of an expression, each in one call of its kernel."""
     if isinstance(x, Selection) and x.plain:
-        return x.chunk(graph, x.ranges_of(region), lag)
-    if (x, region, lag) not in graph.known:
-        if x not in graph.calls:
-            graph.calls[x] = KernelCall(kernel(x).compute, x.views).task
-        graph.known[x, region, lag] = graph.calls[x](graph, region, lag, count(region) * x.dtype.itemsize)
-    return graph.known[x, region, lag]
-
-
-def gather(
-    graph: Graph, x: Expression, region: Region, lag: int, partition: int | None = None, turn: int = 0
-) -> Task:
-    """One array for an ascending region that may span several cells."""
-    return join_cells(
-        graph, x.edges, region, lambda part: compute(graph, x, part, lag), x.dtype, partition, turn
+        return gather(graph, x, regions, lag)
+    if x not in graph.calls:
+        graph.calls[x] = KernelCall(kernel(x).compute, x.views).tasks
+    return graph.once(
+        (x, lag),
+        regions,
+        lambda wanted: graph.calls[x](graph, wanted, lag, wanted.sizes() * x.dtype.itemsize),
     )
 
 
-def join_cells(
+def compute_contiguous(graph: Graph, x: Expression, regions: Regions, lag: int) -> Tasks:
+    """The same, for code whose rounding may depend on its arguments' layout in memory."""
+
+    def make(wanted: Regions) -> Tasks:
+        tasks = compute(graph, x, wanted, lag)
+        if (is_piece := graph.homes.kinds[tasks] == PIECE).any():
+            pieces = tasks[is_piece]
+            tasks[is_piece] = graph.add(CALL, (reducers.contiguous,), [pieces], graph.homes.nbytes[pieces])
+        return tasks
+
+    return graph.once((x, lag, "contiguous"), regions, make)
+
+
+def gather(
     graph: Graph,
-    edges: Sequence[Sequence[int]],
-    region: Region,
-    chunk: Callable[[Region], Task],
-    dtype: np.dtype[Any],
-    partition: int | None = None,
-    turn: int = 0,
-) -> Task:
-    """One array for a region, made of the `chunk` for its part in each cell of a grid."""
-    axes = [*map(_cut, edges, region)]
-    chunks = [chunk(part) for part in product(*axes)]
-    if len(chunks) == 1:
-        return chunks[0]
-    places = _places(tuple([tuple(map(len, axis)) for axis in axes]))
-    details = (elementwise.join, tuple(map(len, region)), places)
-    return graph.add(CALL, details, chunks, count(region) * dtype.itemsize, partition, turn)
+    x: Expression,
+    regions: Regions,
+    lag: int,
+    partition: int = NOWHERE,
+    turns: Integers | int = 0,
+) -> Tasks:
+    """One array for each ascending region. One that spans several cells is computed in parts, and joined."""
+    if isinstance(x, Selection) and x.plain:
+        parts = (regions := x.in_field(regions)).cut(x.field.cutters)
+        tasks = x.chunks(graph, parts.regions, lag)
+    else:
+        parts = x.cut(regions)
+        tasks = compute(graph, x, parts.regions, lag)
+    return join(graph, regions, parts, tasks, x.dtype, partition, turns)
 
 
-_cut = lru_cache(1 << 12)(cut)
-
-
-@lru_cache(1 << 8)
-def _places(lengths: tuple[tuple[int, ...], ...]) -> elementwise.Places:
-    axes = [[slice(*ends) for ends in pairwise(accumulate(axis, initial=0))] for axis in lengths]
-    return elementwise.Places(product(*axes))
+def whole(graph: Graph, x: Expression, lag: int) -> Tasks:
+    """The task that has all of one step in one array. Its users share it."""
+    if (whole, x, lag) not in graph.known:
+        graph.known[whole, x, lag] = gather(graph, x, Regions.whole(x.shape), lag)
+    return graph.known[whole, x, lag]

@@ -9,11 +9,14 @@ from typing import Any, NamedTuple
 
 from tailrace.executor.kernels import histories, intervals
 from tailrace.executor.program import CALL, TIMESTAMP
-from tailrace.graph.ir.expressions import Elementwise, Expression, Field, Region, Selection
+from tailrace.graph.ir.expressions import Elementwise, Expression, Field, Selection
 from tailrace.graph.ir.fields import TIME, Derived
 from tailrace.graph.ir.history import Window
 from tailrace.graph.ir.precision import Divisor, divisor_of
-from tailrace.graph.ir.tasks import ANYWHERE, Graph, Task
+from tailrace.graph.templates.groups import Tasks
+from tailrace.graph.templates.homes import ANYWHERE
+from tailrace.graph.templates.regions import SCALAR, Regions
+from tailrace.graph.templates.tasks import Graph
 
 
 class Span(NamedTuple):
@@ -30,9 +33,9 @@ class _TimeBefore(Field):
     dtype = TIME.dtype
     weak = keeps_own_past = True
 
-    def build(self, graph: Graph, region: Region, lag: int) -> Task:
+    def build(self, graph: Graph, regions: Regions, lag: int) -> Tasks:
         if TIME.view().is_carried(graph, lag):
-            past, _ = TIME.history(graph, (), lag)
+            past = TIME.history(graph, SCALAR, lag)
             details = (histories.time_turned_from, lag, graph.stride)
             return graph.add(CALL, details, [past, graph.step_numbers(1)], self.dtype.itemsize)
         return graph.add(TIMESTAMP, ("before", lag), (), self.dtype.itemsize, ANYWHERE)

@@ -10,10 +10,12 @@ from typing import Any
 import numpy as np
 
 from tailrace.executor.program import CALL
-from tailrace.graph.ir.expressions import Expression, Field, Region, Selection
+from tailrace.graph.ir.expressions import Expression, Field, Selection
 from tailrace.graph.ir.fields import Derived, Reduction
 from tailrace.graph.ir.precision import double, multiplies
-from tailrace.graph.ir.tasks import Graph, Task
+from tailrace.graph.templates.groups import Tasks
+from tailrace.graph.templates.regions import Regions
+from tailrace.graph.templates.tasks import Graph
 
 
 class Rounded(Derived):
@@ -24,6 +26,7 @@ class Rounded(Derived):
     def __init__(self, wide: Reduction, dtype: np.dtype[Any]) -> None:
         super().__init__(wide.arguments)
         self._wide, self.dtype, self.edges, self.places = wide, dtype, wide.edges, wide.places
+        self.blocks = wide.blocks
         wide.original, wide.rounds_as_original = self, True
 
     @property
@@ -36,9 +39,9 @@ class Rounded(Derived):
     def in_range(self) -> Field:
         return self._wide
 
-    def build(self, graph: Graph, region: Region, lag: int) -> Task:
-        wide = self._wide.chunk(graph, region, lag)
-        return graph.add(CALL, (_rounded, self.dtype), [wide], self.nbytes(region))
+    def build(self, graph: Graph, regions: Regions, lag: int) -> Tasks:
+        wide = self._wide.chunks(graph, regions, lag)
+        return graph.add(CALL, (_rounded, self.dtype), [wide], self.nbytes(regions))
 
     def view(self) -> Selection:
         return replace(self._wide.view(), field=self)

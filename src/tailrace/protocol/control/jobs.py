@@ -2,19 +2,31 @@
 
 import re
 import sys
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from functools import cached_property
 from itertools import zip_longest
-from typing import Literal, TypeAlias
+from typing import Any, Literal, TypeAlias
 
+import numpy as np
 from msgspec import Struct, msgpack
 from msgspec.structs import asdict, replace
 
 from tailrace.protocol.arrays import index_lists
 from tailrace.protocol.arrays.boxes import Box
 from tailrace.protocol.arrays.index_lists import Digests
+from tailrace.protocol.arrays.integers import Integers, pack_columns, unpack_columns
 from tailrace.protocol.arrays.labels import Labels
 from tailrace.protocol.arrays.particles import ColumnRead
 from tailrace.protocol.arrays.summaries import SummarySpec
+from tailrace.protocol.control.by_partition import (
+    NO_AMOUNTS,
+    Amounts,
+    BoxTable,
+    ByPartition,
+    Packed,
+    Pages,
+    paged,
+)
 from tailrace.protocol.state.captures import ShardPlan
 from tailrace.protocol.state.snapshots import Signature
 from tailrace.protocol.state_machine import Message
@@ -68,29 +80,62 @@ class Read(Struct, frozen=True, array_like=True, gc=False, omit_defaults=True):
     """What is read of particles. The box is then the rank's one cell."""
 
 
+class Reads(ByPartition[list[Read]]):
+    """What one pipeline reads of each rank."""
+
+    WRITTEN_AS = tuple[Pages, tuple[Read, ...]]
+
+    @staticmethod
+    def of(reads: Mapping[int, Iterable[Read]]) -> "Reads":
+        return Reads.of_table(BoxTable.of([(rank, read) for rank, own in reads.items() for read in own]))
+
+    @staticmethod
+    def of_table(table: BoxTable[Read]) -> "Reads":
+        return Reads(paged(*table.columns()), tuple(table.forms))
+
+    @property
+    def forms(self) -> tuple[Read, ...]:
+        """As in `BoxTable`."""
+        return tuple(self.contents[1])
+
+    def table(self) -> BoxTable[Read]:
+        return BoxTable.of_columns(self.forms, *self.columns())
+
+    def _entries(self, *columns: Integers) -> dict[int, list[Read]]:
+        reads: dict[int, list[Read]] = {}
+        for rank, read in BoxTable.of_columns(self.forms, *columns).placed():
+            reads.setdefault(rank, []).append(read)
+        return reads
+
+
 class Program(Struct, frozen=True):
     """An analysis' tasks as pickles, which can be divided among the workers without being opened."""
 
-    tasks: dict[int, bytes]
-    """By partition."""
+    pages: dict[int, bytes]
+    """By number. `executor.program` says what they hold."""
     uses: dict[int, list[int]]
-    """By partition: the numbers of the shared pickles and the tables that its tasks refer to."""
+    """By page: the numbers of the shared pickles and the tables that its tasks refer to."""
     shared: dict[int, bytes]
     """By number: each function, and each part of a constant."""
     tables: dict[int, bytes] = {}
     """By number: the contents of each large array that the analyst's code holds."""
+    width: int = 1
+    """A partition's tasks are on page `partition // width`. So the coordinator has a page of its own."""
+    borrowed: dict[int, int] = {}
+    """If it runs on another's state: by the number of each task that recalls a slot, that one's slot."""
 
     def share(self, partitions: Iterable[int]) -> "Program":
         """What an executor needs to run the tasks of these partitions alone."""
-        uses = {partition: self.uses[partition] for partition in partitions if partition in self.tasks}
+        pages = sorted({partition // self.width for partition in partitions} & self.pages.keys())
+        uses = {page: self.uses[page] for page in pages}
         used = dict.fromkeys(number for numbers in uses.values() for number in numbers)
         shared, tables = ({n: held[n] for n in used if n in held} for held in (self.shared, self.tables))
-        return Program({partition: self.tasks[partition] for partition in uses}, uses, shared, tables)
+        return replace(self, pages={n: self.pages[n] for n in pages}, uses=uses, shared=shared, tables=tables)
 
     @property
     def nbytes(self) -> int:
         """Without the tables."""
-        return sum(map(len, [*self.tasks.values(), *self.shared.values()]))
+        return sum(map(len, [*self.pages.values(), *self.shared.values()]))
 
     def pack(self) -> bytes:
         """The payload of `tasks.Load`."""
@@ -103,9 +148,9 @@ class Manifest(Struct, frozen=True):
     count: int
     nbytes: int
     needs: dict[int, list[int]]
-    """By partition: the numbers of the fragments that hold its tasks and what those use."""
+    """By page: the numbers of the fragments that hold it and what it uses."""
     tables: dict[int, dict[int, int]] = {}
-    """By partition, and by the number of each table that it uses: the fragment that holds that table.
+    """By page, and by the number of each table that it uses: the fragment that holds that table.
 
     These are fragments of the job's first analysis, which keeps the tables for all.
     """
@@ -155,6 +200,48 @@ class StateSlot(Struct, frozen=True, array_like=True, gc=False):
         return (self.box, self.lists) == (other.box, other.lists)
 
 
+class StateSlots(Packed, Sequence[StateSlot]):
+    """Some slots of a state. They stay packed, since only saving and resuming a state looks at them."""
+
+    WRITTEN_AS = tuple[bytes, tuple[StateSlot, ...]]
+
+    @staticmethod
+    def of(slots: Iterable[StateSlot]) -> "StateSlots":
+        listed = list(slots)
+        numbers = np.array([slot.number for slot in listed], int)
+        table = BoxTable.of([(slot.partition, replace(slot, number=0, partition=0)) for slot in listed])
+        return StateSlots.of_table(numbers, table)
+
+    @staticmethod
+    def of_table(numbers: Integers, table: BoxTable[StateSlot]) -> "StateSlots":
+        return StateSlots(pack_columns([numbers, *table.columns()]), tuple(table.forms))
+
+    def __bool__(self) -> bool:
+        return bool(self.contents[1])
+
+    def __iter__(self) -> Iterator[StateSlot]:
+        return iter(self._listed)
+
+    def __len__(self) -> int:
+        return len(self._listed)
+
+    def __getitem__(self, place: Any) -> Any:
+        return self._listed[place]
+
+    @property
+    def numbers(self) -> Integers:
+        return unpack_columns(self.contents[0])[0]
+
+    @cached_property
+    def _listed(self) -> list[StateSlot]:
+        numbers, *columns = unpack_columns(self.contents[0])
+        rows = zip(numbers.tolist(), BoxTable.of_columns(self.contents[1], *columns).placed(), strict=True)
+        return [replace(slot, number=number, partition=partition) for number, (partition, slot) in rows]
+
+
+NO_SLOTS = StateSlots.of([])
+
+
 def in_double(described: str) -> str:
     """A description of a state's arrays, with every float in double precision."""
     return re.sub(r"complex\d+", "complex128", re.sub(r"float\d+", "float64", described))
@@ -175,11 +262,11 @@ class StateMap(Struct, frozen=True):
 
     arrays: dict[str, str] = {}
     """The type and shape of each array of its scans, in words."""
-    slots: list[StateSlot] = []
+    slots: StateSlots = NO_SLOTS
     """The chunks of those."""
     is_complete: bool = True
     """False if the result needs only some of the chunks, so that the others are not carried."""
-    history: list[StateSlot] = []
+    history: StateSlots = NO_SLOTS
     """The chunks of its lags and windows, if those go with a checkpoint."""
     lags_feed_scans: bool = False
     """Whether a scan's input has lags or windows, without whose earlier steps the scan misses a step."""
@@ -219,13 +306,13 @@ class AnalysisSpec(Struct, frozen=True):
     steps: Steps
     depth: int
     """How many earlier used steps the tasks read pieces of."""
-    reads: dict[int, list[Read]]
+    reads: Reads
     """By rank. The tasks that read a rank's pieces have that rank as their partition."""
-    partitions: list[int]
-    """Every partition that has a task, COORDINATOR included."""
-    state_bytes: dict[int, int]
+    partitions: Amounts
+    """Every partition that has tasks, COORDINATOR included, with their number."""
+    state_bytes: Amounts
     """Every partition that carries state, with its estimated size."""
-    scratch_bytes: dict[int, int]
+    scratch_bytes: Amounts
     """By partition: an estimate of the intermediate values that wait there during one step."""
     program: Program
     stretch: int = 1
@@ -242,11 +329,11 @@ class AnalysisSpec(Struct, frozen=True):
     """What it captures whenever its value turns true, if it does."""
     loan: Loan | None = None
     manifest: Manifest | None = None
-    """Describes a program that is too large for the job's document. If it is set, `program` is empty."""
+    """Describes a program that is too large for the job's document. `program` then has no pages."""
     states: StateMap = StateMap()
     snapshots: int = 0
     """How many more versions of its state are retained, for later runs."""
-    renewed_bytes: dict[int, int] = {}
+    renewed_bytes: Amounts = NO_AMOUNTS
     """By partition: how much of its state an average step replaces. Empty if it may be all of it."""
     definition: str = ""
     """For a recipe's analysis: a digest of what it computes, whatever the decomposition."""

@@ -2,8 +2,9 @@
 
 import zlib
 from collections.abc import Collection, Iterable, Mapping, Sequence
-from typing import NamedTuple, TypeVar
+from typing import Any, NamedTuple, TypeVar
 
+import msgspec
 import numpy as np
 from msgspec import Struct, msgpack
 from msgspec.structs import replace
@@ -14,6 +15,7 @@ from tailrace.protocol.arrays.decomposition import Decomposition, SharedTables
 from tailrace.protocol.arrays.index_lists import Digests
 from tailrace.protocol.arrays.particles import ColumnRead
 from tailrace.protocol.arrays.summaries import SUMMARY, SummarySpec
+from tailrace.protocol.control.by_partition import Packed
 from tailrace.protocol.control.jobs import AnalysisSpec, JobSpec, Program, Read
 from tailrace.protocol.state_machine import Payload
 
@@ -91,13 +93,22 @@ def pack(document: Run | JobSpec) -> bytes:
     tables = SharedTables()
 
     def encode(value: object) -> object:
+        if isinstance(value, Packed):
+            return value.contents
         return tables.encode(value) if isinstance(value, Decomposition) else plain_text(value)
 
     return zlib.compress(msgpack.encode(document, enc_hook=encode), 1)
 
 
 def unpack(packed: Payload, kind: type[Document]) -> Document:
-    return msgpack.decode(zlib.decompress(packed), type=kind, dec_hook=SharedTables().decode)
+    tables = SharedTables()
+
+    def decode(wanted: type, written: Any) -> Any:
+        if issubclass(wanted, Packed):
+            return wanted(*msgspec.convert(written, wanted.WRITTEN_AS))
+        return tables.decode(wanted, written)
+
+    return msgpack.decode(zlib.decompress(packed), type=kind, dec_hook=decode)
 
 
 def outline(job: JobSpec) -> JobSpec:
@@ -167,15 +178,23 @@ def bytes_by_rank(
 
     def total(rank: int) -> int:
         reads = (read for each in analyses for read in each.reads.get(rank, ()))
-        own = by_form(map(plain, reads) if as_read else reads)
-        return sum(
-            most_elements(found, layouts[array].boxes_of(rank))
-            * (column.granted_bytes if column else np.dtype(narrowed or layouts[array].dtype).itemsize)
-            for (array, narrowed, summary, _, column), found in own.items()
-            if not summary
-        )
+        return sum(bytes_by_form(map(plain, reads) if as_read else reads, layouts, rank).values())
 
     return list(map(total, ranks))
+
+
+def bytes_by_form(reads: Iterable[Read], layouts: Mapping[str, Layout], rank: int) -> dict[Read, int]:
+    """The same bound for each form among some reads of one rank. A form's largest read stands for it."""
+    return {
+        form.read(max(found, key=boxes.size)): most_elements(found, layouts[form.array].boxes_of(rank))
+        * (
+            form.column.granted_bytes
+            if form.column
+            else np.dtype(form.narrowed or layouts[form.array].dtype).itemsize
+        )
+        for form, found in by_form(reads).items()
+        if not form.summary
+    }
 
 
 def form_of(read: Read) -> Form:

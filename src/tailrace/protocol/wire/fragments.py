@@ -17,7 +17,6 @@ INLINE_BYTES = 4 << 20
 """A program of up to this size stays in the document."""
 FRAGMENT_BYTES = 64 << 10
 """Smaller pickles are bundled into fragments of about this size."""
-EMPTY = Program({}, {}, {})
 
 
 def split(job: JobSpec) -> tuple[JobSpec, list[list[bytes]]]:
@@ -32,10 +31,11 @@ def split(job: JobSpec) -> tuple[JobSpec, list[list[bytes]]]:
     return replace(job, analyses=[spec for spec, _ in parts]), [fragments for _, fragments in parts]
 
 
-def join(fragments: Iterable[Payload]) -> Program:
-    whole = Program({}, {}, {})
+def join(outline: Program, fragments: Iterable[Payload]) -> Program:
+    """Fills in the `outline`, which is what has stayed of the program in its job's document."""
+    whole = replace(outline, pages={}, uses={}, shared={}, tables={})
     for part in (msgpack.decode(fragment, type=Program) for fragment in fragments):
-        whole.tasks.update(part.tasks)
+        whole.pages.update(part.pages)
         whole.uses.update(part.uses)
         whole.shared.update(part.shared)
     return whole
@@ -46,7 +46,7 @@ def _split(
 ) -> tuple[AnalysisSpec, list[bytes]]:
     """Splits a program into fragments, which follow the tables that it is to keep.
 
-    Neighbouring partitions mostly share a worker, so they share a fragment. It also has the small shared
+    Small neighbouring pages share a fragment. It also has the small shared
     pickles that they are the first to use.
     """
     program, bundles = analysis.program, [Program({}, {}, {})]
@@ -54,14 +54,14 @@ def _split(
     needs: dict[int, list[int]] = {}
     tables: dict[int, dict[int, int]] = {}
     open_place = open_bytes = 0
-    for partition in sorted(program.tasks):
+    for page in sorted(program.pages):
         if open_bytes >= FRAGMENT_BYTES:
             open_place, open_bytes = len(bundles), 0
             bundles.append(Program({}, {}, {}))
         bundle = bundles[open_place]
-        bundle.tasks[partition], bundle.uses[partition] = program.tasks[partition], program.uses[partition]
-        open_bytes += len(program.tasks[partition])
-        for number in program.uses[partition]:
+        bundle.pages[page], bundle.uses[page] = program.pages[page], program.uses[page]
+        open_bytes += len(program.pages[page])
+        for number in program.uses[page]:
             if number in place_of_shared or number in table_places:
                 continue
             if len(pickled := program.shared[number]) >= FRAGMENT_BYTES:
@@ -70,10 +70,13 @@ def _split(
             else:
                 place_of_shared[number], bundle.shared[number] = open_place, pickled
                 open_bytes += len(pickled)
-        uses = program.uses[partition]
+        uses = program.uses[page]
         places = {open_place, *(place_of_shared[number] for number in uses if number in place_of_shared)}
-        needs[partition] = sorted(len(kept) + place for place in places)
+        needs[page] = sorted(len(kept) + place for place in places)
         if used := {number: table_places[number] for number in uses if number in table_places}:
-            tables[partition] = used
+            tables[page] = used
     manifest = Manifest(len(kept) + len(bundles), program.nbytes, needs, tables, sum(map(len, kept)))
-    return replace(analysis, program=EMPTY, manifest=manifest), [*kept, *map(Program.pack, bundles)]
+    return replace(analysis, program=join(program, []), manifest=manifest), [
+        *kept,
+        *map(Program.pack, bundles),
+    ]

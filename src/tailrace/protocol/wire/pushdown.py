@@ -18,7 +18,7 @@ from tailrace.protocol.arrays import boxes
 from tailrace.protocol.arrays.boxes import Box
 from tailrace.protocol.arrays.declaration import Layout
 from tailrace.protocol.arrays.particles import Column, ColumnRead
-from tailrace.protocol.control.jobs import AnalysisSpec, Read
+from tailrace.protocol.control.jobs import AnalysisSpec, Read, Reads
 from tailrace.protocol.wire import documents
 
 MOST_PASSES = 3
@@ -90,35 +90,27 @@ def distinct(reads: Iterable[Read]) -> list[Read]:
 
 
 def planned(
-    pipelines: Sequence[tuple[int, int, AnalysisSpec]],
+    pipelines: Iterable[tuple[int, int, AnalysisSpec]],
     layouts: Mapping[str, Layout],
-    ranks: Iterable[int],
+    rank: int,
     *,
     all_lent: bool = True,
-) -> list[AnalysisSpec]:
-    """For each pipeline, priority and spec: the spec with what these ranks send for it.
+) -> dict[int, list[Read]]:
+    """Takes each pipeline, its priority and its spec. Returns by pipeline what the rank sends on a step.
 
-    They send the most if all arrays are lent.
+    It sends the most if all arrays are lent.
     """
-    changed: dict[int, dict[int, list[Read]]] = {pipeline: {} for pipeline, _, _ in pipelines}
-    for rank in ranks:
-        requests = [
-            PipelineReads(n, priority, spec.reads[rank])
-            for n, priority, spec in pipelines
-            if rank in spec.reads
-        ]
-        asked = (read for request in requests for read in request.reads)
-        reduced = {read.array for read in asked if read.summary or read.narrowed or read.column}
-        if reduced:
-            held = {
-                name: Holding(layouts[name].dtype, layouts[name].boxes_of(rank), layouts[name].columns)
-                for name in reduced
-            }
-            chosen = choose(requests, held, reduced if all_lent else ())
-            for pipeline, _, reads in requests:
-                if chosen[pipeline] is not reads:
-                    changed[pipeline][rank] = chosen[pipeline]
-    return [replace(spec, reads=spec.reads | changed[n]) if changed[n] else spec for n, _, spec in pipelines]
+    requests = [
+        PipelineReads(
+            n, priority, [read for read in spec.reads.get(rank, ()) if not layouts[read.array].static]
+        )
+        for n, priority, spec in pipelines
+    ]
+    reduced = {read.array for request in requests for read in request.reads if read.summary or read.narrowed}
+    if not reduced:
+        return {pipeline: reads for pipeline, _, reads in requests}
+    held = {name: Holding(layouts[name].dtype, layouts[name].boxes_of(rank)) for name in reduced}
+    return choose(requests, held, reduced if all_lent else ())
 
 
 def unreduced(spec: AnalysisSpec) -> AnalysisSpec:
@@ -128,7 +120,7 @@ def unreduced(spec: AnalysisSpec) -> AnalysisSpec:
         for rank, reads in spec.reads.items()
         if any(read.summary or read.narrowed for read in reads)
     }
-    return replace(spec, reads=spec.reads | plain) if plain else spec
+    return replace(spec, reads=Reads.of(spec.reads.unpacked() | plain)) if plain else spec
 
 
 def _are_among(elements: Read, others: Collection[Read]) -> bool:

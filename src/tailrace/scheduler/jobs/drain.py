@@ -18,7 +18,7 @@ def start_draining(
     job: JobEntry, run_state: RunState, demand: Demand, ledger: Ledger
 ) -> tuple[JobEntry, dict[int, Cursor]]:
     """The job and its cursors, with all that they need to know of a run that is about to be forgotten."""
-    states = {claim.pipeline: sum(claim.spec.state_bytes.values()) for claim in demand.claims}
+    states = {claim.pipeline: claim.spec.state_bytes.total for claim in demand.claims}
     pipelines, cursors, static_bytes = [], {}, int(demand.static[job.id].sum())
     job_pieces = ledger.pieces_of([pipeline.id for pipeline in job.pipelines], run_state)
     run_pieces = ledger.pieces_of(demand.pipelines, run_state)

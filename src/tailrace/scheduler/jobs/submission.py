@@ -235,7 +235,7 @@ def _entry(
 
 def _reserved_by(claims: Sequence[Claim], demand: Demand) -> Reserved:
     """Each analysis has its present state, the next one, and those that it retains for later runs."""
-    states = sum((2 + claim.spec.snapshots) * sum(claim.spec.state_bytes.values()) for claim in claims)
+    states = sum((2 + claim.spec.snapshots) * claim.spec.state_bytes.total for claim in claims)
     static_bytes = demand.static[claims[0].job].sum()
     return Reserved(int(demand.size_of(demand.needs(claims)).sum()), int(states + static_bytes))
 

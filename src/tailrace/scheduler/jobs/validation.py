@@ -9,8 +9,10 @@ import numpy as np
 
 from tailrace.protocol.arrays import boxes, index_lists
 from tailrace.protocol.arrays.declaration import Layout
+from tailrace.protocol.arrays.integers import rows_by_number
 from tailrace.protocol.arrays.summaries import LEVELS, NARROWER, SUMMARISED
 from tailrace.protocol.control import memory
+from tailrace.protocol.control.by_partition import BoxTable
 from tailrace.protocol.control.jobs import COORDINATOR, FOREVER, MAX_RESULT_BYTES, AnalysisSpec, JobSpec, Read
 from tailrace.protocol.control.placement import Member
 from tailrace.protocol.state.captures import MAX_STEPS
@@ -42,7 +44,7 @@ def open_job(packed: Payload, run: Run | None) -> JobSpec | str:
         return "its document lists other analyses than it has."
     if not 0 < len(names) <= MAX_ANALYSES:
         return f"it has {len(names):,} analyses, and a job takes from 1 to {MAX_ANALYSES:,}."
-    if not 0 <= spec.read_bytes < MAX_FIGURE or not all(_fits(each, run) for each in spec.analyses):
+    if not 0 <= spec.read_bytes < MAX_FIGURE or not _all_fit(spec.analyses, run):
         return "its document does not fit the run's arrays."
     return spec
 
@@ -79,12 +81,22 @@ def why_too_many_listed(jobs: Iterable[JobSpec]) -> str:
     )
 
 
+def _all_fit(analyses: Iterable[AnalysisSpec], run: Run) -> bool:
+    try:
+        return all(_fits(analysis, run) for analysis in analyses)
+    except (zlib.error, ValueError, TypeError, IndexError):  # One of their packed tables is damaged.
+        return False
+
+
 def _fits(analysis: AnalysisSpec, run: Run) -> bool:
     steps, program = analysis.steps, analysis.program
-    figures = [steps.start, steps.stride - 1, analysis.depth, analysis.stretch - 1]
-    by_partition = [analysis.state_bytes, analysis.scratch_bytes, analysis.renewed_bytes]
-    figures += [analysis.snapshots, *(size_bytes for sizes in by_partition for size_bytes in sizes.values())]
-    figures += [analysis.concurrent - 1, documents.MOST_CONCURRENT - analysis.concurrent]
+    figures = [steps.start, steps.stride - 1, analysis.depth, analysis.stretch - 1, program.width - 1]
+    figures += [analysis.snapshots, analysis.concurrent - 1, documents.MOST_CONCURRENT - analysis.concurrent]
+    partitions = list(analysis.loan.partitions if analysis.loan else ())
+    for table in analysis.partitions, analysis.state_bytes, analysis.scratch_bytes, analysis.renewed_bytes:
+        own, amounts = table.columns()
+        partitions += [own.min(initial=0), own.max(initial=0)]
+        figures += [amounts.min(initial=0), amounts.max(initial=0)]
     if shards := analysis.shards:
         figures += [
             shards.before,
@@ -93,36 +105,53 @@ def _fits(analysis: AnalysisSpec, run: Run) -> bool:
             len(shards.size_bytes) - 1,
         ]
         figures += [size_bytes - 1 for size_bytes in shards.size_bytes.values()]
-        by_partition.append(shards.size_bytes)
+        partitions += shards.size_bytes
     if manifest := analysis.manifest:
         figures += [manifest.nbytes, MAX_FRAGMENTS - manifest.count, manifest.count]
         figures.append(manifest.table_bytes)
         figures += [min(n, manifest.count - 1 - n) for numbers in manifest.needs.values() for n in numbers]
-    partitions = {*analysis.partitions, *(partition for sizes in by_partition for partition in sizes)}
-    partitions.update(analysis.loan.partitions if analysis.loan else ())
     return (
         all(0 <= figure < MAX_FIGURE for figure in figures)
         and 0 <= steps.stop <= FOREVER
         and 0 <= analysis.result_bytes <= MAX_RESULT_BYTES
         and all(COORDINATOR <= partition < run.size for partition in partitions)
-        and program.tasks.keys() == program.uses.keys()
+        and program.pages.keys() == program.uses.keys()
         and program.shared.keys() >= {number for numbers in program.uses.values() for number in numbers}
         and all(_is_index_list(digest, packed) for digest, packed in analysis.index_lists.items())
-        and all(
-            _is_inside(read, run.layouts.get(read.array), rank)
-            and _can_pick(read, analysis.index_lists, run.layouts[read.array], rank)
-            and _can_reduce(read, run.layouts[read.array], rank)
-            and _has_columns(read, run.layouts[read.array])
-            for rank, reads in analysis.reads.items()
-            for read in reads
-        )
-        and all(0 <= rank < run.size for rank in analysis.reads)
+        and _can_read(analysis.reads.table(), analysis.index_lists, run)
     )
 
 
-def _is_inside(read: Read, layout: Layout | None, rank: int) -> bool:
+def _can_read(table: BoxTable[Read], lists: index_lists.Table, run: Run) -> bool:
+    """One read of each form is checked in full. It stands for all that lie in a rank's first block."""
+    doubtful, by_form = [np.zeros(0, int)], dict(rows_by_number(table.form_numbers))
+    if [*by_form] != [*range(len(table.forms))] or table.partitions.min(initial=0) < 0:
+        return False
+    for form, rows in zip(table.forms, by_form.values(), strict=True):
+        layout, own = run.layouts.get(form.array), table.take(rows)
+        if layout is None or not len(layout.shape) == len(form.box) <= len(table.spans):
+            return False
+        blocks = layout.blocks
+        firsts = blocks.ranks.searchsorted(own.partitions).clip(max=len(blocks) - 1)
+        starts, stops, strides = own.spans[: len(form.box)].transpose(1, 0, 2)
+        is_inside = (blocks.starts.T.take(firsts, axis=1) <= starts) & (
+            stops <= blocks.stops.T.take(firsts, axis=1)
+        )
+        is_inside &= (starts < stops) & (strides > 0) & (strides < MAX_FIGURE)
+        is_plain = is_inside.all(axis=0) & (blocks.ranks[firsts] == own.partitions) & (not form.lists)
+        doubtful += [rows[:1], rows[~is_plain]]
+    return all(
+        _is_inside(read, run.layouts[read.array], rank)
+        and _can_pick(read, lists, run.layouts[read.array], rank)
+        and _can_reduce(read, run.layouts[read.array], rank)
+        and _has_columns(read, run.layouts[read.array])
+        for rank, read in table.take(np.concatenate(doubtful)).placed()
+    )
+
+
+def _is_inside(read: Read, layout: Layout, rank: int) -> bool:
     """Whether the rank holds all of the read, which may span several of its blocks."""
-    held = layout.boxes_of(rank) if layout else []
+    held = layout.boxes_of(rank)
     if any(_lies_in(read.box, block) for block in held):
         return True
     return (

@@ -1,21 +1,22 @@
 """What the running pipelines ask of memory, by rank. It does not depend on the placement."""
 
-from collections import Counter
-from collections.abc import Collection, Mapping, Sequence
+from collections import defaultdict
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from copy import copy
-from itertools import pairwise
+from functools import cache, lru_cache
+from itertools import chain, pairwise
 from typing import NamedTuple, Self, TypeAlias
 
 import numpy as np
-from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from tailrace.protocol.arrays import boxes
-from tailrace.protocol.control.jobs import COORDINATOR, AnalysisSpec, Steps
+from tailrace.protocol.control.by_partition import NO_AMOUNTS, Amounts
+from tailrace.protocol.control.jobs import AnalysisSpec, Read, Steps
 from tailrace.protocol.control.placement import PEEK_PRIORITY
 from tailrace.protocol.wire import documents, pushdown, tiles
 from tailrace.protocol.wire.documents import Run
-from tailrace.protocol.wire.rank_kinds import kinds_of_rank
+from tailrace.protocol.wire.rank_kinds import RankKinds
 
 Bytes: TypeAlias = NDArray[np.float64]
 
@@ -24,6 +25,7 @@ RESERVED_STEPS = 3
 STEPS_BESIDE_A_HANG = 2
 """While one analysis hangs, the others of its job can receive one step as they work on another."""
 LIGHT_STATE_BYTES = 1 << 20
+_by_rank = lru_cache(64)(Amounts.by_rank)
 
 
 class Claim(NamedTuple):
@@ -52,52 +54,25 @@ class Demand:
         """By name: the room for steps that a recipe keeps while it has no job, by rank of its last run."""
         self.result_bytes: Mapping[int, int] = {}
         """By pipeline, even a stopped one: what the workers have found that its results take."""
-        self._sent_bytes: Mapping[int, int] = {}
+        self._sent_bytes = NO_AMOUNTS
         """By rank: what it has been seen to send for a step."""
-        known = earlier._kinds if earlier and earlier.run is run else {}
-        self._kinds: dict[int, list[int]] = {
-            id(spec): known.get(id(spec)) or kinds_of_rank(spec, run.layouts, run.size)
-            for _, _, spec, *_ in claims
-        }
-        # Most ranks are like many others, so sizes are worked out for one rank of each kind.
-        kinds = np.array([[0] * run.size, *self._kinds.values()])
-        _, firsts, kind_of = np.unique(kinds, axis=1, return_index=True, return_inverse=True)
-        samples: list[int] = firsts.tolist()
-
-        def sizes(specs: Sequence[AnalysisSpec], as_read: bool = False) -> Bytes:
-            found = documents.bytes_by_rank(specs, run.layouts, samples, as_read=as_read)
-            return np.array(found, np.float64)[kind_of.ravel()]
-
-        def part(spec: AnalysisSpec, *, static: bool) -> AnalysisSpec:
-            reads = {
-                rank: [read for read in spec.reads.get(rank, ()) if run.layouts[read.array].static == static]
-                for rank in samples
-            }
-            return replace(spec, reads=reads)
-
-        def static_sizes(job: int) -> Bytes:
-            specs = [part(claim.spec, static=True) for claim in claims if claim.job == job]
-            found = (tiles.static_tile(spec.reads[rank] for spec in specs).reads for rank in samples)
-            return np.array([tiles.read_bytes(reads, run.layouts) for reads in found], float)[kind_of.ravel()]
-
-        self.static = {job: static_sizes(job) for job in {claim.job for claim in claims}}
+        known = earlier._kinds if earlier and earlier.run is run else None
+        self._kinds: RankKinds = RankKinds((claim.spec for claim in claims), run.layouts, run.size, known)
+        efforts, by_rank = [_effort(run, claims, rank) for rank in self._kinds.alike], self._kinds.by_rank
+        self.static = {job: by_rank(effort.static[job] for effort in efforts) for job in self.by_job()}
         """By job: its own copy of the static arrays that it reads, which it keeps until it is over."""
-        changing = [(claim.pipeline, claim.priority, part(claim.spec, static=False)) for claim in claims]
-        sent = pushdown.planned(changing, run.layouts, samples)
-        self._read = {claim.pipeline: sizes([spec]) for claim, spec in zip(claims, sent, strict=True)}
-        self.passed: Bytes = sizes([claim.spec for claim in claims], as_read=True)
+        self._read = {n: by_rank(effort.read[n] for effort in efforts) for n in self.pipelines}
+        self.passed: Bytes = by_rank(effort.passed for effort in efforts)
         """What each rank's `put` reads, which may be far more than it sends."""
-        self.piece: Bytes = sizes(sent)
+        self.piece: Bytes = by_rank(effort.piece for effort in efforts)
         """What each rank sends on a step that all pipelines ask for, with each element counted once."""
         self.summarised = frozenset(pipeline for pipeline, read in self._read.items() if not read.any())
         """The pipelines that ranks send no elements for."""
-        efforts = [_effort(run, claims, sent, rank) for rank in samples]
-        self._kind_of, self._no_tile = kind_of.ravel(), np.zeros(len(samples))
         self._tiles = {
-            readers: np.array([effort.tile_bytes.get(readers, 0) for effort in efforts])
-            for readers in {readers for effort in efforts for readers in effort.tile_bytes}
+            readers: by_rank(effort.tiles.get(readers, ()) for effort in efforts)
+            for readers in {readers for effort in efforts for readers in effort.tiles}
         }
-        """By its readers: the size of a tile on each kind of rank."""
+        """By its readers: the size of a tile on each rank."""
         self.whole = self.pinned_by(self.pipelines)
         """By rank, `piece` plus the separate copies that some pipelines get."""
         self.most_parts = max(each.parts for each in efforts)
@@ -124,7 +99,7 @@ class Demand:
 
     def with_sent(self, sent_bytes: Mapping[int, int]) -> Self:
         other = copy(self)
-        other._sent_bytes = sent_bytes
+        other._sent_bytes = Amounts.of(sent_bytes)
         return other
 
     def loads(self) -> Bytes:
@@ -134,13 +109,9 @@ class Demand:
     def is_of(self, claims: Sequence[Claim]) -> bool:
         return [(n, p, id(s)) for n, p, s, *_ in claims] == [(n, p, id(s)) for n, p, s, *_ in self.claims]
 
-    def by_rank(self, by_partition: Mapping[int, int]) -> Bytes:
+    def by_rank(self, amounts: Amounts) -> Bytes:
         """Turns sizes by partition into an array by rank, leaving out the coordinator's."""
-        sizes = np.zeros(self.run.size)
-        for partition, size_bytes in by_partition.items():
-            if partition != COORDINATOR:
-                sizes[partition] = size_bytes
-        return sizes
+        return _by_rank(amounts, self.run.size)
 
     def by_job(self) -> dict[int, list[Claim]]:
         jobs: dict[int, list[Claim]] = {}
@@ -153,14 +124,14 @@ class Demand:
         claims = self.by_job()[job]
         if any(claim.spec.shards or claim.pipeline not in self.summarised for claim in claims):
             return False
-        state_bytes = sum(sum(claim.spec.state_bytes.values()) for claim in claims)
+        state_bytes = sum(claim.spec.state_bytes.total for claim in claims)
         return bool(self.static[job].sum() + state_bytes <= LIGHT_STATE_BYTES)
 
     def pinned_by(self, pipelines: Collection[int]) -> Bytes:
         """The tiles of a step that stay alive while only these pipelines lease it."""
         holders = set(pipelines)
         pinned = (sizes for readers, sizes in self._tiles.items() if not holders.isdisjoint(readers))
-        return sum(pinned, self._no_tile)[self._kind_of]
+        return sum(pinned, np.zeros(self.run.size))
 
     def size_of(self, needs: Sequence[Need]) -> Bytes:
         return sum((need.steps * self.pinned_by(need.pipelines) for need in needs), np.zeros(self.run.size))
@@ -218,32 +189,53 @@ def document_bytes(spec: AnalysisSpec) -> int:
     return 2 * round(documents.inline_bytes(spec), -6)
 
 
-class _Effort(NamedTuple):
-    """What one rank does on a step that all pipelines ask for."""
+_Sizes: TypeAlias = Iterable[tuple[Read, int]]
+"""Some reads of one rank, each with the bytes that it stands for."""
 
-    tile_bytes: dict[tuple[int, ...], int]
-    """By its readers: the size of each tile, without its summaries."""
+
+class _Effort(NamedTuple):
+    """What one rank does on a step that all pipelines ask for. `Demand` explains the first fields."""
+
+    static: dict[int, _Sizes]
+    read: dict[int, _Sizes]
+    passed: _Sizes
+    piece: _Sizes
+    tiles: Mapping[tuple[int, ...], _Sizes]
+    """By their readers, and without their summaries."""
     parts: int
     listed: int
 
 
-def _effort(run: Run, claims: Sequence[Claim], sent: Sequence[AnalysisSpec], rank: int) -> _Effort:
-    """Divides the rank's piece as the rank will. `sent` has each claim's reads of the changing arrays."""
-    terms = [
-        tiles.Term(claim.pipeline, 0, spec.steps, reads, claim.priority, spec.depth)
-        for claim, spec in zip(claims, sent, strict=True)
-        if (reads := spec.reads.get(rank))
-    ]
-    divided = tiles.divide(terms, run.layouts)
-    tile_bytes = Counter[tuple[int, ...]]()
+def _effort(run: Run, claims: Sequence[Claim], rank: int) -> _Effort:
+    """Divides the rank's piece as the rank will."""
+    layouts = run.layouts
+
+    def exactly(reads: Iterable[Read]) -> list[tuple[Read, int]]:
+        return [(read, tiles.read_bytes([read], layouts)) for read in reads if not read.summary]
+
+    @cache
+    def at_most(*reads: Read) -> _Sizes:
+        return documents.bytes_by_form(reads, layouts, rank).items()
+
+    sent = pushdown.planned([claim[:3] for claim in claims], layouts, rank)
+    terms = [tiles.Term(n, 0, spec.steps, sent[n], priority, spec.depth) for n, priority, spec, *_ in claims]
+    divided = tiles.divide(terms, layouts)
+    by_readers: dict[tuple[int, ...], list[tuple[Read, int]]] = defaultdict(list)
     for readers, reads in divided:  # The same readers may have a tile of elements, and one of particles.
-        tile_bytes[readers] += tiles.read_bytes([read for read in reads if not read.summary], run.layouts)
-    reads = [read for tile in divided for read in tile.reads]
-    elements = [read for read in reads if not read.summary]
-    static = {r for claim in claims for r in claim.spec.reads.get(rank, ()) if run.layouts[r.array].static}
-    parts = 0
-    for read in (*reads, *static):
-        held = run.layouts[read.array].boxes_of(rank)
+        by_readers[readers] += exactly(reads)
+    asked, static = [claim.spec.reads.get(rank, []) for claim in claims], defaultdict(list)
+    for claim, reads in zip(claims, asked, strict=True):
+        static[claim.job].append([read for read in reads if layouts[read.array].static])
+    reads, parts = [read for tile in divided for read in tile.reads], 0
+    for read in (*reads, *{read for read in chain(*asked) if layouts[read.array].static}):
+        held = layouts[read.array].boxes_of(rank)
         parts += len(boxes.within(held, read.box)) if len(held) > 1 else 1
-    listed = sum(boxes.size(read.box) for read in elements if read.lists)
-    return _Effort(tile_bytes, parts, listed)
+    return _Effort(
+        static={job: exactly(tiles.static_tile(own).reads) for job, own in static.items()},
+        read={pipeline: at_most(*own) for pipeline, own in sent.items()},
+        passed=at_most(*map(documents.plain, chain(*asked))),
+        piece=at_most(*chain(*sent.values())),
+        tiles=by_readers,
+        parts=parts,
+        listed=sum(boxes.size(read.box) for read in reads if read.lists),
+    )

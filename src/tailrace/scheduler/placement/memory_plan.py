@@ -13,6 +13,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from tailrace.protocol.control import clocks, memory
+from tailrace.protocol.control.by_partition import Amounts
 from tailrace.protocol.control.jobs import COORDINATOR, AnalysisSpec
 from tailrace.protocol.control.placement import Placement
 from tailrace.protocol.wire.documents import (
@@ -153,7 +154,7 @@ class Reservations:
             return "Add workers, raise their --memory-limit, or read less."
         return "More workers would not be enough. Raise their --memory-limit, or read less."
 
-    def _of_partitions(self, by_partition: dict[int, int], copies: int) -> Load:
+    def _of_partitions(self, by_partition: Amounts, copies: int) -> Load:
         at_coordinators = self.loads.at_coordinators(by_partition.get(COORDINATOR, 0))
         return self.loads.of_ranks(self.demand.by_rank(by_partition), copies) + at_coordinators
 
@@ -165,7 +166,7 @@ class Reservations:
         whole = self._of_partitions(spec.state_bytes, copies)
         if not spec.renewed_bytes:
             return whole
-        one_more = copies * max(spec.state_bytes.values(), default=0)
+        one_more = copies * spec.state_bytes.largest
         return np.minimum(whole, self._of_partitions(spec.renewed_bytes, copies) + one_more)
 
     def _steps_at_once(self, spec: AnalysisSpec) -> int:
@@ -191,7 +192,7 @@ class Reservations:
 
     def _in_executor(self, spec: AnalysisSpec) -> Load:
         """An executor keeps what it renews, and has two more versions of the state that it is updating."""
-        own_bytes = memory.EXECUTOR_BASE_BYTES + 2 * max(spec.state_bytes.values(), default=0)
+        own_bytes = memory.EXECUTOR_BASE_BYTES + 2 * spec.state_bytes.largest
         if spec.manifest:  # It unpacks its own share of the program.
             own_bytes += 3 * spec.manifest.nbytes // max(1, len(self.loads.limits) - 1)
         return self._renewed(spec, 1) + own_bytes

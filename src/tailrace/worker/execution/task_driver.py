@@ -8,6 +8,7 @@ from collections import Counter
 from collections.abc import Callable, Iterator, Set
 from functools import cache, partial
 from itertools import zip_longest
+from math import ceil
 from typing import NamedTuple
 
 from tailrace.protocol.control import clocks, memory
@@ -99,9 +100,8 @@ class TaskDriver:
         self.state_pipeline = loan.pipeline if loan else pipeline.id
         """The pipeline whose state its steps start from."""
         partitions = loan.partitions if loan else analysis.spec.state_bytes
-        self._state_partitions = [
-            partition for partition in partitions if view.primary(partition, pipeline) == view.me
-        ]
+        own = [*[COORDINATOR] * (view.primary(COORDINATOR, pipeline) == view.me), *view.ranks_of(pipeline)]
+        self._state_partitions = [partition for partition in own if partition in partitions]
         self._starts_from = view.pipelines.get(self.state_pipeline, pipeline).resume
         self.tile_bytes: dict[tuple[int, int], int] = {}
         """By rank and tile: the size of the latest that the executor was given."""
@@ -328,8 +328,14 @@ class TaskDriver:
             program, tables = share
             for number, contents in tables.items():
                 self._machine.send(self.link, tasks.Table(number), self._tables.setdefault(number, contents))
-            partitions = [*range(view.run_of(self._pipeline).size), COORDINATOR]
-            primaries = [view.primary(partition, self._pipeline) for partition in partitions]
+            in_turn, ranks = (
+                view.placement.primaries_in_turn(self._pipeline.ranks),
+                view.run_of(self._pipeline).size,
+            )
+            primaries = [
+                *(in_turn * ceil(ranks / len(in_turn)))[:ranks],
+                view.primary(COORDINATOR, self._pipeline),
+            ]
             # Every worker's executors may send what they make to one and the same coordinator.
             shares = memory.divide(view.workers[primaries[COORDINATOR]].memory_limit_bytes)
             spare_bytes = shares.result_bytes // (len(view.placement.members) * max(1, len(view.analyses)))

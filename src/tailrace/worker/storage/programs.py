@@ -43,7 +43,7 @@ class Programs:
             self._ask_for(missing - self._asked)
             return None
         try:
-            packed = fragments.join(held[key] for key in own).pack()
+            packed = fragments.join(program, [held[key] for key in own]).pack()
         except msgspec.DecodeError:
             packed = b""  # The executor reports that it cannot load this.
         return packed, {number: held[key] for number, key in tables.items()}
@@ -107,11 +107,12 @@ class Programs:
             return [], {}
         runs_coordinators_tasks = view.me in (pipeline.coordinators[0], *view.placement.callers(pipeline))
         partitions = [*view.ranks_of(pipeline), *[COORDINATOR] * runs_coordinators_tasks]
-        own = sorted({place for partition in partitions for place in manifest.needs.get(partition, ())})
+        pages = {partition // analysis.spec.program.width for partition in partitions}
+        own = sorted({place for page in pages for place in manifest.needs.get(page, ())})
         job = next(job for job in view.placement.running() if any(x.id == pipeline.id for x in job.pipelines))
         tables = {
             number: fragment_key(job.pipelines[0].id, place)
-            for partition in partitions
-            for number, place in manifest.tables.get(partition, {}).items()
+            for page in pages
+            for number, place in manifest.tables.get(page, {}).items()
         }
         return [fragment_key(pipeline.id, place) for place in own], tables

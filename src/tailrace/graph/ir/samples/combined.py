@@ -2,7 +2,6 @@
 
 from collections.abc import Callable, Sequence
 from functools import partial
-from itertools import product
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -10,11 +9,12 @@ import numpy as np
 from tailrace.executor.kernels.rows import padded_column
 from tailrace.executor.kernels.statistics import Statistic, start_on_chunks
 from tailrace.executor.program import CALL
-from tailrace.graph.ir.expressions import Expression, Region, cells
+from tailrace.graph.ir.expressions import Expression
 from tailrace.graph.ir.fields import Derived
-from tailrace.graph.ir.gather import whole
-from tailrace.graph.ir.lowering import gather
-from tailrace.graph.ir.tasks import Graph, Task
+from tailrace.graph.ir.lowering import gather, whole
+from tailrace.graph.templates.groups import Groups, Tasks
+from tailrace.graph.templates.regions import Regions
+from tailrace.graph.templates.tasks import Graph
 
 
 class Answer(NamedTuple):
@@ -54,19 +54,18 @@ class Combined(Derived):
     def form(self) -> tuple[Any, ...]:
         return self.arguments, self._start
 
-    def build(self, graph: Graph, region: Region, lag: int) -> Task:
-        nbytes = self._partial_bytes or self.nbytes(region)
+    def build(self, graph: Graph, regions: Regions, lag: int) -> Tasks:
+        answer_bytes = int(self.nbytes(regions)[0])
+        nbytes, parts = self._partial_bytes or answer_bytes, self._samples[0].all_parts()
         parameters = [whole(graph, x, lag) for x in self._parameters]
         shared = [*(whole(graph, x, lag) for x in self._numbers), *parameters]
-        partials = []
-        for cell in product(*map(cells, self._samples[0].edges)):
-            chunks = [gather(graph, x, cell, lag) for x in self._samples]
-            # The size of a rank's particles is not known, so nothing else would keep the task beside them.
-            partials.append(
-                graph.add(CALL, (self._start,), [*chunks, *shared], nbytes, chunks[0].fixed_partition)
-            )
-        merged = graph.narrow(self._merge, partials, nbytes)
-        return graph.add(CALL, (self._conclude,), [*parameters, *merged], self.nbytes(region) or nbytes)
+        chunks = [gather(graph, x, parts, lag) for x in self._samples]
+        # The size of a rank's particles is not known, so nothing else would keep the task beside them.
+        partials = graph.add(
+            CALL, (self._start,), [*chunks, *shared], nbytes, graph.homes.where_pinned(chunks[0])
+        )
+        merged = graph.narrow(self._merge, Groups.of_all(partials), nbytes)
+        return graph.add(CALL, (self._conclude,), [*parameters, merged], answer_bytes or nbytes)
 
 
 class Item(Derived):
@@ -80,5 +79,5 @@ class Item(Derived):
         self._details = (padded_column, name)
         self.edges, self.dtype = tuple((0, length) for length in answer.shape), answer.dtype
 
-    def build(self, graph: Graph, region: Region, lag: int) -> Task:
-        return graph.add(CALL, self._details, [whole(graph, self.arguments[0], lag)], self.nbytes(region))
+    def build(self, graph: Graph, regions: Regions, lag: int) -> Tasks:
+        return graph.add(CALL, self._details, [whole(graph, self.arguments[0], lag)], self.nbytes(regions))

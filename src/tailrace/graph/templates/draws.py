@@ -4,7 +4,7 @@ from collections import defaultdict
 from collections.abc import Hashable
 from typing import TypeAlias
 
-from tailrace.graph.ir.indices import Indices
+from tailrace.graph.templates.indices import Indices
 
 _Box: TypeAlias = tuple[Indices, ...]
 

@@ -1,0 +1,132 @@
+"""The details of a template: those of many tasks that do the same thing to different blocks.
+
+They look like the details of one task, a tuple of functions and constants. But wherever the tasks differ,
+as in the box that they read, the tuple has a `Varying` or a `Several`. The compiler works on those with
+NumPy, and an executor calls `instances` to get the details of each of its own tasks.
+"""
+
+from collections.abc import Callable, Hashable, Iterable, Iterator, Sequence
+from dataclasses import dataclass
+from itertools import islice, repeat
+from typing import Any, Generic, TypeAlias, TypeVar
+
+import numpy as np
+from numpy.typing import NDArray
+
+from tailrace.protocol.arrays.integers import Integers, distinct, in_runs, starts_of
+
+T = TypeVar("T", covariant=True)
+R = TypeVar("R")
+H = TypeVar("H", bound=Hashable)
+Rows: TypeAlias = NDArray[Any] | slice
+"""Some of the tasks: their positions, a mask or a slice."""
+
+
+class Varying(Generic[T]):
+    """One value for each task, as a short list of values and each task's position in that list.
+
+    Thousands of blocks have only a few dozen different extents along one axis. So a function of the extent
+    is called a few dozen times, however many tasks there are.
+    """
+
+    __slots__ = ("codes", "values")
+
+    def __init__(self, values: Sequence[T], codes: Integers) -> None:
+        self.values, self.codes = values, codes
+
+    @staticmethod
+    def of(items: Iterable[H]) -> "Varying[H]":
+        """Lists equal items once."""
+        positions: dict[H, int] = {}
+        codes = [positions.setdefault(item, len(positions)) for item in items]
+        return Varying(list(positions), np.array(codes, int))
+
+    @staticmethod
+    def listed(items: Sequence[R]) -> "Varying[R]":
+        return Varying(items, np.arange(len(items)))
+
+    @staticmethod
+    def repeated(item: R, count: int) -> "Varying[R]":
+        return Varying([item], np.zeros(count, int))
+
+    @staticmethod
+    def of_integers(numbers: Integers) -> "Varying[int]":
+        values, codes = distinct(numbers)
+        return Varying(values.tolist(), codes)
+
+    def __len__(self) -> int:
+        return len(self.codes)
+
+    def __iter__(self) -> Iterator[T]:
+        return map(self.values.__getitem__, self.codes.tolist())
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        dtype = np.min_scalar_type(len(self.values))
+        return unpack_varying, (self.values, self.codes.astype(dtype).tobytes(), dtype.str)
+
+    def map(self, function: Callable[[T], R]) -> "Varying[R]":
+        return Varying([function(value) for value in self.values], self.codes)
+
+    def integers(self, function: Callable[[T], int]) -> Integers:
+        """The function's result for each task."""
+        return np.array([function(value) for value in self.values], int)[self.codes]
+
+    def take(self, rows: Rows) -> "Varying[T]":
+        """That of some of the tasks. It lists only the values that they have."""
+        if len(self.values) == 1:
+            return Varying(self.values, self.codes[rows])
+        used, codes = distinct(self.codes[rows])
+        return Varying([self.values[code] for code in used.tolist()], codes)
+
+    def beside(self, other: "Varying[R]") -> "Varying[tuple[T, R]]":
+        """Each task's pair of values."""
+        width = len(other.values)
+        used, codes = distinct(self.codes * width + other.codes)
+        pairs = [(self.values[code // width], other.values[code % width]) for code in used.tolist()]
+        return Varying(pairs, codes)
+
+
+def unpack_varying(values: Sequence[R], codes: bytes, dtype: str) -> Varying[R]:
+    return Varying(values, np.frombuffer(codes, dtype).astype(int))
+
+
+@dataclass(frozen=True)
+class Several:
+    """A tuple for each task. `items` are details with one instance for each item of each tuple."""
+
+    counts: Varying[int]
+    items: Any
+
+    @staticmethod
+    def of(counts: Integers, items: Any) -> "Several":
+        return Several(Varying.of_integers(counts), items)
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return Several, (self.counts, self.items)
+
+
+def varies(details: Any) -> bool:
+    return type(details) in (Varying, Several) or (type(details) is tuple and any(map(varies, details)))
+
+
+def take(details: Any, rows: Rows) -> Any:
+    """The details of some of the tasks."""
+    if type(details) is Varying:
+        return details.take(rows)
+    if type(details) is Several:
+        counts = details.counts.integers(int)
+        items = in_runs(starts_of(counts)[rows], counts[rows])
+        return Several(details.counts.take(rows), take(details.items, items))
+    return tuple([take(part, rows) for part in details]) if type(details) is tuple else details
+
+
+def instances(details: Any, count: int) -> Iterator[Any]:
+    """The details of each of the `count` tasks."""
+    if type(details) is Varying:
+        return iter(details)
+    if type(details) is Several:
+        items = instances(details.items, sum(details.counts))
+        return (tuple(islice(items, length)) for length in details.counts)
+    if varies(details):
+        return zip(*[instances(part, count) for part in details], strict=True)
+    return repeat(details, count)

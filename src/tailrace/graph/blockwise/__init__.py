@@ -1,0 +1,1 @@
+"""What the built-in analyses are written with: calls on matching chunks, trees that merge, and scans."""

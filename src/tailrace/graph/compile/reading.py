@@ -1,0 +1,127 @@
+"""Works out what each rank has to send, from the tasks that read its pieces.
+
+NumPy settles the usual ranks, whose reads fill one box. The others are worked out one by one.
+"""
+
+from collections.abc import Sequence
+
+import numpy as np
+from msgspec.structs import replace
+
+from tailrace.executor.program import PIECE
+from tailrace.executor.templates import Varying
+from tailrace.graph.templates.regions import as_table
+from tailrace.graph.templates.tasks import Graph, Template
+from tailrace.protocol.arrays import boxes
+from tailrace.protocol.arrays.boxes import Box
+from tailrace.protocol.arrays.integers import Integers, distinct, number_rows
+from tailrace.protocol.arrays.summaries import SummarySpec
+from tailrace.protocol.control.by_partition import UNUSED_SPAN, BoxTable
+from tailrace.protocol.control.jobs import Read, Reads
+from tailrace.protocol.wire import documents, pushdown
+
+
+def reads_of(graph: Graph, is_needed: Integers) -> Reads:
+    """A summary is left to the worker if the pipeline waits for its elements anyway."""
+    if not (pieces := graph.having(is_needed, PIECE)):
+        return Reads.of({})
+    table = _without_needless_summaries(_filled_boxes(_asked(graph, pieces, is_needed)))
+    is_unsettled = np.isin(table.partitions, _unsettled_ranks(table))
+    by_rank = Reads.of_table(table.take(is_unsettled)).items()
+    joined = BoxTable.of([(rank, read) for rank, reads in by_rank for read in _joined(reads)])
+    return Reads.of_table(BoxTable.end_to_end([table.take(~is_unsettled), joined]))
+
+
+def _are_summaries(table: BoxTable[Read]) -> Integers:
+    return table.by_form(lambda form: bool(form.summary))
+
+
+def _asked(graph: Graph, pieces: Sequence[Template], is_needed: Integers) -> BoxTable[Read]:
+    """Each read once."""
+    tables = []
+    for template in pieces:
+        array, _, box, narrowed, summary, lists, column, _ = template.details
+        ranks, unused = graph.homes.partitions[template.rows], (UNUSED_SPAN,) * len(box)
+        lists, summary = lists or Varying.repeated((), len(ranks)), summary and SummarySpec(*summary)
+        forms = [Read(array, unused, narrowed, summary, digests, column) for digests in lists.values]
+        tables.append(
+            BoxTable(forms, ranks, lists.codes, as_table(box, len(ranks))).take(is_needed[template.rows])
+        )
+    table = BoxTable.end_to_end(tables)
+    if np.bincount(table.partitions).max() == 1:
+        return table
+    return table.take(number_rows(table.columns(), len(table.partitions))[0])
+
+
+def _filled_boxes(table: BoxTable[Read]) -> BoxTable[Read]:
+    """Puts one read in the place of a rank's elements of one form, wherever they plainly fill a box.
+
+    They do if one of them is the box, or if they tile it.
+    """
+    firsts, groups = number_rows([table.partitions, table.form_numbers], len(table.partitions))
+    if len(firsts) == len(groups):
+        return table
+    hulls = table.spans[..., firsts]
+    for (low, high, _), (starts, stops, _) in zip(hulls, table.spans, strict=True):
+        np.minimum.at(low, groups, starts)
+        np.maximum.at(high, groups, stops)
+    is_alone = np.bincount(groups) == 1
+    hulls[:, 2, ~is_alone] = 1
+    has_hull = np.bincount(groups, (table.spans == hulls[..., groups]).all(axis=(0, 1))) > 0
+    is_dense = np.bincount(groups, (table.spans[:, 2] > 1).any(axis=0)) == 0
+    left_over = _weights(hulls)
+    np.subtract.at(left_over, groups, _weights(table.spans))
+    is_one = is_alone | ((has_hull | (is_dense & (left_over == 0))) & ~_are_summaries(table)[firsts])
+    table.spans[..., firsts[is_one]] = hulls[..., is_one]
+    is_kept = ~is_one[groups]
+    is_kept[firsts] = True
+    return table.take(is_kept)
+
+
+def _weights(spans: Integers) -> Integers:
+    """Each dense box's total, modulo 2**64, of a pseudo-random weight for each element.
+
+    Boxes whose totals add up to that of another box therefore cover it once. A coincidence is far too rare to
+    happen, and would only make a rank send the elements between its reads too.
+    """
+    edges, places = distinct(spans[:, :2].ravel())
+    below = np.random.default_rng(0).integers(1 << 64, size=(len(spans), len(edges)), dtype=np.uint64)
+    totals = np.ones(spans.shape[-1], np.uint64)
+    for own, (starts, stops) in zip(below, places.reshape(spans[:, :2].shape), strict=True):
+        totals *= own[stops] - own[starts]
+    return totals
+
+
+def _without_needless_summaries(table: BoxTable[Read]) -> BoxTable[Read]:
+    """Drops the summaries of those boxes whose elements are read too."""
+    if (is_summary := _are_summaries(table)).all() or not is_summary.any():
+        return table
+    plain = Varying.of(replace(form, summary=None) for form in table.forms).codes[table.form_numbers]
+    _, groups = number_rows([table.partitions, plain, *table.spans.reshape(-1, len(plain))], len(plain))
+    return table.take(~is_summary | (np.bincount(groups, ~is_summary) == 0)[groups])
+
+
+def _unsettled_ranks(table: BoxTable[Read]) -> Integers:
+    """The ranks that have elements of some array beside another read of it."""
+    arrays = Varying.of((form.array, form.column) for form in table.forms).codes[table.form_numbers]
+    firsts, groups = number_rows([table.partitions, arrays], len(arrays))
+    has_elements = np.bincount(groups, ~_are_summaries(table)) > 0
+    return np.unique(table.partitions[firsts[has_elements & (np.bincount(groups) > 1)]])
+
+
+def _joined(reads: Sequence[Read]) -> list[Read]:
+    """The same elements and summaries of one rank, each once."""
+    summaries = dict.fromkeys(read for read in reads if read.summary)
+    forms = documents.by_form(read for read in reads if not read.summary)
+    elements = [form.read(box) for form, found in sorted(forms.items()) for box in _union(found)]
+    return elements + [read for read in summaries if pushdown.in_place_of(read, elements) is read]
+
+
+def _union(read: set[Box]) -> list[Box]:
+    """One box if the reads fill one, so that each of them is a view of one part."""
+    if len(read) == 1:
+        return list(read)
+    if (hull := boxes.hull(read)) in read:
+        return [hull]
+    union = boxes.disjoint(boxes.coalesce(read))
+    return [hull] if sum(map(boxes.size, union)) == boxes.size(hull) else union

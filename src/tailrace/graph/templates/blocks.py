@@ -1,0 +1,111 @@
+"""Blocks that fill an array, whether they line up or not, and how to find those that a region meets.
+
+The grid of all their edges can have hundreds of cells for each block if they are staggered. Such an array
+gets an even grid with about one cell for each block instead. That serves as an index of the blocks, and as
+the chunks of those fields that need a grid, such as Dask's. The other fields work block by block.
+"""
+
+from collections.abc import Iterable, Sequence
+from functools import cached_property, lru_cache, partial
+from math import prod
+from operator import attrgetter
+
+import numpy as np
+
+from tailrace.graph.templates.groups import Groups
+from tailrace.graph.templates.indices import IndexList, Indices, ascending
+from tailrace.graph.templates.regions import Edges, Parts, Regions, positions_between
+from tailrace.protocol.arrays.decomposition import Decomposition
+from tailrace.protocol.arrays.integers import Integers, number_rows
+
+FEW_CELLS = 1024
+CELLS_A_BLOCK = 2
+"""Blocks count as staggered if the grid of their edges has more than `FEW_CELLS`, and this many for each."""
+
+
+class Blocks:
+    def __init__(self, regions: Regions, edges: Edges) -> None:
+        """The grid can be any that has the array's shape."""
+        self.regions, self.edges = regions, edges
+
+    def are_whole_along(self, axes: Iterable[int]) -> bool:
+        return all(len(indices) == self.edges[n][-1] for n in axes for indices in self.regions.axes[n].values)
+
+    def resized(self, axes: Sequence[int], edges: Edges) -> "Blocks | None":
+        """The blocks of an array that differs only along these axes, or None if they cut one of those."""
+        regions = self.regions.whole_along(axes, [axis[-1] for axis in edges])
+        return Blocks(regions, edges) if self.are_whole_along(axes) else None
+
+    def seen_through(self, ranges: Sequence[range], axes: Sequence[int | None], edges: Edges) -> "Blocks":
+        """The blocks of a `Selection` with these attributes."""
+        by_axis = zip(self.regions.axes, ranges, strict=True)
+        inside = self.regions.like([axis.map(partial(positions_between, taken)) for axis, taken in by_axis])
+        inside = inside.take(inside.sizes().nonzero()[0])
+        return Blocks(inside.like([range(1) if n is None else inside.axes[n] for n in axes]), edges)
+
+    def cut(self, regions: Regions) -> tuple[Parts, Integers]:
+        """Cuts ascending regions into their parts in each block. Also returns each part's block's number."""
+        if len(regions) == 1 and regions.sizes()[0] == prod(axis[-1] for axis in self.edges):
+            return Parts(self.regions, np.array([len(self.regions)])), np.arange(len(self.regions))
+        if self._are_cells:
+            parts = regions.cut_at(self.edges)
+            return parts, self._by_cell.tasks[parts.regions.cell_numbers(self.edges)]
+        if len(regions) == len(self.regions) and not len(regions.differ_from(self.regions)):
+            return Parts(regions, np.ones(len(regions), int)), np.arange(len(regions))
+        rows, numbers = self._near(regions)
+        by_axis = zip(regions.take(rows).axes, self.regions.take(numbers).axes, strict=True)
+        shared = Regions([own.beside(block).map(_overlap) for own, block in by_axis], len(rows))
+        kept = shared.sizes().nonzero()[0]
+        return Parts(shared.take(kept), np.bincount(rows[kept])), numbers[kept]
+
+    def _near(self, regions: Regions) -> tuple[Integers, Integers]:
+        """The pairs of a region and a block whose bounds overlap, by their positions."""
+        parts = regions.cut_at(self.edges)
+        numbers, sizes = self._by_cell.take(parts.regions.cell_numbers(self.edges))
+        rows = np.arange(len(regions)).repeat(parts.counts).repeat(sizes)
+        start, stop = attrgetter("start"), attrgetter("stop")
+        for own, block in zip(regions.axes, self.regions.axes, strict=True):
+            meets = own.integers(start)[rows] < block.integers(stop)[numbers]
+            meets &= block.integers(start)[numbers] < own.integers(stop)[rows]
+            rows, numbers = rows[meets], numbers[meets]
+        firsts, _ = number_rows([rows, numbers], len(rows))
+        return rows[firsts], numbers[firsts]
+
+    @cached_property
+    def _are_cells(self) -> bool:
+        """Whether the blocks are the cells of the grid."""
+        return len(self.regions) == len(self._by_cell.tasks) == len(self._by_cell.sizes)
+
+    @cached_property
+    def _by_cell(self) -> Groups:
+        """For each cell of the grid, the numbers of the blocks that meet it."""
+        parts = self.regions.cut_at(self.edges)
+        numbers = np.arange(len(self.regions)).repeat(parts.counts)
+        return Groups.by_number(numbers, parts.regions.cell_numbers(self.edges))
+
+
+def _overlap(pair: tuple[Indices, range]) -> Indices:
+    indices, positions = pair[0], positions_between(*pair)
+    if isinstance(indices, IndexList):
+        return ascending(indices.values[positions.start : positions.stop]) if positions else positions
+    return indices[positions.start : positions.stop]
+
+
+def are_staggered(blocks: Decomposition) -> bool:
+    return blocks.cells > max(FEW_CELLS, CELLS_A_BLOCK * len(blocks))
+
+
+@lru_cache(8)
+def blocks_of(decomposition: Decomposition, is_staggered: bool) -> Blocks:
+    """The ranks' blocks, in the decomposition's order, on the grid that suits them."""
+    regions, edges = Regions.between(decomposition.starts, decomposition.stops), decomposition.edges
+    if is_staggered:
+        edges = tuple(map(_even_edges, edges, (decomposition.stops - decomposition.starts).mean(axis=0)))
+    return Blocks(regions, edges)
+
+
+def _even_edges(edges: tuple[int, ...], width: float) -> tuple[int, ...]:
+    """Those of the edges that are nearest to being `width` apart."""
+    wanted = np.linspace(0, edges[-1], max(2, round(edges[-1] / width)) + 1)
+    nearest = np.interp(wanted, edges, range(len(edges))).round().astype(int)
+    return tuple(edges[number] for number in np.unique(nearest))

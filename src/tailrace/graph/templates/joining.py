@@ -1,0 +1,52 @@
+"""The tasks that put regions together from their parts."""
+
+from typing import Any
+
+import numpy as np
+
+from tailrace.executor import templates
+from tailrace.executor.kernels import elementwise
+from tailrace.executor.program import CALL
+from tailrace.executor.templates import Several, Varying
+from tailrace.graph.templates.groups import Groups, Tasks
+from tailrace.graph.templates.homes import NOWHERE
+from tailrace.graph.templates.indices import Indices
+from tailrace.graph.templates.regions import Parts, Regions, positions_between
+from tailrace.graph.templates.tasks import Graph
+from tailrace.protocol.arrays.integers import Integers
+
+
+def join(
+    graph: Graph,
+    regions: Regions,
+    parts: Parts,
+    tasks: Tasks,
+    dtype: np.dtype[Any],
+    partition: int = NOWHERE,
+    turns: Integers | int = 0,
+) -> Tasks:
+    """One array for each region, made of the tasks for its parts. A region in one part needs no new task."""
+    if len(tasks) == len(regions):
+        return tasks
+    chunks, several = Groups(tasks, parts.counts), (parts.counts > 1).nonzero()[0]
+    places = places_in(regions.take(chunks.owners), parts.regions)
+    details = templates.take((elementwise.join, regions.shapes(), Several.of(parts.counts, places)), several)
+    nbytes, turns = regions.sizes() * dtype.itemsize, np.broadcast_to(turns, len(regions))
+    joined = chunks.firsts
+    joined[several] = graph.add(
+        CALL, details, [chunks.take(several)], nbytes[several], partition, turns[several]
+    )
+    return joined
+
+
+def places_in(wholes: Regions, parts: Regions) -> tuple[Varying[slice], ...]:
+    """As details of a template: the index of each part in an array of the region that it was cut from."""
+    return tuple(
+        [whole.beside(part).map(_place) for whole, part in zip(wholes.axes, parts.axes, strict=True)]
+    )
+
+
+def _place(pair: tuple[Indices, Indices]) -> slice:
+    whole, part = pair
+    first = positions_between(whole, part).start
+    return slice(first, first + len(part))

@@ -1,0 +1,81 @@
+"""Grouping and numbering with NumPy, for tables that have a row for each rank or task."""
+
+import zlib
+from collections.abc import Iterable, Iterator, Sequence
+from itertools import accumulate, pairwise
+from typing import Any, TypeAlias
+
+import numpy as np
+from numpy.typing import NDArray
+
+Integers: TypeAlias = NDArray[Any]
+
+
+def starts_of(counts: Integers) -> Integers:
+    """Where each of some runs starts, if they have these lengths and lie end to end."""
+    starts: Integers = counts.cumsum() - counts
+    return starts
+
+
+def in_runs(starts: Integers | int, counts: Integers) -> Integers:
+    """The numbers from each start on, as many as its count, end to end."""
+    shifts: Integers = (starts - starts_of(counts)).repeat(counts)
+    return shifts + np.arange(len(shifts))
+
+
+def distinct(numbers: Integers) -> tuple[Integers, Integers]:
+    """The different numbers in ascending order, and each number's position among them. None is negative."""
+    if len(numbers) < 2:
+        return numbers, np.zeros(len(numbers), int)
+    if numbers.max() > 4 * len(numbers) + 1024:  # Sorting is then quicker than counting.
+        return np.unique(numbers, return_inverse=True)
+    is_used = np.bincount(numbers) > 0
+    return is_used.nonzero()[0], (is_used.cumsum() - 1)[numbers]
+
+
+def number_rows(columns: Iterable[Integers], count: int) -> tuple[Integers, Integers]:
+    """Numbers the different rows of a table in the order in which they first appear.
+
+    Returns the first row that has each number, and each row's number. No entry may be negative.
+    """
+    if count < 2:
+        return np.arange(count), np.arange(count)
+    keys, bound = np.zeros(count, int), 1
+    for column in columns:
+        if bound * (width := int(column.max()) + 1) >= 1 << 62:
+            keys, column, bound, width = distinct(keys)[1], distinct(column)[1], count, count
+        keys, bound = keys * width + column, bound * width
+    used, codes = distinct(keys)
+    firsts = np.full(len(used), count)
+    np.minimum.at(firsts, codes, np.arange(count))
+    firsts, numbers = distinct(firsts)
+    return firsts, numbers[codes]
+
+
+def rows_by_number(numbers: Integers) -> Iterator[tuple[int, Integers]]:
+    """Each of the different numbers in ascending order, with the positions that have it."""
+    order = numbers.argsort(kind="stable")
+    for number, rows in runs_of(numbers[order]):
+        yield number, order[rows]
+
+
+def runs_of(numbers: Integers) -> Iterator[tuple[int, slice]]:
+    """Each run of equal numbers: that number, and where the run lies."""
+    starts = [0, *((numbers[1:] != numbers[:-1]).nonzero()[0] + 1).tolist()][: len(numbers)]
+    return zip(numbers[starts].tolist(), map(slice, starts, [*starts[1:], len(numbers)]), strict=True)
+
+
+def pack_columns(columns: Sequence[Integers]) -> bytes:
+    """Compresses some arrays of integers. Those that count up or repeat take next to nothing."""
+    numbers = np.concatenate([(0, len(columns), *map(len, columns)), *columns], dtype="<i8")
+    steps = numbers[1:] - numbers[:-1]
+    itemsize = 4 if abs(steps).max() < 1 << 31 else 8
+    return bytes([itemsize]) + zlib.compress(steps.astype(f"<i{itemsize}").data, 1)
+
+
+def unpack_columns(packed: bytes) -> list[Integers]:
+    numbers = np.frombuffer(zlib.decompress(packed[1:]), f"<i{packed[0]}").cumsum(dtype=int)
+    first = 1 + int(numbers[0])
+    return [
+        numbers[start:stop] for start, stop in pairwise(accumulate(numbers[1:first].tolist(), initial=first))
+    ]
