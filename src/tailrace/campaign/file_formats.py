@@ -5,7 +5,7 @@ Tailrace has types of its own for the same things, which may.
 """
 
 import re
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 from pathlib import Path
 from typing import Literal, NamedTuple
@@ -34,6 +34,8 @@ class Parts(NamedTuple):
     map: StateMap
     files: dict[int, str]
     """By partition, the name of the file that holds its slots."""
+    pages: Sequence[boxes.Box] = ()
+    """If the map is only an outline: for each page of the real one, a box that holds its chunks."""
 
 
 class _Run(Struct):
@@ -132,9 +134,10 @@ class _Map(Struct):
     blocks: dict[str, list[list[int]]] = {}
 
 
-class _Parts(formats.Versioned, frozen=True):
+class _Parts(formats.Versioned, frozen=True, omit_defaults=True):
     map: _Map
     files: dict[int, str]
+    pages: list[boxes.Box] = []
 
 
 def encode_history(history: History) -> bytes:
@@ -295,7 +298,7 @@ def encode_parts(parts: Parts) -> bytes:
         states.keys,
         states.blocks,
     )
-    return formats.with_checksum(msgspec.json.encode(_Parts(FORMAT, stored, parts.files)))
+    return formats.with_checksum(msgspec.json.encode(_Parts(FORMAT, stored, parts.files, list(parts.pages))))
 
 
 def decode_parts(text: bytes, path: Path) -> Parts:
@@ -317,4 +320,4 @@ def decode_parts(text: bytes, path: Path) -> Parts:
         keys=stored.keys,
         blocks=stored.blocks,
     )
-    return Parts(states, parts.files)
+    return Parts(states, parts.files, tuple(parts.pages))

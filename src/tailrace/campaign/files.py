@@ -1,7 +1,8 @@
 """Saved states: a directory with `states.json`, and a folder for each state.
 
 A folder has `parts.json` and one `.npz` file from each worker, and never changes once `states.json` names it.
-That file is made before any folder and replaced last, so a save that fails leaves the one before it whole.
+A state with many chunks lists them in the pages of `pages.zip`, of which a worker reads only a few.
+`states.json` is made before any folder and replaced last, so a failed save leaves the one before it whole.
 Every file has checksums, and reading a damaged one raises `DamagedError` with its path.
 """
 
@@ -17,22 +18,26 @@ from collections.abc import Iterable, Iterator
 from contextlib import contextmanager, suppress
 from functools import partial
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
+from msgspec.structs import replace
 from xxhash import xxh3_64_hexdigest
 
 import tailrace
 from tailrace import storage
-from tailrace.campaign import file_formats
+from tailrace.campaign import excerpts, file_formats
 from tailrace.campaign.file_formats import Parts
 from tailrace.protocol import pythons
+from tailrace.protocol.control.jobs import StateMap, StateSlots
 from tailrace.protocol.restarts import adoption
 from tailrace.protocol.state import formats
 from tailrace.protocol.state.snapshots import History, Snapshot
 
 MANIFEST = "states.json"
 PARTS = "parts.json"
+PAGES = "pages.zip"
+PAGE_CHUNKS = 64
 _FOLDER = re.compile(r"step-\d+-[0-9a-f]{12}")
 
 
@@ -113,13 +118,53 @@ def copy_state(source: Path, folder: Path) -> None:
 
 
 def read_parts(folder: Path) -> Parts:
-    return file_formats.decode_parts((folder / PARTS).read_bytes(), folder / PARTS)
+    index = _read_index(folder)
+    return _with_pages(folder, index, range(len(index.pages)))
+
+
+class Excerpt(NamedTuple):
+    outline: StateMap
+    near: Parts
+    """It may lack the chunks that are far from the reader's own."""
+
+
+def read_parts_near(folder: Path, own: StateMap) -> Excerpt:
+    index = _read_index(folder)
+    numbers = excerpts.hulls_near(index.pages, own) if index.pages else []
+    return Excerpt(excerpts.outline(index.map), _with_pages(folder, index, numbers))
 
 
 def write_parts(folder: Path, parts: Parts) -> None:
+    def listing(states: StateMap) -> Parts:
+        partitions = sorted({slot.partition for slot in (*states.slots, *states.history)})
+        return Parts(states, {partition: parts.files[partition] for partition in partitions})
+
+    if len(pages := list(excerpts.pages(parts.map, PAGE_CHUNKS))) > 1:
+        with writing(folder / PAGES) as archive:
+            for number, (_, page) in enumerate(pages):
+                archive.writestr(
+                    f"{number}.json", file_formats.encode_parts(listing(page)), zipfile.ZIP_DEFLATED
+                )
+        parts = listing(excerpts.outline(parts.map))._replace(pages=[hull for hull, _ in pages])
     with storage.durable(folder / PARTS) as file:
         file.write(file_formats.encode_parts(parts))
     storage.sync(folder)
+
+
+def _read_index(folder: Path) -> Parts:
+    return file_formats.decode_parts((folder / PARTS).read_bytes(), folder / PARTS)
+
+
+def _with_pages(folder: Path, index: Parts, numbers: Iterable[int]) -> Parts:
+    """Replaces the index's outline by the chunks of these pages. An index without pages lists all itself."""
+    if not index.pages:
+        return index
+    texts = _read_checked(folder / PAGES, numbers).values()
+    pages = [file_formats.decode_parts(text, folder / PAGES) for text in texts]
+    slots = StateSlots.of(slot for page in pages for slot in page.map.slots)
+    history = StateSlots.of(slot for page in pages for slot in page.map.history)
+    names = {partition: name for page in (index, *pages) for partition, name in page.files.items()}
+    return Parts(replace(index.map, slots=slots, history=history), names)
 
 
 @contextmanager
@@ -154,18 +199,22 @@ def write_slot(archive: zipfile.ZipFile, number: int, value: Any, is_object: boo
 
 def read_slots(path: Path, numbers: Iterable[int]) -> dict[int, Any]:
     """Returns those of the slots that the file holds."""
+    slots = _read_checked(path, numbers)
+    for number, stored in slots.items():
+        if isinstance(stored, bytes):
+            slots[number] = _Unpickler(io.BytesIO(stored)).load()
+    return slots
+
+
+def _read_checked(path: Path, numbers: Iterable[int]) -> dict[int, Any]:
     try:
-        slots = _read_members(path, set(numbers))
+        return _read_members(path, set(numbers))
     except Exception as error:  # Damage can make `zipfile` and NumPy raise almost anything.
         # `BadZipFile` is also raised for a read that has failed, and may yet succeed.
         for cause in (error, error.__context__):
             if isinstance(cause, OSError) and cause.errno not in (None, errno.EINVAL):
                 raise cause from None
         raise error if isinstance(error, MemoryError) else formats.damaged(path, error) from None
-    for number, stored in slots.items():
-        if isinstance(stored, bytes):
-            slots[number] = _Unpickler(io.BytesIO(stored)).load()
-    return slots
 
 
 def _read_members(path: Path, numbers: set[int]) -> dict[int, Any]:

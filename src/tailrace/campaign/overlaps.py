@@ -3,6 +3,7 @@
 from collections import defaultdict
 from collections.abc import Callable, Hashable, Iterator, Sequence
 from itertools import zip_longest
+from math import prod
 from operator import attrgetter
 from typing import Any
 
@@ -53,6 +54,8 @@ def covers(sources: Sequence[StateSlot], target: StateSlot) -> bool:
     if not any(slot.lists for slot in (*sources, target)):
         held = boxes.disjoint(boxes.within([each.box for each in sources], target.box))
         return sum(map(boxes.size, held)) == boxes.size(target.box)
+    if sum(prod(source.shape) for source in sources) < prod(target.shape):  # The target may be a whole array.
+        return False
     is_held = np.zeros(target.shape, bool)
     for _, in_target in filter(None, (shared(source, target) for source in sources)):
         is_held[in_target] = True

@@ -50,12 +50,17 @@ class Chain:
         (spec,) = job.analyses
         past = restore_sources.restore_source_of(first, spec, History(segments, saved.snapshots), None, first)
         seeds, self.remark = {}, past.remark
-        if past.origin:
-            order = campaign_messages.Resume(7, 7, [*spec.state_bytes], past.origin, past.with_history)
+        for partition in spec.state_bytes if past.origin else ():  # Each has a worker of its own.
+            order = campaign_messages.Resume(7, 7, [partition], past.origin, past.with_history)
             *said, (done, _) = _answered(order, {"7": documents.pack(job)})
-            seeds = {seed.partition: packing.PackedState(state, {}) for seed, state in said}
+            seeds |= {seed.partition: packing.PackedState(state, {}) for seed, state in said}
             if done.error:
-                past, self.remark = restore_sources.without_state(first, spec, done.error), done.error
+                past, self.remark, seeds = (
+                    restore_sources.without_state(first, spec, done.error),
+                    done.error,
+                    {},
+                )
+                break
         finish = harness._Run.finish
         with mock.patch.object(harness._Run, "finish", lambda run: run.state.update(seeds) or finish(run)):
             results = sim.run(replace(spec, steps=Steps(first, self.step)))

@@ -12,7 +12,7 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from tailrace.campaign import earlier_lags, rechunk
+from tailrace.campaign import earlier_lags, excerpts, rechunk
 from tailrace.graph.compile.traffic import bytes_read
 from tailrace.protocol.arrays.declaration import Layout
 from tailrace.protocol.control.jobs import AnalysisSpec, JobSpec, StateMap
@@ -78,8 +78,10 @@ def _in_place_of(own: AnalysisSpec, other: AnalysisSpec) -> AnalysisSpec:
 
 def _misses(states: Iterable[OldState], new: StateMap) -> _Misses:
     lost_states = with_padding = lost_lags = 0
-    for signature, old in states:
+    new = excerpts.outline(new)
+    for signature, whole in states:
         assert new.signature
+        old = excerpts.outline(whole)
         if changes.why_unfit(signature, new.signature) or not _fills(old, new):
             lost_states += 1
             continue

@@ -20,7 +20,7 @@ FINGERPRINTS = 3
 def check(name: str, shape: tuple[int, ...], blocks: Decomposition) -> None:
     """Raises ValueError, naming the ranks, for a gap or an overlap."""
     edges = [np.unique([0, length, *axis]) for length, axis in zip(shape, blocks.edges, strict=True)]
-    if _is_tiled(edges, blocks):
+    if is_tiled(edges, blocks.starts, blocks.stops):
         return
     for axis in range(len(shape)):
         while len(cuts := edges[axis]) > 2:
@@ -28,7 +28,7 @@ def check(name: str, shape: tuple[int, ...], blocks: Decomposition) -> None:
             halves = [
                 [*edges[:axis], half, *edges[axis + 1 :]] for half in (cuts[: middle + 1], cuts[middle:])
             ]
-            faulty = [half for half in halves if not _is_tiled(half, blocks)]
+            faulty = [half for half in halves if not is_tiled(half, blocks.starts, blocks.stops)]
             # A misplaced block makes both faults, and only the overlap names its rank.
             edges = min(faulty, key=lambda half: _lacks_volume(half, blocks))
     corner = tuple(int(cuts[0]) for cuts in edges)
@@ -41,16 +41,14 @@ def check(name: str, shape: tuple[int, ...], blocks: Decomposition) -> None:
     raise ValueError(f"the blocks of {name!r} leave a gap at index {corner}{beside}")
 
 
-def _is_tiled(edges: list[Integers], blocks: Decomposition) -> bool:
-    """Whether the blocks tile the region from the first to the last edge of each axis."""
+def is_tiled(edges: list[Integers], starts: Integers, stops: Integers) -> bool:
+    """Whether blocks with these corners tile the region from the first to the last edge of each axis."""
     random = np.random.default_rng(0)
-    of_region, of_blocks = np.ones(FINGERPRINTS, np.int64), np.ones((len(blocks), FINGERPRINTS), np.int64)
-    for cuts, starts, stops in zip(edges, blocks.starts.T, blocks.stops.T, strict=True):
+    of_region, of_blocks = np.ones(FINGERPRINTS, np.int64), np.ones((len(starts), FINGERPRINTS), np.int64)
+    for cuts, *corners in zip(edges, starts.T, stops.T, strict=True):
         numbers = random.integers(PRIME, size=(len(cuts), FINGERPRINTS))
         # A corner outside the region gets the number of the nearest edge, which clips its block.
-        at_starts, at_stops = (
-            numbers.take(cuts.searchsorted(ends), 0, mode="clip") for ends in (starts, stops)
-        )
+        at_starts, at_stops = (numbers.take(cuts.searchsorted(ends), 0, mode="clip") for ends in corners)
         of_blocks = of_blocks * (at_stops - at_starts) % PRIME
         of_region = of_region * (numbers[-1] - numbers[0]) % PRIME
     return bool((of_blocks.sum(axis=0) % PRIME == of_region).all())

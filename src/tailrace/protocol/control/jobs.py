@@ -230,12 +230,23 @@ class StateSlots(Packed, Sequence[StateSlot]):
 
     @property
     def numbers(self) -> Integers:
-        return unpack_columns(self.contents[0])[0]
+        return self._columns[0]
+
+    @cached_property
+    def table(self) -> BoxTable[StateSlot]:
+        return BoxTable.of_columns(self.contents[1], *self._columns[1:])
+
+    def take(self, rows: Integers) -> "StateSlots":
+        """Those at some positions, or under a mask."""
+        return StateSlots.of_table(self.numbers[rows], BoxTable.end_to_end([self.table.take(rows)]))
+
+    @cached_property
+    def _columns(self) -> list[Integers]:
+        return unpack_columns(self.contents[0])
 
     @cached_property
     def _listed(self) -> list[StateSlot]:
-        numbers, *columns = unpack_columns(self.contents[0])
-        rows = zip(numbers.tolist(), BoxTable.of_columns(self.contents[1], *columns).placed(), strict=True)
+        rows = zip(self.numbers.tolist(), self.table.placed(), strict=True)
         return [replace(slot, number=number, partition=partition) for number, (partition, slot) in rows]
 
 
