@@ -1,10 +1,11 @@
 """Measures the costs that grow with the cluster, at 16 ranks a worker. Prints a table, and draws it.
 
-events  The production scheduler and ONE production worker, among scripted peers and ranks. A run forms, jobs
-        are compiled and submitted, workers crash, and the scheduler is replaced. Times are CPU seconds of the
-        state machines and their messages' encoding, without sockets or TLS. No step is put.
-status  The production client and dashboard on real sockets, against scripted workers. It needs `events`.
-fan-in  A whole cluster of production state machines in the simulator, with one rank a worker.
+events    The production scheduler and ONE production worker, among scripted peers and ranks. A run forms,
+          jobs are compiled and submitted, workers crash, and the scheduler is replaced. Times are CPU seconds
+          of the state machines and their messages' encoding, without sockets or TLS. No step is put.
+status    The production client and dashboard on real sockets, against scripted workers. It needs `events`.
+resuming  One production helper finds its chunks in the index of a saved state. It reads no values.
+fan-in    A whole cluster of production state machines in the simulator, with one rank a worker.
 
 Each size runs in a process of its own, and its figures replace its earlier ones in the results file.
 `python -m benchmarks.scale.steps` measures calm steps on real processes.
@@ -47,6 +48,8 @@ ROWS: dict[str, tuple[str, Callable[[dict[str, Any]], float]]] = {
     "The scheduler's longest block, s": ("events", longest_block_s("scheduler")),
     "A worker's longest block, s": ("events", longest_block_s("worker")),
     "A coordinator's links to workers": ("fan-in", lambda f: f["coordinator"]),
+    "Resuming: a worker's CPU, s": ("resuming", lambda f: f["cpu_s"]),
+    "Resuming: index read by a worker, MB": ("resuming", lambda f: f["read_bytes"] / 1e6),
     "A client's first status, s": ("status", lambda f: f["first_of_client_s"]),
     "A later status, s": ("status", lambda f: f["later_s"]),
     "Dashboard: share of time shown up": ("status", lambda f: f["dashboard_up_share"]),

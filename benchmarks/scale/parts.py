@@ -6,11 +6,11 @@ from typing import Any
 
 from threadpoolctl import threadpool_limits
 
-from benchmarks.scale import events, fan_in, status
+from benchmarks.scale import events, fan_in, resuming, status
 from benchmarks.scale.workload import RANKS_PER_WORKER
 from tailrace.net import loops
 
-PARTS = ("events", "status", "fan-in")
+PARTS = ("events", "status", "resuming", "fan-in")
 
 
 def measure(ranks: int, options: argparse.Namespace) -> dict[str, Any]:
@@ -22,6 +22,8 @@ def measure(ranks: int, options: argparse.Namespace) -> dict[str, Any]:
     if "status" in options.parts:
         gc.freeze()  # An analyst's process would not hold a scheduler and a worker.
         figures["status"] = status.measure(cluster, options.watch)
+    if "resuming" in options.parts:
+        figures["resuming"] = resuming.measure(ranks, options.layout)
     if "fan-in" in options.parts:
         figures["fan-in"] = fan_in.measure(ranks // RANKS_PER_WORKER)
     return figures
