@@ -6,12 +6,13 @@ from typing import Any
 
 from benchmarks.scale import workload
 from benchmarks.scale.scripted_cluster import ScriptedCluster
+from benchmarks.scale.status import Script
 from tailrace.graph import compile_job, source
 from tailrace.protocol.wire import documents
 
 
-def measure(ranks: int, options: argparse.Namespace) -> tuple[dict[str, Any], ScriptedCluster]:
-    """Returns the costs by event, and the cluster as it is after them."""
+def measure(ranks: int, options: argparse.Namespace) -> tuple[dict[str, Any], Script]:
+    """Returns the costs by event, and what the cluster showed before its faults."""
     cluster = ScriptedCluster(ranks // workload.RANKS_PER_WORKER, options.profile)
     figures: dict[str, Any] = {}
 
@@ -40,10 +41,11 @@ def measure(ranks: int, options: argparse.Namespace) -> tuple[dict[str, Any], Sc
         note(f"submit {number}", compile_s=round(compile_s, 3))
         if number == 0:
             figures["submit 0"]["kept_bytes"] = cluster.worker.held_bytes() - idle_bytes
+    script = Script(cluster.placement, cluster.worker.machine.view.run_state, bytes(cluster.document(run.id)))
     cluster.lose_workers(1)
     note("failover")
-    cluster.lose_workers(len(cluster.members) // 8 or 1)
-    note("loss of an eighth")
     cluster.start_scheduler()
     note("new scheduler")
-    return figures, cluster
+    cluster.lose_workers(len(cluster.members) // 8 or 1)
+    note("loss of an eighth")
+    return figures, script

@@ -18,10 +18,10 @@ def measure(ranks: int, options: argparse.Namespace) -> dict[str, Any]:
     threadpool_limits(1)
     loops.raise_file_limit()
     if "events" in options.parts or "status" in options.parts:
-        figures["events"], cluster = events.measure(ranks, options)
+        figures["events"], script = events.measure(ranks, options)
     if "status" in options.parts:
         gc.freeze()  # An analyst's process would not hold a scheduler and a worker.
-        figures["status"] = status.measure(cluster, options.watch)
+        figures["status"] = status.measure(script, options.watch)
     if "resuming" in options.parts:
         figures["resuming"] = resuming.measure(ranks, options.layout)
     if "fan-in" in options.parts:

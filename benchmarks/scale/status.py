@@ -14,14 +14,13 @@ from collections.abc import Callable, Mapping, Sequence, Set
 from contextlib import ExitStack
 from multiprocessing.connection import Connection
 from statistics import median
-from typing import Any
+from typing import Any, NamedTuple
 
 import psutil
 import uvloop
 from msgspec.structs import replace
 
 import tailrace
-from benchmarks.scale.scripted_cluster import ScriptedCluster
 from tailrace.dashboard.monitor import Monitor
 from tailrace.net import loops
 from tailrace.net.contact import TOKEN_VARIABLE
@@ -31,11 +30,18 @@ from tailrace.protocol.control.run_state import RunState
 from tailrace.protocol.control.status import SchedulerStatistics
 from tailrace.protocol.state_machine import SCHEDULER, Ending, Link, Machine, Message, Payload
 from tailrace.protocol.wire import messages as m
-from tailrace.protocol.wire.messages.reading import ExecutorStats
+from tailrace.protocol.wire.executor_stats import ExecutorStats, pack
 from tailrace.worker.cluster.surveys import Surveys
 
 WORKERS_PER_PROCESS = 512
 REPEATS = 5
+
+
+class Script(NamedTuple):
+    placement: Placement
+    run_state: RunState
+    run: bytes
+    """The run's document."""
 
 
 class Scripted(Machine):
@@ -46,12 +52,15 @@ class Scripted(Machine):
         self._placement, self._run, self._surveys = placement, run, Surveys(self)
         executor = ExecutorStats(0.1, 0.1, 0.01, 0.0, 1 << 27, 1 << 29, 16)
         stats = m.WorkerStats(True, run_state, 0.0, 10**12, 3 * 10**9, 1e4, member, placement.version)
-        self._stats = replace(stats, executors=dict.fromkeys(placement.pipelines(), executor))
+        self._stats = replace(stats, executors=pack(dict.fromkeys(placement.pipelines(), executor)))
 
     def receive(self, link: Link, message: Message, payload: Payload) -> None:
         match message:
             case m.Probe():
-                self.send(link, self._stats)
+                self.send(
+                    link,
+                    self._stats if message.with_run_state else replace(self._stats, run_state=None),
+                )
             case m.ProbeGroup():
                 self._surveys.begin(link, message, self._placement.members)
             case m.WorkerStats():
@@ -94,9 +103,9 @@ def play(members: Sequence[str], pipe: Connection) -> None:
     uvloop.run(serve())
 
 
-def start_players(cluster: ScriptedCluster, stack: ExitStack) -> Mapping[str, str]:
+def start_players(script: Script, stack: ExitStack) -> Mapping[str, str]:
     """Returns the address of each worker by its id, and that of the scheduler."""
-    context, placement = multiprocessing.get_context("spawn"), cluster.placement
+    context, placement = multiprocessing.get_context("spawn"), script.placement
     members, pipes = [member.id for member in placement.members], []
     shares = [members[first:][:WORKERS_PER_PROCESS] for first in range(0, len(members), WORKERS_PER_PROCESS)]
     for share in [[SCHEDULER], *shares]:
@@ -111,9 +120,9 @@ def start_players(cluster: ScriptedCluster, stack: ExitStack) -> Mapping[str, st
         members=[replace(member, address=addresses[member.id]) for member in placement.members],
         schedulers=[addresses[SCHEDULER]],
     )
-    run_state = replace(cluster.worker.machine.view.run_state, complete=True)
+    run_state = replace(script.run_state, complete=True)
     for pipe in pipes:
-        pipe.send((placement, run_state, bytes(cluster.document(placement.run))))
+        pipe.send((placement, run_state, script.run))
     assert all(pipe.recv() == "ready" for pipe in pipes)
     return addresses
 
@@ -124,18 +133,20 @@ def timed(call: Callable[[], object]) -> float:
     return round(time.perf_counter() - began, 3)
 
 
-def measure(cluster: ScriptedCluster, watched_s: float) -> dict[str, Any]:
+def measure(script: Script, watched_s: float) -> dict[str, Any]:
     """The times are the clock's. A client's first status also fetches the placement and the run."""
     os.environ[TOKEN_VARIABLE] = secrets.token_hex(32)
     with ExitStack() as stack:
-        address = start_players(cluster, stack)[SCHEDULER]
+        address = start_players(script, stack)[SCHEDULER]
         with tailrace.Client(address) as client:
             figures = {"first_of_cluster_s": timed(client.status)}
         client = stack.enter_context(tailrace.Client(address))
         figures["first_of_client_s"] = timed(client.status)
         figures["later_s"] = median(timed(client.status) for _ in range(REPEATS))
         figures["descriptors"] = psutil.Process().num_fds()
-        assert [worker.state for worker in client.status().workers] == ["serving"] * len(cluster.members)
+        assert [worker.state for worker in client.status().workers] == ["serving"] * len(
+            script.placement.members
+        )
         monitor, looks = stack.enter_context(Monitor(client)), []
         while not monitor.snapshot().up:
             time.sleep(0.05)

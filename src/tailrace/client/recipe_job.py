@@ -231,6 +231,7 @@ class RecipeJob(Job):
             run_state = (await self._directory.probe_root()).run_state
         except ClusterError:
             return True
+        assert run_state
         return job is not None and job.pipelines[0].id not in run_state.cursors and not run_state.has_ended
 
     def job_of(self, attempt: Attempt) -> RunJob | None:

@@ -209,7 +209,7 @@ class Keeper:
         self._find_recipes(placement)
         if placement.run != before.run:
             self._run_state, self._checkpoint, self._awaited = RunState(), None, set()
-        if stats and stats.version == placement.version:
+        if stats and stats.run_state and stats.version == placement.version:
             self._run_state = stats.run_state
             self._pass_checkpoints(stats.checkpoint)
             if stats.run_state.schedule.aborted:

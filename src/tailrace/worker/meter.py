@@ -14,9 +14,10 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from tailrace.protocol.state_machine import Link
+from tailrace.protocol.wire import executor_stats
 from tailrace.protocol.wire.documents import bytes_by_form
+from tailrace.protocol.wire.executor_stats import ExecutorStats
 from tailrace.protocol.wire.messages import WorkerStats
-from tailrace.protocol.wire.messages.reading import ExecutorStats
 from tailrace.worker.execution.executors import Executor
 from tailrace.worker.execution.task_driver import TaskDriver
 from tailrace.worker.ingest.intake import Intake
@@ -72,7 +73,7 @@ class Meter:
             received_bytes_per_s=(end.received_bytes - start.received_bytes) / span_s,
             receiving_share=min(1.0, (end.receiving_s - start.receiving_s) / span_s),
             period_s=self._period_s(),
-            executors=self._stats_by_pipeline(),
+            executors=executor_stats.pack(self._stats_by_pipeline()),
         )
 
     def _stats_by_pipeline(self) -> dict[int, ExecutorStats]:

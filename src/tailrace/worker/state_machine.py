@@ -388,7 +388,7 @@ class Store(Machine):
             case campaign_messages.Write():
                 self._helpers.write(link, message)
             case m.Probe(epoch):
-                self.send(link, self._stats())
+                self.send(link, self._stats(message))
                 if self.is_summoned_by(message) and self._scheduler_link.note_missed(epoch):
                     self._drop_scheduler_link()
 
@@ -397,12 +397,12 @@ class Store(Machine):
             self.hangup(link)
             self.closed(link, Ending.UNKNOWN)
 
-    def _stats(self) -> m.WorkerStats:
+    def _stats(self, probe: m.Probe) -> m.WorkerStats:
         """Returns the answer to a `Probe`. The shell fills in what has to be measured."""
         merged = self._relay.merged if self._relay else None
         return m.WorkerStats(
             running=self.running,
-            run_state=self.view.run_state,
+            run_state=self.view.run_state if probe.with_run_state else None,
             stall_s=merged.stall_s if merged else 0.0,
             received_bytes=self._ranks.received_bytes,
             memory_bytes=0,

@@ -7,7 +7,8 @@ from tailrace.client.status.diagnosis import Measurements
 from tailrace.protocol.control.jobs import Steps
 from tailrace.protocol.control.placement import JobEntry, Member, Pipeline, Placement, Watermark
 from tailrace.protocol.control.run_state import Cursor, RunState, Schedule
-from tailrace.protocol.wire.messages.reading import ExecutorStats, WorkerStats
+from tailrace.protocol.wire.executor_stats import ExecutorStats, pack
+from tailrace.protocol.wire.messages.reading import WorkerStats
 
 WORKERS, REACHED = 24, 100
 QUICK = ExecutorStats(step_s=0.1, cpu_s=0.1, step_bytes=10, ranks=4)
@@ -28,9 +29,9 @@ def diagnose(where=(), executor=None, link=None, behind=5, period_s=1.0, stride=
     placement = Placement(members=members, primaries=[*ALL] * 4, run="run", jobs=jobs)
     cursor = Cursor(0, Watermark(REACHED - behind * stride))
     run_state = RunState(Schedule(reached=REACHED), cursors={1: cursor, 2: cursor})
-    executors = {1: replace(QUICK, cpu_s=0.2, step_bytes=20), 2: QUICK}
-    usual = WorkerStats(True, run_state, 0, 0, 0, 0, period_s=period_s, executors=executors)
-    odd = replace(usual, executors=executors | {2: replace(QUICK, **executor or {})}, **link or {})
+    executors = {1: QUICK._replace(cpu_s=0.2, step_bytes=20), 2: QUICK}
+    usual = WorkerStats(True, run_state, 0, 0, 0, 0, period_s=period_s, executors=pack(executors))
+    odd = replace(usual, executors=pack(executors | {2: QUICK._replace(**executor or {})}), **link or {})
     return Measurements(placement, [odd if worker in where else usual for worker in ALL]).diagnose(run_state)
 
 

@@ -24,21 +24,19 @@ def answers(store):
     return {send.link: send.message.answers for send in sends if isinstance(send.message, m.GroupStats)}
 
 
-def test_one_set_of_links_serves_every_client_and_only_the_latest_run_state_is_passed_on():
+def test_one_set_of_links_serves_every_client():
     store = DrivenStore().machine
     links = ask(store, ["a", "b"])
     assert ask(store, ["a", "b"], OTHER_CLIENT) == {}
     store.deliver(links["a"], stats(8), b"")
     store.deliver(links["b"], stats(7), b"")
-    given = answers(store)
-    assert given[CLIENT] == given[OTHER_CLIENT]
-    assert (given[CLIENT]["a"], given[CLIENT]["b"].run_state) == (stats(8), RunState())
+    assert answers(store) == {client: {"a": stats(8), "b": stats(7)} for client in (CLIENT, OTHER_CLIENT)}
 
 
 def test_a_silent_or_closed_worker_is_left_out_and_dialled_again_next_time():
     store = DrivenStore().machine
     store.deliver(ask(store, ["a", "b"])["a"], stats(1), b"")
-    for _ in range(TIMEOUTS.beat):
+    for _ in range(TIMEOUTS.uneasy):
         assert answers(store) == {}
         store.tick(set())
     assert answers(store) == {CLIENT: {"a": stats(1)}}

@@ -8,13 +8,18 @@ out: more workers help only with work that is spread over the ranks, and only un
 from collections.abc import Callable, Mapping, Sequence
 from math import floor, inf
 from statistics import median_low
-from typing import NamedTuple
+from typing import Any, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
 
 from tailrace.protocol.control.placement import JobEntry, Pipeline, Placement
 from tailrace.protocol.control.run_state import RunState
 from tailrace.protocol.control.status import Diagnosis
 from tailrace.protocol.control.step_timings import FULL_SHARE
-from tailrace.protocol.wire.messages.reading import ExecutorStats, WorkerStats
+from tailrace.protocol.wire import executor_stats
+from tailrace.protocol.wire.executor_stats import ExecutorStats
+from tailrace.protocol.wire.messages.reading import WorkerStats
 
 STEPS_UNDER_WAY = 3
 """An analysis that keeps up may have a step on the links, one in the executors and one at its coordinator."""
@@ -53,11 +58,22 @@ class Measurements:
             (job, pipeline) for job in placement.fed() if not job.is_peek for pipeline in job.pipelines
         ]
         self.period_s = median_low([own.period_s for own in self._workers.values() if own.period_s] or [0.0])
+        tables = [own.executors for own in self._workers.values()]
+        self._rows = np.frombuffer(b"".join(tables), executor_stats.ROW)
+        self._pipelines = self._rows["pipeline"].copy()
+        counts = np.array([len(table) // executor_stats.ROW.itemsize for table in tables], int)
+        self._names = np.array(list(self._workers), object).repeat(counts)
+        """Every executor's row, with its pipeline and its worker's name."""
+
+    def rows_of(self, pipeline: Pipeline) -> tuple[NDArray[Any], NDArray[Any]]:
+        """The names of the workers that have an executor for it, and a table of those executors' figures."""
+        places = np.flatnonzero(self._pipelines == pipeline.id)
+        return self._names[places], self._rows.take(places)
 
     def executors_of(self, pipeline: Pipeline) -> dict[str, ExecutorStats]:
         """By the worker's name."""
-        workers = self._workers.items()
-        return {name: own.executors[pipeline.id] for name, own in workers if pipeline.id in own.executors}
+        names, rows = self.rows_of(pipeline)
+        return dict(zip(names, executor_stats.listed(rows), strict=True))
 
     def diagnose(self, run_state: RunState) -> Diagnosis | None:
         """Of the analyses that are behind, explains the one whose steps take the most of their time."""
@@ -88,8 +104,10 @@ class Measurements:
         return self.period_s * pipeline.steps.stride
 
     def _load(self, pipeline: Pipeline) -> float:
-        times_s = (max(own.step_s, own.unfinished_s) for own in self.executors_of(pipeline).values())
-        return max(times_s, default=0.0) / self._allowed_s(pipeline)
+        _, rows = self.rows_of(pipeline)
+        return float(np.maximum(rows["step_s"], rows["unfinished_s"]).max(initial=0)) / self._allowed_s(
+            pipeline
+        )
 
     def _usual(self, figures: Mapping[str, float], worst: str) -> float:
         """The median over all workers but the worst. One without a figure has none of that work."""
@@ -139,7 +157,7 @@ class Measurements:
 
     def _greatest_on(self, worker: str, cost_of_step: Callable[[ExecutorStats], float]) -> str:
         """Names the analysis that costs the worker the most, given how often each gets a step."""
-        executors = self._workers[worker].executors
+        executors = executor_stats.unpack(self._workers[worker].executors)
         costs = {
             _name(job, pipeline): cost_of_step(executors[pipeline.id]) / pipeline.steps.stride
             for job, pipeline in self._fed
@@ -149,10 +167,11 @@ class Measurements:
 
     def _link_load(self, own: WorkerStats) -> float:
         """The share of the time for which the link would be busy, if its largest reader got every step."""
+        executors = executor_stats.unpack(own.executors)
         needs_bytes_per_s = [
-            own.executors[pipeline.id].step_bytes / self._allowed_s(pipeline)
+            executors[pipeline.id].step_bytes / self._allowed_s(pipeline)
             for _, pipeline in self._fed
-            if pipeline.id in own.executors
+            if pipeline.id in executors
         ]
         return own.receiving_share * max(
             1.0, max(needs_bytes_per_s, default=0) / max(1.0, own.received_bytes_per_s)

@@ -3,6 +3,7 @@
 import asyncio
 import time
 from collections import Counter
+from collections.abc import Sequence
 from contextlib import suppress
 from math import ceil
 from typing import Literal
@@ -68,9 +69,7 @@ class Survey:
         if absent is not None:
             placement = _without_the_dead(placement, absent)
         current = [each for each in stats if each and each.version[0] == placement.epoch]
-        if run_states := [
-            own.run_state for own in current if own.run_state.schedule.epoch == placement.epoch
-        ]:
+        if run_states := [state for state in _run_states(current) if state.schedule.epoch == placement.epoch]:
             self._last_seen = placement.run, max(run_states, key=lambda run_state: run_state.schedule.serial)
         run_state = self._last_seen[1] if self._last_seen[0] == placement.run else RunState()
         stall_s = max((each.stall_s for each in current), default=0.0)
@@ -126,6 +125,10 @@ class Survey:
                 answers |= group.answers
         await asyncio.gather(*(probe(address) for address in addresses if address not in answers))
         return [answers.get(address) for address in addresses]
+
+
+def _run_states(stats: Sequence[m.WorkerStats | None]) -> list[RunState]:
+    return [own.run_state for own in stats if own and own.run_state]
 
 
 def _without_the_dead(placement: Placement, silent: list[Silence]) -> Placement:
@@ -194,9 +197,10 @@ def _why_racks_are_ignored(placement: Placement) -> str:
 
 def _tells_all(placement: Placement, stats: list[m.WorkerStats | None]) -> bool:
     """Whether the scheduler would have nothing to add."""
-    same = all(each and each.version == placement.version and not each.run_state.has_ended for each in stats)
-    is_complete = any(each and each.run_state.complete for each in stats)
-    is_steady = same and is_complete and _is_current(placement, stats)
+    same = all(each and each.version == placement.version for each in stats)
+    is_complete = any(run_state.complete for run_state in _run_states(stats))
+    has_ended = any(run_state.has_ended for run_state in _run_states(stats))
+    is_steady = same and is_complete and not has_ended and _is_current(placement, stats)
     return bool(placement.running()) and is_steady and not placement.absent
 
 
@@ -243,10 +247,8 @@ def _run(run: Run, run_state: RunState, stall_s: float, period_s: float) -> RunS
 
 
 def _analysis(pipeline: Pipeline, run_state: RunState, measured: Measurements) -> AnalysisStatus:
-    cursor, executors = run_state.cursors.get(pipeline.id), measured.executors_of(pipeline)
-    step_s, slowest = max(
-        ((own.step_s, name) for name, own in executors.items() if own.step_s), default=(0.0, "")
-    )
+    cursor, (workers, executors) = run_state.cursors.get(pipeline.id), measured.rows_of(pipeline)
+    step_s = float(executors["step_s"].max(initial=0))
     return AnalysisStatus(
         pipeline.name,
         pipeline.steps,
@@ -255,10 +257,10 @@ def _analysis(pipeline: Pipeline, run_state: RunState, measured: Measurements) -
         resumed=pipeline.past.note if pipeline.past else "",
         behind=steps_behind(pipeline, run_state),
         step_s=step_s,
-        slowest_worker=slowest,
-        step_cpu_s=sum((own.cpu_s for own in executors.values()), 0.0),
-        step_bytes=sum(own.step_bytes for own in executors.values()),
-        memory_bytes=sum(own.memory_bytes for own in executors.values()),
+        slowest_worker=workers[executors["step_s"].argmax()] if step_s else "",
+        step_cpu_s=float(executors["cpu_s"].sum()),
+        step_bytes=int(executors["step_bytes"].sum()),
+        memory_bytes=int(executors["memory_bytes"].sum()),
     )
 
 

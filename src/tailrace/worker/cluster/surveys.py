@@ -6,10 +6,7 @@ The links stay open for the next status. They belong to no epoch, since a status
 from collections.abc import Iterable
 from typing import NamedTuple
 
-from msgspec.structs import replace
-
 from tailrace.protocol.control.placement import Member
-from tailrace.protocol.control.run_state import RunState
 from tailrace.protocol.state_machine import Link, Machine
 from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire.messages import GroupStats, Probe, ProbeGroup, WorkerStats
@@ -40,7 +37,7 @@ class Surveys:
             self.links[self._machine.dial(address)] = address
         for link, address in self.links.items():
             if address in awaited:
-                self._machine.send(link, Probe())
+                self._machine.send(link, Probe(with_run_state=address == request.addresses[0]))
 
     def hear(self, link: Link, stats: WorkerStats) -> None:
         for survey in self._open.values():
@@ -54,9 +51,9 @@ class Surveys:
             self._stop_waiting_for(self.links.pop(link))
 
     def watch(self) -> None:
-        """Answers without the silent workers, well before the client would give this one up."""
+        """Answers without the silent workers, before the client would give this one up."""
         for client, survey in list(self._open.items()):
-            if client in self._open and self._machine.ticks - survey.began_at >= TIMEOUTS.beat:
+            if client in self._open and self._machine.ticks - survey.began_at >= TIMEOUTS.uneasy:
                 self._answer(client)
                 self._hang_up(survey.awaited)
 
@@ -72,7 +69,4 @@ class Surveys:
                 self._answer(client)
 
     def _answer(self, client: Link) -> None:
-        answers = self._open.pop(client).answers
-        by_age = sorted(answers, key=lambda address: answers[address].run_state.schedule.version)
-        answers |= {address: replace(answers[address], run_state=RunState()) for address in by_age[:-1]}
-        self._machine.send(client, GroupStats(answers))
+        self._machine.send(client, GroupStats(self._open.pop(client).answers))

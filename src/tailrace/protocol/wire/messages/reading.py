@@ -3,7 +3,7 @@
 from math import inf
 from typing import Annotated, TypeAlias
 
-from msgspec import Meta, Struct
+from msgspec import Meta
 
 from tailrace.protocol.control.jobs import FOREVER
 from tailrace.protocol.control.run_state import RunState
@@ -27,7 +27,7 @@ class Poll(Message):
 
 
 class Records(Message):
-    """Answers `Poll` as soon as there is a record, and after a heartbeat's time at the latest."""
+    """Answers `Poll` as soon as there is a record, and within a second."""
 
     step: int
     """Where the reader stands, now that its step is resolved and the job's start is taken into account."""
@@ -88,26 +88,13 @@ class Probe(Message):
     member: str = ""
     scheduler: str = ""
     """From a scheduler that misses a worker: its epoch, that worker's id, and its own address."""
-
-
-class ExecutorStats(Struct, frozen=True, array_like=True):
-    """What one pipeline costs one worker. The first three are means over its latest steps."""
-
-    step_s: float = 0.0
-    """The time that the executor spends on a step, without its waits for inputs."""
-    cpu_s: float = 0.0
-    core_wait_s: float = 0.0
-    unfinished_s: float = 0.0
-    """How long the step that it is working on has taken so far."""
-    memory_bytes: int = 0
-    step_bytes: int = 0
-    ranks: int = 0
-    """How many of the worker's ranks the pipeline reads."""
+    with_run_state: bool = True
 
 
 class WorkerStats(Message):
     running: bool
-    run_state: RunState
+    run_state: RunState | None
+    """None if the probe has asked for none."""
     stall_s: float
     received_bytes: int
     memory_bytes: int
@@ -132,8 +119,8 @@ class WorkerStats(Message):
     """What its link can carry. It is infinite until the link has been tested."""
     period_s: float = 0.0
     """The usual time between the run's latest steps, or 0 until that is known."""
-    executors: dict[int, ExecutorStats] = {}
-    """By pipeline."""
+    executors: bytes = b""
+    """As from `executor_stats.pack`."""
     heard_leader: str = ""
     """The id of the scheduler whose heartbeats it gets, if it gets any."""
     hears_ranks: bool = False
@@ -147,10 +134,10 @@ class ProbeGroup(Message):
 
 
 class GroupStats(Message):
-    """Answers `ProbeGroup` after a heartbeat's time at the latest, without the workers that are slower."""
+    """Answers `ProbeGroup` within a second, without the workers that are slower."""
 
     answers: dict[str, WorkerStats]
-    """By address. Only the answer with the latest run state keeps that."""
+    """By address. Only the first that was asked for has its run state."""
 
 
 AboutReading: TypeAlias = (
