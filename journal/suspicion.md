@@ -5,7 +5,7 @@
 Results must resume within 3 s of a pause or a cut, including a cut that only one peer or only the ranks can see. A busy
 machine must not evict anybody.
 
-The rules between workers still hold. Those about ranks have since given way to detours and lifelines ([evidence.md](evidence.md)).
+The rules between workers have since given way to [one function of measurements](who-serves.md), and those about ranks to detours and lifelines ([evidence.md](evidence.md)).
 
 ## Choice
 

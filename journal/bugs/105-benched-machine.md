@@ -13,6 +13,8 @@ A term on the bench grows from 3 s to 45 s, and nothing ended it early. The stat
 
 ## Fix
 
+These rules have since become part of [one function](../who-serves.md), and the probes are in `worker/cluster/reachability.py`.
+
 - While one machine serves alone, each benched worker of another machine probes it (`worker/cluster/reconnection.py`). When a probe is answered after
   one was not, the scheduler ends the terms of that machine's workers.
 - The status is `degraded` while both copies of something share a machine and the cluster knows of another, whether its workers are benched, silent or too small.

@@ -15,6 +15,7 @@ Only the workers that had seen the links close knew of the deaths, and that left
 A worker's `Report` names the ranks whose links have closed, and `Install` hands that to their new primaries.
 
 **What remains:** no worker sees a death if a child of a raw `clone` keeps the rank's sockets, or if the rank holds the GIL from before both of its holders left until it dies. The run then ends with the next simulation, or `give-up ranks`.
+One death that is seen is enough, since an aborted run gives up the ranks that have no link after 30 s.
 
 In both, nothing that the cluster can see changes when the rank dies. The child keeps every link open, as a paused rank does, and the rank with the GIL has no link left to close. Ending such a run would end a paused simulation's too.
 The last holder could stay until the rank has moved. That was not built, because a paused rank would then keep a worker from stopping for as long as the pause lasts.

@@ -1,6 +1,6 @@
 # 129: Healthy workers are evicted, and results stop for long
 
-State: partly fixed. Harm: stops. Found by the developers of 0.5.0.
+State: fixed. Harm: stops. Found by the developers of 0.5.0.
 
 ## How it showed
 
@@ -9,7 +9,7 @@ what the ranks put. With two machines, the silence of the scheduler's stopped th
 
 ## Cause
 
-Known only in part. On a full link a healthy worker looks silent, and each eviction moves a backlog through the same links.
+On a full link a healthy worker looks silent, and each eviction moves a backlog through the same links.
 
 Workers that reach no peer were evicted one at a time. With three of them, the first one's term had ended before the last was found, so the cluster seldom ran without them all.
 
@@ -17,18 +17,16 @@ Workers that reach no peer were evicted one at a time. With three of them, the f
 
 Workers that reach no peer are now benched together, and stay out until they reach the others. See [1522](1522-healthy-workers-benched-for-two-cut-ones.md).
 
-**What remains** is the evictions on full links, for which nothing was changed. We could not bring them about again with small pieces. With 6 workers on links that carried three quarters of the need, and queues of 0.3 s or 2 s, no worker was evicted
-in four runs of 70 s, two of them before the fix of 1522. With 8 workers on 12 Mbit/s, one of which was killed, there was one eviction before it and none after, in one run each. The cases of 0.5.0 were not run again at their full size.
+On full links, the timeouts now follow the round trips that the workers measure, and a worker whose queue is filling says so at once. See [who serves](../who-serves.md), which has the figures.
 
 ## Test
 
-`test_results_go_on_beside_workers_that_reach_no_peer` in `tests/simulated/recovery/test_benching.py`, which was expected to fail with three.
-For what remains, `test_links_that_are_too_full_for_the_heartbeats_evict_nobody` in that file is expected to fail. It delays all that workers send each other by 2.5 s.
-On real processes, `python -m benchmarks.slow_links --queue-ms 2000` is the nearest case. It needs minutes, and the evictions come by chance.
+`test_results_go_on_beside_workers_that_reach_no_peer` and `test_links_that_are_too_full_for_the_heartbeats_evict_nobody` in `tests/simulated/recovery/test_benching.py`. Both were once expected to fail.
+On real processes, `python -m benchmarks.slow_links --queue-ms 2000` is the nearest case.
 
 ## Cost
 
-As for 1522.
+While the queues are deep, and for 30 s after, a worker that really is silent keeps its work for up to 7.5 s.
 
 ## What did not work
 

@@ -16,6 +16,8 @@ As in 1521, but both cuts came at once. The healthy workers were often benched, 
 
 ## Fix
 
+These rules have since become part of [one function](../who-serves.md), and the probes are in `worker/cluster/reachability.py`.
+
 - **The largest side goes on.** A report names up to four workers that its sender still hears, and those contacts join the workers into sides (`scheduler/membership/fault_attribution.py`).
   Every side that is in dispute with a better one is benched in the same epoch. A side is better if it has the only copies, then if it has more machines, then if it hears ranks ([1742](1742-side-without-ranks-goes-on.md)), and then if it has more workers.
 - Two healthy workers may have no link to each other. So a worker whose peer has been silent for 0.7 s dials a third (`Peers._call_witness`).

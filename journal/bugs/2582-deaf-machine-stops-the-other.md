@@ -14,7 +14,7 @@ Half of the workers then fail to report, and no report names them. That is how i
 
 ## Fix
 
-The scheduler asks a worker that has reported to probe a silent one (`worker/cluster/indirect_probe.py`). If no answer comes in a second, that counts as if the report had named it.
+A sealed worker goes on probing its former peers, and tells the scheduler of one that does not answer (`worker/cluster/reachability.py`). At first the scheduler had to ask for such a probe.
 The rule for ending a seal is unchanged.
 
 ## Test
@@ -24,7 +24,7 @@ On real processes, eight such faults now silenced the alert for 3.3 to 5.4 s, an
 
 ## Cost
 
-One more kind of message, which is sent only while the scheduler would otherwise wait.
+A probe of each peer, if a seal lasts for more than 0.4 s.
 
 ## What did not work
 

@@ -171,6 +171,9 @@ class SchedulerShell(_LogShell[Scheduler]):
         self._ended.set()
 
     def lost(self, link: Link, reason: str, ending: Ending) -> None:
+        if link in self.machine.applicants.probes and reason != self.trouble:
+            self.trouble = reason
+            logger.warning("a new worker cannot be called back: %s", reason)
         self._audit.lost(link)
         super().lost(link, reason, ending)
 

@@ -77,7 +77,7 @@ class Scheduler(Machine):
             self, self.membership, self.absences, self.log, is_first=True
         )
         self.balance, self._boundaries = Balance(self.registry), StepBoundaries()
-        self._applicants = Applicants(self)
+        self.applicants = Applicants(self)
         self._silent_ranks = SilentRanks(self, self._rendezvous, claim.leader.rank_timeout_ticks)
         self._regrouping = Regrouping(self, self.membership, self.absences, self.registry)
         self.absences.miss(claim.roster.members + claim.roster.benched)
@@ -106,8 +106,8 @@ class Scheduler(Machine):
         return "" if self.placement.fed() else "a job"
 
     def receive(self, link: Link, message: Message, payload: Payload) -> None:
-        if link in self._applicants.probes:
-            self._register(*self._applicants.answered(link))
+        if link in self.applicants.probes:
+            self._register(*self.applicants.answered(link))
         elif self.absences.owns(link):
             self.absences.answered(link, message)
         elif isinstance(message, m.Reach) and (worker := self.membership.find(message.member)):
@@ -119,9 +119,9 @@ class Scheduler(Machine):
 
     def closed(self, link: Link, ending: Ending) -> None:
         self._request_handler.leave(link)
-        self._applicants.leave(link)
-        if link in self._applicants.probes:
-            self._applicants.unanswered(link, ending)
+        self.applicants.leave(link)
+        if link in self.applicants.probes:
+            self.applicants.unanswered(link, ending)
         elif self.absences.owns(link):
             self.absences.closed(link, ending)
         elif link in self.membership.workers:
@@ -237,7 +237,7 @@ class Scheduler(Machine):
             case m.Register() if refusal := refusal_of(message, self.log.latest, self.placement):
                 self.send(link, refusal)
             case m.Register() if message.epoch == 0:
-                self._applicants.call_back(link, message)
+                self.applicants.call_back(link, message)
             case m.Register():
                 self._register(link, message)
             case m.ListWorkers():

@@ -10,7 +10,7 @@ from collections.abc import Set
 
 from tailrace.protocol.control.placement import Member
 from tailrace.protocol.state_machine import Link, Machine
-from tailrace.protocol.timeouts import TIMEOUTS
+from tailrace.protocol.timeouts import ROUND_TRIPS, TIMEOUTS
 from tailrace.protocol.wire.messages import Echo, Reach
 from tailrace.worker.view import View
 
@@ -60,7 +60,7 @@ class Reachability:
         return Reach(
             self._member.id,
             self._machine.ticks,
-            self.silent(TIMEOUTS.uneasy),
+            self.silent(TIMEOUTS.uneasy + ROUND_TRIPS * self.round_trip_ticks),
             [name for name in self._peers if name in heard][:NAMED_PEERS],
             self.hears_ranks,
             self.round_trip_ticks,
@@ -108,7 +108,12 @@ class Reachability:
         self._busy_ticks = self._busy_ticks + 1 if is_busy else 0
         is_late = ticks - max(self._echoes.values(), default=0) >= TIMEOUTS.witness
         self.round_trip_ticks = min(TIMEOUTS.round_trip, _in_beats(max(self._round_trips)))
-        if (is_late and self._busy_ticks > TIMEOUTS.beat) or ticks < self._catching_up_until:
+        is_filling = is_late and self._busy_ticks > TIMEOUTS.beat
+        if (
+            is_filling and self.round_trip_ticks
+        ):  # The queue is confirmed, and will fill again with each step.
+            self._round_trips.append(TIMEOUTS.round_trip)
+        if is_filling or ticks < self._catching_up_until:
             self.round_trip_ticks = TIMEOUTS.round_trip
         self._round_trips.append(0)
 
