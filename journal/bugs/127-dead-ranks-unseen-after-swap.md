@@ -14,6 +14,8 @@ Only the workers that had seen the links close knew of the deaths, and that left
 
 A worker's `Report` names the ranks whose links have closed, and `Install` hands that to their new primaries.
 
+A primary also used to take a dead rank's last bytes for a sign of life, and told the standby to forget the close. If it then failed itself, nobody knew of the death. It now does so only while its own control link to the rank is open.
+
 **What remains:** no worker sees a death if a child of a raw `clone` keeps the rank's sockets, or if the rank holds the GIL from before both of its holders left until it dies. The run then ends with the next simulation, or `give-up ranks`.
 One death that is seen is enough, since an aborted run gives up the ranks that have no link after 30 s.
 

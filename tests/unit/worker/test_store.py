@@ -258,6 +258,16 @@ def test_a_standby_passes_on_a_complaint_that_is_firm_or_that_most_ranks_share(s
     assert store.take(SCHEDULER, m.Unreachable) == [m.Unreachable(2, 1, ["sim"], firm)] * upheld
 
 
+@pytest.mark.parametrize("is_dead", [False, True])
+def test_a_ranks_bytes_refute_its_death_only_while_its_control_link_is_open(store, is_dead):
+    store.hear("b", m.LinkReport(NOBODY, frozenset([1])))
+    if is_dead:
+        store.lose("rank1", Ending.CLOSED)
+    store.machine.tick({store.links["bulk1"]})
+    store.flush()
+    assert bool(store.take("b", m.Alive)) != is_dead
+
+
 def test_a_silent_peer_is_reported_once_and_so_is_its_return(store):
     store.tick(1)
     store.silent = {"b"}

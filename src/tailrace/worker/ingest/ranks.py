@@ -212,7 +212,8 @@ class Ranks:
         if not self._view.is_sealed:
             self._control_links.report_links()
             for worker, report in self._link_reports.items():
-                if alive := report.closed & heard_now:
+                # A dead rank's last bytes may come after its control link has closed.
+                if alive := frozenset(filter(self._control_links.of, report.closed & heard_now)):
                     self._control_links.refute(worker, alive)
         if not (self._view.is_sealed or stale):
             given_up = self._view.run_state.ranks_given_up
