@@ -10,7 +10,6 @@ refer to a call's copy of the analyst's code, and that to its tables, which are 
 
 import io
 import pickle
-import zlib
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from enum import Enum
@@ -22,6 +21,7 @@ from typing import Any, NamedTuple, TypeAlias
 
 import numpy as np
 from msgspec import msgpack
+from zstandard import compress, decompress
 
 from tailrace.executor import bytecode, own_modules, templates
 from tailrace.executor.copies.opened import Opened
@@ -204,9 +204,9 @@ def dump(pages: Mapping[int, Page], width: int, what: str = "the analysis") -> P
     for number, page in pages.items():
         (file := io.BytesIO()).write(f"{DASK_VERSION}\n".encode())
         # The modules come before the tasks, so that they are in place when a function is looked up in one.
-        contents = own_modules.to_send(), page.templates, pack_columns(page[1:])
+        contents = own_modules.to_send(), page.templates, pack_columns(page[1:], compress)
         Pickler(file, pickle.HIGHEST_PROTOCOL).dump(contents)
-        packed[number], uses[number] = zlib.compress(file.getvalue(), 1), list(dict.fromkeys(uses[number]))
+        packed[number], uses[number] = compress(file.getvalue(), 1), list(dict.fromkeys(uses[number]))
     return Program(packed, uses, shared.pickles, shared.tables, width)
 
 
@@ -237,10 +237,10 @@ def load(
 
     for number, own in groupby(partitions, lambda partition: partition // program.width):
         if number in program.pages:
-            file = io.BytesIO(zlib.decompress(program.pages[number]))
+            file = io.BytesIO(decompress(program.pages[number]))
             with _naming_versions(file.readline().decode().strip()):
                 _, listed, table = Unpickler(file).load()
-            for partition, record in Page(listed, *unpack_columns(table)).records(list(own)):
+            for partition, record in Page(listed, *unpack_columns(table, decompress)).records(list(own)):
                 yield partition, _on_loan(record, program.borrowed) if program.borrowed else record
 
 

@@ -117,6 +117,10 @@ def _unions(tile_sets: Integers, counts: Integers) -> Integers:
     return np.bitwise_or.reduceat(tile_sets, starts_of(counts))
 
 
+def _count_tiles(tile_sets: Integers) -> Integers:
+    return np.asarray(np.bitwise_count(tile_sets.view(np.uint64)), int)
+
+
 class _TileSums(Derived):
     """Sums merge between consecutive ranks first, which mostly share a worker, so few of them travel.
 
@@ -157,7 +161,7 @@ class _TileSums(Derived):
         """A few hundred tasks at most that give some of the sums, and the set of tiles of each."""
 
         def added(details: tuple[Any, ...], inputs: Groups, tile_sets: Integers) -> Tasks:
-            nbytes = np.bitwise_count(tile_sets.view(np.uint64)).astype(int) * self._row_bytes
+            nbytes = _count_tiles(tile_sets) * self._row_bytes
             return graph.add(CALL, details, [inputs], nbytes, graph.homes.partitions[inputs.firsts])
 
         x, *others = self.arguments
@@ -180,6 +184,8 @@ class _TileSums(Derived):
     def _group_sizes(self, tile_sets: Integers, nbytes: Integers) -> Integers:
         """Divides the pieces into runs, each of which one task adds up."""
         counts, tiles, size_bytes, bytes_a_tile = [], 0, 0, GROUP_RATIO * self._row_bytes
+        if (nbytes >= _count_tiles(tile_sets) * bytes_a_tile).all():
+            return np.ones(len(nbytes), int)
         for own_tiles, own_bytes in zip(tile_sets.view(np.uint64).tolist(), nbytes.tolist(), strict=True):
             if size_bytes >= tiles.bit_count() * bytes_a_tile:
                 counts.append(0)

@@ -1,7 +1,7 @@
 """Grouping and numbering with NumPy, for tables that have a row for each rank or task."""
 
 import zlib
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from itertools import accumulate, pairwise
 from typing import Any, TypeAlias
 
@@ -65,16 +65,21 @@ def runs_of(numbers: Integers) -> Iterator[tuple[int, slice]]:
     return zip(numbers[starts].tolist(), map(slice, starts, [*starts[1:], len(numbers)]), strict=True)
 
 
-def pack_columns(columns: Sequence[Integers]) -> bytes:
-    """Compresses some arrays of integers. Those that count up or repeat take next to nothing."""
-    numbers = np.concatenate([(0, len(columns), *map(len, columns)), *columns], dtype="<i8")
+def pack_columns(
+    columns: Sequence[Integers], compress: Callable[[bytes, int], bytes] = zlib.compress
+) -> bytes:
+    """Compresses some arrays of integers. Those that count up or repeat take next to nothing.
+
+    It keeps the step from each number to the next, in as few bytes as the largest step needs.
+    """
+    numbers = np.concatenate([(0, len(columns), *map(len, columns)), *columns], dtype=int)
     steps = numbers[1:] - numbers[:-1]
-    itemsize = 4 if abs(steps).max() < 1 << 31 else 8
-    return bytes([itemsize]) + zlib.compress(steps.astype(f"<i{itemsize}").data, 1)
+    itemsize = np.min_scalar_type(min(steps.min(), ~steps.max())).itemsize
+    return bytes([itemsize]) + compress(steps.astype(f"<i{itemsize}").tobytes(), 1)
 
 
-def unpack_columns(packed: bytes) -> list[Integers]:
-    numbers = np.frombuffer(zlib.decompress(packed[1:]), f"<i{packed[0]}").cumsum(dtype=int)
+def unpack_columns(packed: bytes, decompress: Callable[[bytes], bytes] = zlib.decompress) -> list[Integers]:
+    numbers = np.frombuffer(decompress(packed[1:]), f"<i{packed[0]}").cumsum(dtype=int)
     first = 1 + int(numbers[0])
     return [
         numbers[start:stop] for start, stop in pairwise(accumulate(numbers[1:first].tolist(), initial=first))
