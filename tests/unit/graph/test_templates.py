@@ -6,12 +6,14 @@ from itertools import pairwise
 import numpy as np
 import pytest
 from hypothesis import given, settings
+from hypothesis import strategies as st
 from msgspec.structs import replace
 
 import tailrace
 from tailrace.analyses import PCA
 from tailrace.executor import program
 from tailrace.graph import Contract, compile_job, source
+from tailrace.graph.compile import reading
 from tailrace.graph.ir import fields
 from tailrace.graph.templates.blocks import are_staggered
 from tailrace.graph.templates.tasks import Graph
@@ -122,6 +124,22 @@ def test_each_rank_summarises_its_staggered_block_as_a_whole():
     (spec,) = compile_job("job", {"alert": BUILT_IN["alert"](source("run", layout))}, None).analyses
     summarised = [(rank, read.box) for rank, reads in spec.reads.items() for read in reads if read.summary]
     assert summarised == layout.rank_boxes()
+
+
+def test_reads_that_tile_a_block_are_joined_for_all_ranks_at_once(monkeypatch):
+    monkeypatch.delattr(reading, "_joined")
+    x = source("run", layout := layout_on((4, 4, 1)))
+    (spec,) = compile_job("job", {"sum": x[..., :7].sum(SPACE) + x[..., 7:].sum(SPACE)}, None).analyses
+    assert [(rank, read.box) for rank, (read,) in spec.reads.items()] == layout.rank_boxes()
+
+
+@given(st.lists(st.tuples(st.slices(6), st.slices(4)), min_size=2, max_size=5), tilings((6, 4)))
+def test_several_slices_read_exactly_their_elements(keys, blocks):
+    sim, expected = Simulation({"x": STEPS[:1, :6, :4, 0]}, {"x": blocks}), np.zeros((6, 4), int)
+    keys = [key for key in keys if expected[key].size] or [np.s_[:1, :1]]
+    for key in keys:
+        expected[key] = 1
+    np.testing.assert_equal(sim.mask(sum(sim["x"][:, *key].sum((1, 2)) for key in keys), "x"), expected)
 
 
 STEPS = np.random.default_rng(0).normal(size=(3, 48, 48, 48))

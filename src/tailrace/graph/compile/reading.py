@@ -14,7 +14,7 @@ from tailrace.graph.templates.regions import as_table
 from tailrace.graph.templates.tasks import Graph, Template
 from tailrace.protocol.arrays import boxes
 from tailrace.protocol.arrays.boxes import Box
-from tailrace.protocol.arrays.integers import Integers, distinct, number_rows
+from tailrace.protocol.arrays.integers import Integers, hash_rows, number_rows
 from tailrace.protocol.arrays.summaries import SummarySpec
 from tailrace.protocol.control.by_partition import UNUSED_SPAN, BoxTable
 from tailrace.protocol.control.jobs import Read, Reads
@@ -84,11 +84,11 @@ def _weights(spans: Integers) -> Integers:
     Boxes whose totals add up to that of another box therefore cover it once. A coincidence is far too rare to
     happen, and would only make a rank send the elements between its reads too.
     """
-    edges, places = distinct(spans[:, :2].ravel())
-    below = np.random.default_rng(0).integers(1 << 64, size=(len(spans), len(edges)), dtype=np.uint64)
-    totals = np.ones(spans.shape[-1], np.uint64)
-    for own, (starts, stops) in zip(below, places.reshape(spans[:, :2].shape), strict=True):
-        totals *= own[stops] - own[starts]
+    totals = np.ones(count := spans.shape[-1], np.uint64)
+    for axis, (starts, stops, _) in enumerate(spans):
+        # The weights along an axis are the steps from one index's hash to the next one's.
+        low, high = (hash_rows([np.full(count, axis), ends, ends], count) for ends in (starts, stops))
+        totals *= high - low
     return totals
 
 

@@ -338,6 +338,8 @@ class Expression(Leaf, ABC):
         """As in `Field`. Of several arrays with staggered blocks, the first counts."""
         for view in self._by_precedence():
             if view.field.blocks and view.shape == self.shape:
+                if view.plain and view.edges == view.field.edges == self.edges:
+                    return view.field.blocks
                 return view.field.blocks.seen_through(view.ranges, view.axes, self.edges)
         return None
 

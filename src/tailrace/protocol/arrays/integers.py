@@ -52,6 +52,16 @@ def number_rows(columns: Iterable[Integers], count: int) -> tuple[Integers, Inte
     return firsts, numbers[codes]
 
 
+def hash_rows(columns: Iterable[Integers], count: int) -> Integers:
+    """A 64-bit hash of each row of a table."""
+    hashes = np.ones(count, np.uint64)
+    for column in columns:
+        hashes += column.view(np.uint64)
+        hashes *= 0x9E3779B97F4A7C15
+        hashes ^= hashes >> 29
+    return hashes
+
+
 def rows_by_number(numbers: Integers) -> Iterator[tuple[int, Integers]]:
     """Each of the different numbers in ascending order, with the positions that have it."""
     order = numbers.argsort(kind="stable")

@@ -18,7 +18,7 @@ from tailrace.protocol.arrays import boxes
 from tailrace.protocol.arrays.boxes import Box
 from tailrace.protocol.arrays.declaration import Layout
 from tailrace.protocol.arrays.decomposition import Decomposition
-from tailrace.protocol.arrays.integers import Integers, in_runs, rows_by_number, starts_of
+from tailrace.protocol.arrays.integers import Integers, hash_rows, in_runs, rows_by_number, starts_of
 from tailrace.protocol.control.jobs import AnalysisSpec, Read, Reads
 from tailrace.protocol.wire.tiles import MINOR_SHARE
 
@@ -50,10 +50,10 @@ class RankKinds:
             reads: known.get(reads) or _outline(reads, layouts, ranks)
             for reads in dict.fromkeys(spec.reads for spec in specs if spec.reads)
         }
-        kinds = _hashes([outline.shifted for outline in self._outlines.values()], ranks)
+        kinds = hash_rows([outline.shifted for outline in self._outlines.values()], ranks)
         self._is_exact = np.count_nonzero(np.diff(np.sort(kinds))) < MOST_EXACT_KINDS
         if not self._is_exact:
-            kinds = _hashes([outline.stretched for outline in self._outlines.values()], ranks)
+            kinds = hash_rows([outline.stretched for outline in self._outlines.values()], ranks)
         self._ranks = ranks
         self.alike = {int(alike[0]): alike for _, alike in rows_by_number(kinds)}
         """By the sample of each kind, which is its first rank: all of its ranks."""
@@ -108,12 +108,14 @@ def _outline(reads: Reads, layouts: Mapping[str, Layout], ranks: int) -> _Outlin
         starts, stops, strides = own.spans[: len(low)].transpose(1, 0, 2)
         before, after, lengths = starts - low, high - stops, high - low
         names = [positions[rows], own.form_numbers, shapes[own.partitions]]
-        np.add.at(shifted, own.partitions, _hashes([*names, *before, *after, *lengths, *strides], rows.sum()))
+        np.add.at(
+            shifted, own.partitions, hash_rows([*names, *before, *after, *lengths, *strides], rows.sum())
+        )
         # Neither the length of an axis that a read spans counts, nor anything of a very small read.
         is_major = sizes[rows] > MINOR_SHARE * lengths.prod(axis=0)
         is_cut = ((before >= strides) | (after >= strides)) & is_major
         figures = [*names, *before * is_cut, *after * is_cut, *lengths * is_cut, *strides * is_major]
-        np.add.at(stretched, own.partitions, _hashes(figures, rows.sum()))
+        np.add.at(stretched, own.partitions, hash_rows(figures, rows.sum()))
     return _Outline(shifted, stretched, starts_of(counts), sizes[order])
 
 
@@ -124,15 +126,5 @@ def _hulls(blocks: Decomposition) -> tuple[Integers, Integers, Integers]:
     firsts = starts_of(counts)
     low, high = np.minimum.reduceat(blocks.starts, firsts), np.maximum.reduceat(blocks.stops, firsts)
     corners = [*(blocks.starts - low[blocks.ranks]).T, *(blocks.stops - low[blocks.ranks]).T]
-    shapes = np.add.reduceat(_hashes(corners, len(blocks)), firsts) * (counts > 1)
+    shapes = np.add.reduceat(hash_rows(corners, len(blocks)), firsts) * (counts > 1)
     return np.ascontiguousarray(low.T), np.ascontiguousarray(high.T), shapes
-
-
-def _hashes(columns: Iterable[Integers], count: int) -> Integers:
-    """A 64-bit hash of each row of a table."""
-    hashes = np.ones(count, np.uint64)
-    for column in columns:
-        hashes += column.view(np.uint64)
-        hashes *= 0x9E3779B97F4A7C15
-        hashes ^= hashes >> 29
-    return hashes
