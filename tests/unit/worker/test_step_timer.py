@@ -142,6 +142,16 @@ def test_a_link_that_has_recovered_is_not_taken_to_be_as_slow_as_its_ranks():
     assert took_s[-1] == pytest.approx(2.5, rel=0.05)
 
 
+def test_a_poor_test_of_the_link_counts_for_nothing_beside_the_pieces_that_it_has_carried():
+    """A test behind a deep queue finds little, and a window of skipped steps has no pieces to correct it."""
+    worker = Worker(link=25e6, speed=0.5)
+    worker.settle()
+    worker.link = 1e6
+    worker.sockets.clear()
+    worker.settle()
+    assert worker.timing.own_s == pytest.approx(4, rel=0.05)
+
+
 def test_a_fast_link_is_never_tested():
     worker = Worker(link=5e9)
     worker.settle()

@@ -39,6 +39,8 @@ class Timing(Struct, frozen=True, array_like=True):
     """The share of an ordinary worker's load that the times were measured with."""
     is_hung: bool = False
     """Whether the times are those of a single task that is long overdue."""
+    apply_s: float = 0.0
+    """For an executor: its time in calls of `apply`."""
     slowest_rank: int | None = None
     """For a link: the rank whose piece took the longest."""
 

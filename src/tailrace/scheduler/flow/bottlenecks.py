@@ -22,7 +22,7 @@ def _of_tasks(timing: Timing, stage: StageSummary, placement: Placement) -> str:
     worker = f"worker {placement.members[timing.worker].name}"
     if timing.is_hung:
         return f"a task is overdue on {'most workers' if _are_most(stage.hung, stage) else worker}"
-    if 2 * timing.own_s < timing.took_s:
+    if 2 * timing.apply_s > timing.took_s:
         return "its calls of apply take too long"
     return f"its tasks take too long on {'most workers' if _are_most(stage.full, stage) else worker}"
 

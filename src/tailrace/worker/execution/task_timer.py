@@ -59,4 +59,15 @@ class TaskTimer:
             return None
         own_s, took_s = map(min, *self._windows)
         latest_s = self._windows[-1][0] if self._is_yardstick else 0.0
-        return Timing(worker, size_bytes, period_s, took_s, own_s, latest_s, speed)
+        # Quick steps are skipped long before a task counts as hung, and their reason should name its worker.
+        overdue_s = OVERDUE * period_s if stuck_s >= OVERDUE * period_s else 0.0
+        return Timing(
+            worker,
+            size_bytes,
+            period_s,
+            max(took_s, overdue_s),
+            own_s,
+            latest_s,
+            speed,
+            apply_s=took_s - own_s,
+        )

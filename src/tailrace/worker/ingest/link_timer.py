@@ -58,11 +58,12 @@ class LinkTimer:
     def close_window(self, step_bytes: int, period_s: float, tasks_s: float) -> Timing | None:
         """Returns the better of the last two windows. `tasks_s` is the time of the slowest pipeline here."""
         size_bytes, busy_s = self._in_window()
+        carried_bytes_per_s = size_bytes / busy_s if busy_s else 0.0
+        self._rate_link(carried_bytes_per_s)
         # A few stray bytes, such as the summaries of a skipped step, say nothing of a whole step.
-        is_telling = size_bytes and busy_s and (2 * size_bytes >= step_bytes or 2 * busy_s >= period_s)
-        self._rate_link(size_bytes / busy_s if is_telling else 0.0)
-        earlier_bytes_per_s = self._windows[-1][0] if self._windows else inf
-        self._windows.append((size_bytes / busy_s if is_telling else earlier_bytes_per_s, self.bytes_per_s))
+        if not carried_bytes_per_s or (2 * size_bytes < step_bytes and busy_s < TESTED_FROM_S):
+            carried_bytes_per_s = self._windows[-1][0] if self._windows else inf
+        self._windows.append((carried_bytes_per_s, max(self.bytes_per_s, carried_bytes_per_s)))
         if self._view.speed > NO_SPEED:
             self._load = step_bytes, self._view.speed
         if len(self._windows) < 2:
