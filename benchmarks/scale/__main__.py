@@ -41,6 +41,7 @@ ROWS: dict[str, tuple[str, Callable[[dict[str, Any]], float]]] = {
     "Compiling all jobs, s": ("events", lambda f: sum(costs["compile_s"] for costs in submits(f))),
     "What a worker keeps of a job, MB": ("events", lambda f: f["submit 0"]["kept_bytes"] / 1e6),
     "The last submit: the scheduler's CPU, s": ("events", lambda f: submits(f)[-1]["scheduler"]["cpu_s"]),
+    "An idle tick: the scheduler's CPU, s": ("events", lambda f: f["idle tick"]["scheduler"]["cpu_s"]),
     "A failover: placements sent, MB": ("events", lambda f: f["failover"]["placement_bytes"] / 1e6),
     "A failover: scheduler + worker, s": ("events", lambda f: sum(f["failover"][r]["cpu_s"] for r in ROLES)),
     "A new scheduler: CPU, s": ("events", lambda f: f["new scheduler"]["scheduler"]["cpu_s"]),

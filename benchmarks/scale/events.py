@@ -42,6 +42,8 @@ def measure(ranks: int, options: argparse.Namespace) -> tuple[dict[str, Any], Sc
         if number == 0:
             figures["submit 0"]["kept_bytes"] = cluster.worker.held_bytes() - idle_bytes
     script = Script(cluster.placement, cluster.worker.machine.view.run_state, bytes(cluster.document(run.id)))
+    cluster.tick()
+    note("idle tick")
     cluster.lose_workers(1)
     note("failover")
     cluster.start_scheduler()

@@ -83,7 +83,7 @@ class Metered:
         """Returns the costs since the last call. A profile goes to stderr, under the title."""
         if self._profile and self._profile.getstats():
             print(f"== {title}", file=sys.stderr)
-            pstats.Stats(self._profile, stream=sys.stderr).strip_dirs().sort_stats("cumtime").print_stats(40)
+            pstats.Stats(self._profile, stream=sys.stderr).strip_dirs().sort_stats("cumtime").print_stats(80)
             self._profile = cProfile.Profile()
         costs, self._costs = self._costs, Counter()
         return {name: round(costs[name], 4) for name in ("cpu_s", "block_s", "messages", "bytes")}

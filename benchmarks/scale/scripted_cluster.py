@@ -105,6 +105,9 @@ class ScriptedCluster:
             self._report_progress()
         assert job in self.worker.machine.view.run_state.cursors
 
+    def tick(self) -> None:
+        self._exchange(heard=set(self.members))
+
     def lose_workers(self, count: int) -> None:
         """Workers in the middle of the placement crash."""
         victims = list(self.members)[len(self.members) // 2 :][:count]
@@ -132,7 +135,7 @@ class ScriptedCluster:
         """Gives the scheduler some events, and lets time pass until all workers run its epoch."""
         self._exchange(arrivals, lost)
         for _ in range(MOST_TICKS):
-            self._exchange(heard=set(self.members))
+            self.tick()
             is_running = isinstance(self.scheduler.machine.phase, Running)
             if is_running and len(self.placement.members) == len(self.members):
                 assert self.worker.machine.view.placement == self.placement

@@ -183,7 +183,10 @@ class Scheduler(Machine):
 
     def _ask_all(self, phase: Sealing) -> None:
         self._epoch = self.log.latest.epoch
-        phase.ask_all(self._epoch)
+        phase.ask_all(self._seal_message())
+
+    def _seal_message(self) -> m.Seal:
+        return m.Seal(self._epoch, self.placement.name, self._run_state.schedule.serial)
 
     def _from_worker(self, worker: Worker, message: Message, payload: Payload) -> None:
         name = worker.member.id
@@ -278,7 +281,7 @@ class Scheduler(Machine):
         self.membership.add(Worker(link, register.member, register.leaving))
         self._workers_epoch = max(self._workers_epoch, register.epoch)
         if isinstance(self.phase, Sealing):
-            self.phase.ask(self.membership.workers[link], self._epoch)
+            self.phase.ask(self.membership.workers[link], self._seal_message())
         elif stale or isinstance(self.phase, Appending):
             self.seal()
         elif self.phase.regroup_at is None:

@@ -290,6 +290,8 @@ class Store(Machine):
 
     def _report(self, seal: m.Seal, reach: m.Reach) -> m.Report:
         placement, run_state = self.view.placement.heading, self.view.run_state
+        if placement.name == seal.placement and run_state.schedule.serial <= seal.serial:
+            run_state = RunState()
         watermarks, timestamps = self._results.watermarks(), self._held_timestamps()
         names, delivered = list(self._documents), self._ranks.delivered_steps()
         closed = self._control_links.closed_ranks()

@@ -52,6 +52,18 @@ def test_a_seal_is_answered_with_what_the_store_knows_and_stops_its_work(store):
     assert store.fed(tasks.Arrived) == []
 
 
+def test_a_report_has_the_run_state_only_if_the_scheduler_lacks_it(store):
+    store.follow([0], reached=1)
+    store.take(SCHEDULER, m.Report)
+    name, serial = store.placement.name, store.serial
+    store.hear(SCHEDULER, m.Seal(2, name, serial), m.Seal(2, name, serial - 1), m.Seal(2, "another", serial))
+    assert [report.run_state.schedule.admitted for report in store.take(SCHEDULER, m.Report)] == [
+        [],
+        [0],
+        [0],
+    ]
+
+
 def test_a_piece_that_came_while_sealed_is_used_in_the_next_epoch(store):
     store.follow([0], reached=1)
     store.hear(SCHEDULER, m.Seal(2))

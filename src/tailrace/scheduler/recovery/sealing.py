@@ -46,17 +46,17 @@ class Sealing:
     def awaits_rank(self) -> bool:
         return bool(self._pinged) and not self.reaches_rank
 
-    def ask_all(self, epoch: int) -> None:
+    def ask_all(self, seal: Seal) -> None:
         """Forgets any reports so far, and seals every worker."""
         for worker in self._membership.workers.values():
             worker.report = None
-            self.ask(worker, epoch)
+            self.ask(worker, seal)
         self._reported_at = self._machine.ticks
 
-    def ask(self, worker: Worker, epoch: int) -> None:
+    def ask(self, worker: Worker, seal: Seal) -> None:
         self._reported_at = self._machine.ticks
         self._membership.unreported.add(worker.link)
-        self._machine.send(worker.link, Seal(epoch))
+        self._machine.send(worker.link, seal)
 
     def hear(self, worker: Worker, report: Report) -> None:
         worker.report, self._reported_at = report, self._machine.ticks

@@ -29,6 +29,9 @@ class Seal(Message):
     """Has a worker stop work under its placement and send a `Report`, to prepare for this epoch."""
 
     epoch: int
+    placement: str = ""
+    serial: int = -1
+    """The name of the scheduler's placement, and the serial of its run state under that."""
 
 
 class Reach(Message):
@@ -54,6 +57,7 @@ class Report(Message):
     placement: Placement
     """Only its heading. A scheduler that lacks the rest sends one worker a `Fetch` with its name."""
     run_state: RunState
+    """It is empty if the seal shows that the scheduler has as late a one."""
     watermarks: dict[int, Watermark]
     documents: list[str]
     reach: Reach
