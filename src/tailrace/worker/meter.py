@@ -108,6 +108,8 @@ class Meter:
             size_bytes += executor.own_bytes()
         step_s, core_wait_s, cost_s, unfinished_s = map(sum, zip(*times_s, strict=True))
         ranks, step_bytes = self._share_of(drivers[0].analysis)
+        if drivers[0].analysis.spec.reads_particles:  # No contract knows how many there are.
+            step_bytes = sum(drivers[0].tile_bytes.values())
         return ExecutorStats(step_s, cost_s, core_wait_s, unfinished_s, size_bytes, step_bytes, ranks)
 
     def _share_of(self, analysis: Analysis) -> tuple[int, int]:
