@@ -18,7 +18,7 @@ from tailrace.bridge.particles.limits import PutLimits
 from tailrace.bridge.particles.memory import ParticleMemory
 from tailrace.bridge.receipt import Receipt
 from tailrace.net.system import pages
-from tailrace.net.system.pool import Buffer, Pool
+from tailrace.net.system.pool import Pool
 from tailrace.protocol.arrays.declaration import Declaration
 from tailrace.protocol.control.progress_report import NO_REVISION
 from tailrace.protocol.wire.documents import LEAST_SLOTS, buffer_slots
@@ -85,7 +85,7 @@ class Buffers:
         self.contract = RankContract(self.terms, blocks)
         self.revision = NO_REVISION
         """The latest revision of the placement whose terms `contract` has."""
-        self.pool = Pool(0, touched)
+        self.pool = Pool(0, pages.touched)
         self.particles = ParticleMemory(budget_bytes)
         self.reserved: dict[int, Reservation] = {}
         """The reservation of each future step that the rank has voted for."""
@@ -230,11 +230,3 @@ class Buffers:
         if not needed_bytes <= self.pool.size_bytes <= most_bytes:
             spare_bytes = min(SPARE_SHARE * needed_bytes, MOST_SPARE_BYTES)
             self.pool.resize(int(min(needed_bytes + spare_bytes, most_bytes)))
-
-
-def touched(size_bytes: int) -> Buffer:
-    """Allocates a buffer and faults its pages in now, so that `put` need not, even after a fork."""
-    buffer = pages.allocate(size_bytes)
-    buffer.fill(0)
-    pages.pass_to_children(buffer, False)
-    return buffer

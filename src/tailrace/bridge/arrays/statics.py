@@ -6,8 +6,8 @@ from math import prod
 import numpy as np
 
 from tailrace.bridge.arrays.blocks import all_blocks
-from tailrace.bridge.arrays.buffers import touched
 from tailrace.bridge.arrays.cutting import Arrays, Cut
+from tailrace.net.system import pages
 from tailrace.protocol.arrays.declaration import Declaration
 from tailrace.protocol.wire.messages import TileCopy
 from tailrace.protocol.wire.tiles import ALIGN_BYTES
@@ -27,7 +27,7 @@ class Statics:
         }
         # The blocks lie in one buffer, since only a large one is kept from forked children.
         starts = [0, *accumulate(size + -size % ALIGN_BYTES for size in sizes.values())]
-        memory = touched(starts.pop())
+        memory = pages.touched(starts.pop())
         self._room = {key: memory[at : at + sizes[key]] for key, at in zip(sizes, starts, strict=True)}
 
     def keep(self, given: Arrays) -> None:

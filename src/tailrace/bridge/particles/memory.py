@@ -7,7 +7,7 @@ ready that is a little larger than the recent steps. Only a step that outgrows i
 from collections import deque
 
 from tailrace.net.system import pages
-from tailrace.net.system.pool import Buffer, Pool
+from tailrace.net.system.pool import Pool
 
 RECENT_STEPS = 16
 HEADROOM, LEAST_HEADROOM, MOST_HEADROOM = 1.25, 1.1, 2.5
@@ -16,7 +16,7 @@ HEADROOM, LEAST_HEADROOM, MOST_HEADROOM = 1.25, 1.1, 2.5
 
 class ParticleMemory:
     def __init__(self, budget_bytes: int | None) -> None:
-        self.pool = Pool(0, _fresh)
+        self.pool = Pool(0, pages.touched)
         self._budget_bytes = budget_bytes
         self._recent_bytes: deque[int] = deque(maxlen=RECENT_STEPS)
 
@@ -24,7 +24,7 @@ class ParticleMemory:
         self._recent_bytes.append(size_bytes)
         if self.pool.idle and size_bytes <= self.pool.size_bytes:
             return self.pool.take(size_bytes)
-        return _fresh(size_bytes).data
+        return pages.allocate_in_a_hurry(size_bytes).data
 
     def follow_steps(self) -> None:
         """Gives the buffers the size that the recent steps call for."""
@@ -44,12 +44,4 @@ class ParticleMemory:
     def add_spare(self) -> None:
         """Faults a buffer in. That is slow, so it runs as a deferred task."""
         if not self.pool.idle:  # A buffer may have come back meanwhile.
-            buffer = _fresh(self.pool.size_bytes)
-            buffer.fill(0)
-            self.pool.add(buffer)
-
-
-def _fresh(size_bytes: int) -> Buffer:
-    buffer = pages.allocate(size_bytes)
-    pages.pass_to_children(buffer, False)
-    return buffer
+            self.pool.add(pages.touched(self.pool.size_bytes))

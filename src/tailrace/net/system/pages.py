@@ -31,6 +31,24 @@ def allocate(size_bytes: int) -> NDArray[np.uint8]:
     return _in_huge_pages(Pages(-1, size_bytes, mmap.MAP_PRIVATE), 0, size_bytes)
 
 
+def touched(size_bytes: int) -> NDArray[np.uint8]:
+    """Allocates a buffer and faults its pages in now, so that `put` need not, even after a fork."""
+    buffer = allocate(size_bytes)
+    buffer.fill(0)
+    pass_to_children(buffer, False)
+    return buffer
+
+
+def allocate_in_a_hurry(size_bytes: int) -> NDArray[np.uint8]:
+    """Like `allocate`, but in small pages, which take a steady time to fault in.
+
+    Huge ones are at best ten times quicker, but in a virtual machine they are often five times slower.
+    """
+    if size_bytes < BORROW_BYTES:
+        return np.empty(size_bytes, np.uint8)
+    return np.ndarray(size_bytes, np.uint8, Pages(-1, size_bytes, mmap.MAP_PRIVATE | mmap.MAP_POPULATE))
+
+
 def allocate_some(size_bytes: int, most: int) -> list[NDArray[np.uint8]]:
     """Allocates `most` buffers side by side if that gets them huge pages, and otherwise one.
 

@@ -120,11 +120,12 @@ class Reservations:
         tightest = (AFTER_LOSS, worker)
         data_bytes = (self.reserved + self.results)[tightest]
         step_bytes = sum(self.steps.values(), self.nothing)[tightest]
+        particles = "particles, " * any(claim.spec.reads_particles for claim in self.demand.claims)
         return (
             f"{self._limit_in_words(worker)}: "
             f"it would reserve {_mb(step_bytes)} for steps and lags, and {_mb(data_bytes - step_bytes)} for "
-            f"state, static arrays and results, with second copies and cover for a lost {loads.loss}. "
-            f"{self._way_out()}"
+            f"{particles}state, static arrays and results, with second copies and cover for a lost "
+            f"{loads.loss}. {self._way_out()}"
         )
 
     def _limit_in_words(self, worker: int) -> str:
