@@ -84,14 +84,14 @@ def test_only_the_columns_and_rows_that_a_job_reads_leave_a_rank(cluster, client
 def test_a_step_beyond_a_limit_fails_only_for_its_readers(cluster, client, limit):
     with ranks(cluster.address, 2, **limit) as bridges:
         e, phi = client.array("e"), client.array("phi")
-        job = client.submit({"all": e["x"].sum(), "few": e[e["u"] > 8]["x"].max(), "phi": phi.sum(axis=1)})
+        job = client.submit({"all": e["x"].sum(), "few": e[e["u"] > 8]["x"].max(), "phi": phi.max(axis=1)})
         for rows in 10, 1_000_000, 20:
             assert {receipt.wait(PATIENCE_S) for receipt in put(bridges, [0, rows])} == {"accepted"}
     found = published(job)
     assert [result.value for result in found["all"]] == [45, None, 190]
     failed, (name,) = found["all"][1], limit
     assert failed.status == "failed" and "rank 1 has" in failed.reason and name in failed.reason
-    assert (values(found["few"]), values(found["phi"])) == ([9, 999_999, 19], [2, 2, 2])
+    assert (values(found["few"]), values(found["phi"])) == ([9, 999_999, 19], [1, 1, 1])
 
 
 def test_steps_that_each_fill_the_buffer_wait_for_one_another(cluster, client):

@@ -106,10 +106,14 @@ def planned(
         )
         for n, priority, spec in pipelines
     ]
-    reduced = {read.array for request in requests for read in request.reads if read.summary or read.narrowed}
+    asked = (read for request in requests for read in request.reads)
+    reduced = {read.array for read in asked if read.summary or read.narrowed or read.column}
     if not reduced:
         return {pipeline: reads for pipeline, _, reads in requests}
-    held = {name: Holding(layouts[name].dtype, layouts[name].boxes_of(rank)) for name in reduced}
+    held = {
+        name: Holding(layouts[name].dtype, layouts[name].boxes_of(rank), layouts[name].columns)
+        for name in reduced
+    }
     return choose(requests, held, reduced if all_lent else ())
 
 
