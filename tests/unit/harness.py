@@ -46,6 +46,21 @@ def grid(shape, splits):
     return dict(enumerate(product(*axes)))
 
 
+def blocks_on(grid, side, is_staggered, seed=0):
+    """By rank, uneven blocks. If they are staggered, each slab and each pencil has cuts of its own."""
+    rng = np.random.default_rng(seed)
+
+    def spans(count):
+        edges = np.arange(count + 1) * side
+        edges[1:-1] += rng.integers(-(side // 3), side // 3 + 1, count - 1)
+        return [(start, stop, 1) for start, stop in pairwise(edges.tolist())]
+
+    common, boxes = [*map(spans, grid)], [()]
+    for count, lined_up in zip(grid, common, strict=True):
+        boxes = [(*box, span) for box in boxes for span in (spans(count) if is_staggered else lined_up)]
+    return dict(enumerate(boxes))
+
+
 @st.composite
 def tilings(draw, shape):
     """Blocks that come from cutting one block in two, again and again, and so rarely form a grid."""

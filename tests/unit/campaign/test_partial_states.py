@@ -7,6 +7,7 @@ import pytest
 from tailrace import derivative, scan, time_average
 from tailrace.campaign.rechunk import WITHOUT_LAGS
 from tests.unit.campaign.chain import Chain, never_stopped
+from tests.unit.harness import blocks_on
 
 
 @pytest.fixture
@@ -64,6 +65,26 @@ def test_an_older_state_with_a_halo_goes_on_on_larger_blocks(chain, name, releas
     chain.as_saved_by(release)
     assert_goes_on(chain, HALOS[name], (2,))
     assert_goes_on(chain, HALOS[name], (3, 2))
+
+
+ON_STAGGERED_BLOCKS = {
+    "a whole average": lambda u: time_average(u).sum(1),
+    "a part of an average": lambda u: time_average(derivative(u))[:, 30:40, 50],
+    "a part of a scan": lambda u: total(u - u.lag(2))[:, 30:40, 50],
+}
+
+
+@pytest.mark.parametrize("name", ON_STAGGERED_BLOCKS)
+def test_a_state_goes_on_from_staggered_blocks_and_on_them(name, tmp_path, monkeypatch):
+    """The first chain's first run cuts them into the grid of all their edges, as Tailrace 0.6.0 did."""
+    analysis, data = ON_STAGGERED_BLOCKS[name], np.random.default_rng(0).normal(size=(12, 72, 72))
+    staggered = [{"u": blocks_on((6, 6), 12, True, seed)} for seed in range(2)]
+    for folder, first_limit in ("as 0.6.0", 1024), ("as now", 0):
+        chain = Chain(tmp_path / folder, data)
+        for limit, split in zip([first_limit, 0, 0, 0], [staggered[0], *staggered, (2, 3)], strict=True):
+            monkeypatch.setattr("tailrace.graph.templates.blocks.FEW_CELLS", limit)
+            *_, last = chain.run(analysis, split)
+            np.testing.assert_allclose(last.value, never_stopped(analysis, (1,), chain.step, data)[-1].value)
 
 
 def variance(u, edit):

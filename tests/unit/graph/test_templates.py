@@ -1,7 +1,6 @@
 """A job's cost to the compiler and to each worker hardly grows with the ranks, however their blocks lie."""
 
 import tracemalloc
-from itertools import pairwise
 
 import numpy as np
 import pytest
@@ -24,24 +23,9 @@ from tailrace.protocol.control.jobs import COORDINATOR, JobSpec, Read, Reads
 from tailrace.protocol.wire import documents, rank_kinds
 from tailrace.scheduler.jobs.validation import open_job
 from tailrace.scheduler.placement.demand import Claim, Demand
-from tests.unit.harness import Simulation, tilings
+from tests.unit.harness import Simulation, blocks_on, tilings
 
 SPACE = (1, 2, 3)
-
-
-def blocks_on(grid, side, is_staggered, seed=0):
-    """By rank, uneven blocks. If they are staggered, each slab and each pencil has cuts of its own."""
-    rng = np.random.default_rng(seed)
-
-    def spans(count):
-        edges = np.arange(count + 1) * side
-        edges[1:-1] += rng.integers(-(side // 3), side // 3 + 1, count - 1)
-        return [(start, stop, 1) for start, stop in pairwise(edges.tolist())]
-
-    common, boxes = [*map(spans, grid)], [()]
-    for count, lined_up in zip(grid, common, strict=True):
-        boxes = [(*box, span) for box in boxes for span in (spans(count) if is_staggered else lined_up)]
-    return dict(enumerate(boxes))
 
 
 def layout_on(grid, is_staggered=False, name="x", seed=0):

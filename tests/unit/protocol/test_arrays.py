@@ -11,7 +11,7 @@ from hypothesis import strategies as st
 
 from tailrace.protocol.arrays import boxes
 from tailrace.protocol.arrays.assembly import assemble
-from tailrace.protocol.arrays.declaration import Block, check_name, tiling
+from tailrace.protocol.arrays.declaration import Block, check_name
 from tailrace.protocol.wire import documents
 from tests.unit.harness import tilings
 
@@ -26,13 +26,8 @@ def declare(blocks):
 
 
 @given(tilings(SHAPE))
-def test_each_cell_of_the_grid_lies_in_its_owners_block(blocks):
-    layout = assemble(declare(blocks))["phi"]
-    assert dict(layout.rank_boxes()) == blocks
-    edges, owner = tiling(layout)
-    for position, rank in np.ndenumerate(owner):
-        cell = tuple((axis[n], axis[n + 1], 1) for axis, n in zip(edges, position, strict=True))
-        assert boxes.intersect(cell, blocks[rank]) == cell
+def test_a_layout_has_each_ranks_block(blocks):
+    assert dict(assemble(declare(blocks))["phi"].rank_boxes()) == blocks
 
 
 @given(tilings(SHAPE), tilings(SHAPE), st.data())

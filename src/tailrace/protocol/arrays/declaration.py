@@ -7,7 +7,6 @@ from typing import Any, TypeAlias
 
 import numpy as np
 from msgspec import Struct
-from numpy.typing import NDArray
 
 from tailrace.protocol.arrays import boxes, coordinates
 from tailrace.protocol.arrays.boxes import Box
@@ -19,7 +18,6 @@ MOST_AXES = 32
 MOST_BYTES = 2**63 - 1
 """The largest size of an array at one step. NumPy and the wire format both count in 64 bits."""
 MOST_NAME_BYTES = 1024
-MOST_CELLS = 1 << 26
 
 
 class Block(Struct):
@@ -167,26 +165,3 @@ def name_ranks(ranks: Iterable[int], most: int = 8) -> str:
     listed = sorted(set(ranks))
     more = f" and {len(listed) - most} more" if len(listed) > most else ""
     return f"rank{'s' * (len(listed) != 1)} {', '.join(map(str, listed[:most]))}{more}"
-
-
-def tiling(layout: Layout) -> tuple[tuple[tuple[int, ...], ...], NDArray[np.int32]]:
-    """The coarsest grid that has all the blocks' edges, and the rank that holds each of its cells."""
-    blocks = layout.blocks
-    if blocks.cells > MOST_CELLS:
-        raise ValueError(
-            f"the blocks of {layout.name!r} are so staggered that their edges cut it into {blocks.cells:,} "
-            f"chunks, and {MOST_CELLS:,} is the most: line the blocks up, or declare the array with one "
-            "flat axis"
-        )
-    owner = np.empty([len(axis) - 1 for axis in blocks.edges], np.int32)
-    first, last = np.empty_like(blocks.starts), np.empty_like(blocks.stops)
-    for axis, edges in enumerate(blocks.edges):
-        first[:, axis], last[:, axis] = np.searchsorted(
-            edges, [blocks.starts[:, axis], blocks.stops[:, axis]]
-        )
-    if blocks.is_grid:
-        owner.flat[first @ np.array(owner.strides, int) // owner.itemsize] = blocks.ranks
-    else:
-        for rank, low, high in zip(blocks.ranks.tolist(), first.tolist(), last.tolist(), strict=True):
-            owner[tuple(map(slice, low, high))] = rank
-    return blocks.edges, owner
