@@ -79,11 +79,6 @@ class Decomposition:
         """The number of cells into which the edges cut the array."""
         return prod(len(axis) - 1 for axis in self.edges)
 
-    @property
-    def is_grid(self) -> bool:
-        """Whether the blocks line up, so that each is one cell."""
-        return self.cells == len(self)
-
     def _boxes(self, rows: slice) -> list[Box]:
         strides = [1] * self.starts.shape[1]
         corners = zip(self.starts[rows].tolist(), self.stops[rows].tolist(), strict=True)

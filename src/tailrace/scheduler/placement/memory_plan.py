@@ -194,8 +194,10 @@ class Reservations:
     def _in_executor(self, spec: AnalysisSpec) -> Load:
         """An executor keeps what it renews, and has two more versions of the state that it is updating."""
         own_bytes = memory.EXECUTOR_BASE_BYTES + 2 * spec.state_bytes.largest
-        if spec.manifest:  # It unpacks its own share of the program.
-            own_bytes += 3 * spec.manifest.nbytes // max(1, len(self.loads.limits) - 1)
+        if spec.manifest:  # It unpacks its own pages of the program.
+            own_bytes += (
+                3 * spec.manifest.nbytes // max(1, min(len(self.loads.limits) - 1, len(spec.manifest.needs)))
+            )
         return self._renewed(spec, 1) + own_bytes
 
 
