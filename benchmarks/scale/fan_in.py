@@ -2,14 +2,15 @@
 
 The whole cluster runs in the simulator of the tests: every worker, executor and rank is the production state
 machine, and every answer is checked. So that it fits in one process, each worker has one rank, and the
-workers share what they decode of a document.
+workers share what they decode of a document or a placement.
 """
 
 import random
+from contextlib import ExitStack
 from functools import lru_cache
 from unittest import mock
 
-from tailrace.protocol.wire import documents
+from tailrace.protocol.wire import differences, documents
 from tailrace.worker.state_machine import Store
 from tests.checker.judge import judge
 from tests.checker.records import Record
@@ -22,7 +23,9 @@ JOB, NAMES, STEPS = 100, ("chunked",), 2
 
 def measure(workers: int) -> dict[str, int]:
     """Counts links to other workers only. Sixteen ranks a worker would add 48."""
-    with mock.patch.object(documents, "unpack", lru_cache(8)(documents.unpack)):
+    with ExitStack() as patches:
+        for module, name in ((documents, "unpack"), (differences, "apply"), (differences, "decode")):
+            patches.enter_context(mock.patch.object(module, name, lru_cache(8)(getattr(module, name))))
         world = World(random.Random(workers), delay_s=0.0005)
         cluster, simulation = Cluster(world, workers), users.Simulation(world, workers, period_s=0.2)
         submitter = cluster.submit(JOB, workers, NAMES)

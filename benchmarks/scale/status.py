@@ -10,6 +10,7 @@ import multiprocessing
 import os
 import secrets
 import time
+from collections import Counter
 from collections.abc import Callable, Mapping, Sequence, Set
 from contextlib import ExitStack
 from multiprocessing.connection import Connection
@@ -144,9 +145,8 @@ def measure(script: Script, watched_s: float) -> dict[str, Any]:
         figures["first_of_client_s"] = timed(client.status)
         figures["later_s"] = median(timed(client.status) for _ in range(REPEATS))
         figures["descriptors"] = psutil.Process().num_fds()
-        assert [worker.state for worker in client.status().workers] == ["serving"] * len(
-            script.placement.members
-        )
+        states = Counter(worker.state for worker in client.status().workers)
+        assert states == {"serving": len(script.placement.members)}, states
         monitor, looks = stack.enter_context(Monitor(client)), []
         while not monitor.snapshot().up:
             time.sleep(0.05)
