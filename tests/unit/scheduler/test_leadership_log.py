@@ -7,6 +7,8 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from tailrace.errors import ClusterError
+from tailrace.protocol.control.failure_groups import failure_groups
+from tailrace.protocol.control.placement import Member
 from tailrace.scheduler.leadership import succession
 from tailrace.scheduler.leadership.entries import Leader, Roster
 from tailrace.scheduler.leadership.folder import KEPT_ENTRIES, LogFolder
@@ -92,3 +94,17 @@ def test_another_users_log_is_refused(folder, monkeypatch):
 def test_an_epoch_never_began_if_one_of_every_two_holders_was_sealed_without_it(behind, never_began):
     roster = Roster(5, [member(name) for name in "abcd"], standbys=[1, 0, 3, 2])
     assert roster.never_began({"d": 5, "stranger": 0} | dict.fromkeys(behind, 4)) is never_began
+
+
+@pytest.mark.parametrize(("workers", "racks", "most"), [(256, 0, 256), (4096, 8, 259), (4096, 0, 515)])
+def test_a_stand_in_calls_few_of_many_workers_but_some_in_every_failure_group(workers, racks, most):
+    members = [
+        Member(
+            f"w{n}", f"w{n}", f"m{n // 8}", 1, stand_in=f"s{n}", rack=f"r{n // 8 % racks}" if racks else ""
+        )
+        for n in range(workers)
+    ]
+    roster = Roster(1, members)
+    assert 256 <= len(roster.sample) <= most
+    assert set(failure_groups(roster.sample)) == set(failure_groups(members))
+    assert all(host in roster.sample for host in roster.stand_in_hosts)

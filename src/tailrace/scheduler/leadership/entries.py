@@ -6,16 +6,19 @@ an epoch, and the latest entry names the only workers that can have anything new
 with the shared file system as its master. `tests/model/leadership.py` checks it.
 """
 
+from collections import defaultdict
 from collections.abc import Mapping, Sequence
 from functools import cached_property
+from itertools import zip_longest
 
 from msgspec import Struct
 from msgspec.structs import replace
 
-from tailrace.protocol.control.failure_groups import failure_groups
+from tailrace.protocol.control.failure_groups import FailureGroup, failure_groups
 from tailrace.protocol.control.placement import Member, Placement
 
 STAND_INS = 3
+SAMPLED_WORKERS = 256
 
 
 def stand_in_hosts(members: Sequence[Member]) -> list[Member]:
@@ -50,6 +53,20 @@ class Roster(Struct, frozen=True, dict=True):
     def stand_in_hosts(self) -> list[Member]:
         """It is asked for on every tick, and sorts all workers."""
         return stand_in_hosts(self.members)
+
+    @cached_property
+    def sample(self) -> list[Member]:
+        """The workers that a stand-in calls: all of them, or in a large cluster some of each failure group.
+
+        The sides of a cut are weighed by their groups, so those are enough. The stand-ins' hosts are always
+        among them, since no others get the scheduler's heartbeats.
+        """
+        by_group: dict[FailureGroup, list[str]] = defaultdict(list)
+        for member, group in zip(self.members, failure_groups(self.members), strict=True):
+            by_group[group].append(member.id)
+        in_turn = [name for names in zip_longest(*by_group.values()) for name in names if name]
+        chosen = {*in_turn[: max(SAMPLED_WORKERS, len(by_group))], *(host.id for host in self.stand_in_hosts)}
+        return [member for member in self.members if member.id in chosen]
 
     def never_began(self, installed: Mapping[str, int]) -> bool:
         """Whether the epoch cannot have published or confirmed anything, now or later.

@@ -29,19 +29,19 @@ class Canvass:
 
     def __init__(self, machine: Machine, entry: Entry) -> None:
         self.entry = entry
-        self.calls = {machine.dial(member.address): member for member in entry.roster.members}
+        self.calls = {machine.dial(member.address): member for member in entry.roster.sample}
         """The calls that are still open."""
         self.answers: dict[str, WorkerStats] = {}
-        self.silent = {member.id for member in entry.roster.members}
+        self.silent = {member.id for member in entry.roster.sample}
         """The workers that have neither answered nor refused."""
         self.quiet_ticks = 0
         self._machine = machine
         for link in self.calls:
-            machine.send(link, Probe())
+            machine.send(link, Probe(with_run_state=False))
 
     @property
     def lacks_half(self) -> bool:
-        members = self.entry.roster.members
+        members = self.entry.roster.sample
         return lacks_half([member for member in members if member.id in self.answers], members)
 
     def hear(self, link: Link, stats: WorkerStats) -> None:
@@ -163,7 +163,7 @@ class WorkersStandIn(StandIn):
             return None  # Another has only just claimed the cluster.
         if any(stats.running and stats.heard_leader == entry.leader.id for stats in answers):
             return None
-        if is_majority(entry.roster.members, canvass.silent):
+        if is_majority(entry.roster.sample, canvass.silent):
             return None
         # As in a seal, the side with the ranks goes first. Without any, the scheduler's own side does.
         is_preferred = not canvass.lacks_half or any(stats.hears_ranks for stats in answers)
