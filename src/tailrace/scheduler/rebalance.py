@@ -77,7 +77,9 @@ def is_worth_a_move(timing: Timing, share: float) -> bool:
     after_s = share * timing.own_s
     if after_s < FULL_SHARE * timing.period_s and timing.own_s > timing.period_s:
         return True
-    return CLEARLY * share <= 1 and timing.own_s >= min(NOTICEABLE_S, FULL_SHARE * timing.period_s)
+    if timing.own_s >= FULL_SHARE * timing.period_s:
+        return CLEARLY * share <= 1
+    return share < LEAST_SPEED and timing.own_s >= NOTICEABLE_S  # The move only brings the results forward.
 
 
 class Balance:
@@ -174,7 +176,7 @@ class Balance:
                 trial.excused_s, trial.noted_at = max(trial.excused_s, timing.own_s), ticks
         for number, trial in list(self._trials.items()):
             stage = self._timings.stages.get(number)
-            if stage and self._is_measured and not (stage.unmeasured or stage.hung or number in troubled):
+            if stage and self._is_measured and not (stage.unmeasured or number in troubled):
                 trial.suspects.clear()
             is_under_way = trial.suspects and (stage or not self._timings.stages)
             if not is_under_way and ticks - trial.noted_at > LONGEST_TERM_TICKS:

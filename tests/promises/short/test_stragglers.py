@@ -8,7 +8,7 @@ import psutil
 import pytest
 
 import tailrace
-from tests.promises.harness.company import Company
+from tests.promises.harness.company import Company, gated
 from tests.promises.harness.site import Site
 from tests.system import PATIENCE_S, eventually
 
@@ -50,6 +50,21 @@ def test_a_lower_priority_leaves_the_worker_on_which_it_is_slow(site, company, t
     assert {worker.state for worker in company.client.status().workers} == {"serving"}
     assert company.statuses("total")[-1] == "ok"
     company.finish()
+
+
+@pytest.mark.slow
+def test_an_analysis_that_hangs_anywhere_is_suspended_after_one_move(company, tmp_path):
+    def is_suspended():
+        company.play(5, 0.1)
+        return any(analysis.suspended for job in company.client.status().jobs for analysis in job.analyses)
+
+    (gate := tmp_path / "gate").touch()
+    company.submit_total("total")
+    company.submit("hung", gated(company.phi[:, :1, :1], gate).sum(axis=(1, 2)))
+    eventually(is_suspended, "its suspension")
+    assert [*ranks_by_machine(company).values()].count(0) == 1
+    gate.unlink()
+    company.finish(suspended=frozenset({"hung"}))
 
 
 @pytest.mark.slow

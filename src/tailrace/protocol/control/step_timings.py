@@ -37,6 +37,8 @@ class Timing(Struct, frozen=True, array_like=True):
     """
     speed: float = 1.0
     """The share of an ordinary worker's load that the times were measured with."""
+    is_unfinished: bool = False
+    """Whether a step in progress may yet prove the times too short."""
     is_hung: bool = False
     """Whether the times are those of a single task that is long overdue."""
     apply_s: float = 0.0
@@ -63,7 +65,7 @@ class StageSummary(Struct, frozen=True, array_like=True):
     """Of those with no headroom: the one that takes the longest, whatever the cause."""
     workers: int = 0
     unmeasured: int = 0
-    """How many of the workers have no timing yet, as after a move."""
+    """How many of the workers have no timing yet, as after a move, or only a lower bound."""
     full: int = 0
     hung: int = 0
     yardsticks: int = 0
@@ -80,6 +82,7 @@ class StageSummary(Struct, frozen=True, array_like=True):
             slowest=[timing] if timing.matters else [],
             longest=timing if timing.is_full else None,
             workers=1,
+            unmeasured=int(timing.is_unfinished or timing.is_hung),
             full=int(timing.is_full),
             hung=int(timing.is_hung),
             yardsticks=int(log_pace is not None),

@@ -69,5 +69,6 @@ class TaskTimer:
             own_s,
             latest_s,
             speed,
+            is_unfinished=bool(overdue_s) or not self._is_yardstick,
             apply_s=took_s - own_s,
         )
