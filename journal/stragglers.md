@@ -15,7 +15,7 @@ A step in progress counts for what it has taken so far. If a share of the ranks 
 The move is also a trial. If the trouble turns up on another machine before the stage has once been seen well, the stage is excused for taking that long.
 
 The trial replaced the pause for costly ranks, with its three timers. It also answers whether a hang is the machine's or the analysis', which nothing else can.
-The moves that only brought results forward a little, and the table of waits that damped them, are gone: a worker must now be twice as slow, or be falling behind.
+The moves that only brought results forward a little, and the table of waits that damped them, are gone: a worker with headroom must now be five times as slow.
 
 ## Figures
 
@@ -47,6 +47,9 @@ Before, four of those skips blamed ranks that "send too slowly". A window in whi
 - A step in progress as a yardstick: a lower bound on a heavy worker makes a light one that has finished look slow. Only finished steps count for the peers.
 - Time since the last finished step: a coordinator that waits for the sick worker does the first half of several steps, and would be accused itself. Time is kept for each step.
 - A trial ended once no reporting worker lacked a timing. In the simulator some had not reported at all, and a costly rank was passed on twice. It now takes a timing from every member.
+- A trial also ended while the moved task had hung again for 8 s, and so was timed but not yet hung. The hang went round all three workers, was never suspended, and an alert beside it got 0 of 201 steps. A lower bound now ends no trial, and the alert gets all 201.
+- A window without a whole step's pieces was ignored altogether. Behind 2 s queues a test of the link then read 0.4 MB/s for 2.4, with nothing to correct it, and ranks moved between equal workers. What a link has carried always bounds its test.
+- Twice as slow and a second late was at first enough for a move. With a load of 60 on 32 cores, that relieved two healthy workers, and the spinning case skipped 3 of 26. With a load of 130 it skipped 1 and 4 even under the present limit, since healthy workers then really starve.
 
 The first two were found on paper.
 

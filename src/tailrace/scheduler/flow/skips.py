@@ -125,11 +125,12 @@ class Reasons:
 
 
 def with_skip(skips: Sequence[Skip], new: Skip, most: int = MOST_REASONS) -> list[Skip]:
-    """Appends a skip. Beyond `most` entries, the two oldest merge under the later one's reason."""
+    """Appends a skip. Beyond `most` entries, the two oldest merge under the longer one's reason."""
     if skips and skips[-1].reason == new.reason:
         return [*skips[:-1], Skip(min(skips[-1].start, new.start), max(skips[-1].stop, new.stop), new.reason)]
     if len(skips) >= most:
-        return [skips[1]._replace(start=skips[0].start), *skips[2:], new]
+        longer = max(skips[1], skips[0], key=lambda skip: skip.stop - skip.start)
+        return [Skip(skips[0].start, skips[1].stop, longer.reason), *skips[2:], new]
     return [*skips, new]
 
 

@@ -44,7 +44,9 @@ class TaskTimer:
             self._windows.append(median_low(self._steps))
             self._steps, self._is_yardstick = [], True
         elif self._unfinished_s > earlier[0]:
-            self._windows.append((self._unfinished_s, max(self._unfinished_s, earlier[1])))
+            has_filled_both = bool(self._windows) and not self._is_yardstick
+            so_far = self._unfinished_s, max(self._unfinished_s, earlier[1])
+            self._windows.extend([so_far, so_far] if has_filled_both else [so_far])
             self._is_yardstick = False
         elif self._windows:
             self._windows.append(earlier)
