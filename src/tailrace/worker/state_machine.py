@@ -40,7 +40,7 @@ from tailrace.worker.storage.programs import Programs
 from tailrace.worker.storage.replicas import Item, Replicas
 from tailrace.worker.view import View
 
-_ROUTINE = (m.Copy, m.RankStatus, m.Beat, m.Take, m.Routed, tasks.Value, tasks.Finished)
+_ROUTINE = (m.Join, m.Attach, m.Copy, m.RankStatus, m.Beat, m.Take, m.Routed, tasks.Value, tasks.Finished)
 """These messages come often, and do not by themselves call for a new progress report."""
 
 

@@ -8,7 +8,7 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from tailrace.protocol.control.jobs import AnalysisSpec, JobSpec
+from tailrace.protocol.control.jobs import COORDINATOR, AnalysisSpec, JobSpec
 from tailrace.protocol.control.placement import RESUMED, Pipeline, Placement, Watermark
 from tailrace.protocol.control.run_state import Cursor, RunState
 from tailrace.protocol.wire.documents import Run, bytes_by_rank
@@ -113,6 +113,10 @@ class View:
         in_turn, size = self.placement.primaries_in_turn(pipeline.ranks), self.run_of(pipeline).size
         turns = [turn for turn, primary in enumerate(in_turn) if primary == self.me]
         return sorted(rank for turn in turns for rank in range(turn, size, len(in_turn)))
+
+    def partitions_of(self, pipeline: Pipeline) -> list[int]:
+        """The pipeline's partitions whose primary this worker is."""
+        return self.ranks_of(pipeline) + [COORDINATOR] * (pipeline.coordinators[0] == self.me)
 
     def priority_of(self, key: Key) -> int:
         """The highest among a tile's readers."""

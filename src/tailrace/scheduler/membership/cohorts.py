@@ -3,10 +3,12 @@
 from collections import defaultdict
 from collections.abc import Iterable
 from itertools import islice
+from operator import attrgetter
 from typing import NamedTuple
 
 from tailrace.protocol.arrays.assembly import assemble_packed
 from tailrace.protocol.arrays.declaration import name_ranks
+from tailrace.protocol.state_machine import Link
 from tailrace.protocol.wire.documents import Run
 from tailrace.protocol.wire.messages import Join, Wait
 
@@ -20,34 +22,41 @@ class Origin(NamedTuple):
     first_process: int | None
 
 
-def origins(joins: list[Join]) -> Iterable[tuple[str, str, int | None]]:
-    """Each rank's `Origin`, as a plain tuple, which is several times as quick to make."""
-    listing = {(join.simulation, join.place.first): join for join in joins if join.place.strides}
-    firsts = {
-        (launch, rank, process): first
-        for (launch, first), join in listing.items()
-        for rank, process in enumerate(islice(join.place.processes(), join.size))
-    }
-    for join in joins:
-        first, process = join.place.first, join.place.process
-        if process is not None:
-            first = firsts.get((join.simulation, join.rank, process), first)
-        yield join.cohort, join.simulation, first
+class Communicators:
+    """The communicators that some ranks have given. A rank that gave none goes with the one that lists it."""
+
+    def __init__(self, joins: Iterable[Join]) -> None:
+        listing = {(join.simulation, join.place.first): join for join in joins if join.place.strides}
+        self._firsts: dict[tuple[str, int, int | None], int | None] = {
+            (launch, rank, process): first
+            for (launch, first), join in listing.items()
+            for rank, process in enumerate(islice(join.place.processes(), join.size))
+        }
+
+    def by_origin(self, joins: dict[Link, Join]) -> dict[Origin, dict[Link, Join]]:
+        claimed = set(map(attrgetter("cohort", "simulation", "place.first"), joins.values()))
+        if len(claimed) == 1 and not (self._firsts and any(first is None for _, _, first in claimed)):
+            return {Origin(*claimed.pop()): joins}  # This usual case is several times as quick.
+        found: dict[Origin, dict[Link, Join]] = defaultdict(dict)
+        for link, join in joins.items():
+            first = self._firsts.get((join.simulation, join.rank, join.place.process), join.place.first)
+            found[Origin(join.cohort, join.simulation, first)][link] = join
+        return found
 
 
 def line_up(joins: list[Join]) -> list[Join] | Wait:
     """Returns one join for each rank, in their order, or why these are not a whole simulation."""
-    by_rank: dict[int, Join] = {}
-    for join in joins:
-        if by_rank.setdefault(join.rank, join).instance != join.instance:
+    by_rank = {join.rank: join for join in joins}
+    for join in joins if len(by_rank) < len(joins) else ():
+        if by_rank[join.rank].instance != join.instance:
             return Wait(
                 f"two processes claim to be rank {join.rank}: is another simulation running?", fatal=True
             )
-    for field, words in (("size", "their number"), ("first_step", "first_step")):
-        opinions: dict[int, list[int]] = defaultdict(list)
-        for join in joins:
-            opinions[getattr(join, field)].append(join.rank)
-        if len(opinions) > 1:
+    for opinion_of, words in ((attrgetter("size"), "their number"), (attrgetter("first_step"), "first_step")):
+        if len(set(map(opinion_of, joins))) > 1:
+            opinions: dict[int, list[int]] = defaultdict(list)
+            for join in joins:
+                opinions[opinion_of(join)].append(join.rank)
             sides = "; ".join(f"{value} on {name_ranks(ranks)}" for value, ranks in opinions.items())
             return Wait(f"the ranks disagree on {words}: {sides}", fatal=True)
     size = joins[0].size

@@ -45,11 +45,17 @@ class _Lobby:
     is_silent: bool = False
     """Whether that answer is overdue, so that its ranks count as unanswered."""
 
+    def in_reach(self) -> dict[Link, m.Join]:
+        joins = self.joins.copy()
+        for link in self.unanswered:
+            joins.pop(link, None)
+        return joins
+
 
 @dataclass
 class _Cohort:
     joins: list[m.Join] = field(default_factory=list)
-    links: dict[_Lobby, list[Link]] = field(default_factory=lambda: defaultdict(list))
+    links: dict[_Lobby, list[Link]] = field(default_factory=dict)
     instances: set[str] = field(default_factory=set)
     verdict: Run | m.Wait | None = None
     """None while the declarations are being checked."""
@@ -81,7 +87,8 @@ class Rendezvous:
         self._cohorts: dict[Origin, _Cohort] = {}
         self._has_news = False
         """Whether the lobbies have changed since their ranks were sorted into cohorts."""
-        self._instances: set[str] = set()
+        self._instances: set[str] | None = None
+        """Those of all ranks in the lobbies. They are gathered on demand."""
         self._machines: set[str] = set()
 
     def has_rival(self, run: Run | None) -> bool:
@@ -94,6 +101,9 @@ class Rendezvous:
 
     def has_rank_of(self, run: Run) -> bool:
         """Whether one of the run's ranks is in a lobby, and so may be alive with no link to a holder."""
+        if self._instances is None:
+            present = ((lobby.joins | lobby.directed).values() for lobby in self._lobbies.values())
+            self._instances = {join.instance for joins in present for join in joins}
         return bool(self._instances) and not self._instances.isdisjoint(run.instances)
 
     def has_new_launch(self) -> bool:
@@ -168,21 +178,15 @@ class Rendezvous:
 
     def _sort_into_cohorts(self) -> None:
         lobbies = self._lobbies.values()
-        in_reach = {
-            lobby: [link for link in lobby.joins if link not in lobby.unanswered]
-            for lobby in lobbies
-            if not lobby.is_silent
-        }
-        joins = [lobby.joins[link] for lobby, links in in_reach.items() for link in links]
-        found: dict[tuple[str, str, int | None], _Cohort] = defaultdict(_Cohort)
-        with_origins = zip(joins, cohorts.origins(joins), strict=True)
-        for lobby, links in in_reach.items():
-            for link, (join, origin) in zip(links, with_origins, strict=False):
-                cohort = found[origin]
-                cohort.joins.append(join)
-                cohort.links[lobby].append(link)
+        in_reach = {lobby: lobby.in_reach() for lobby in lobbies if not lobby.is_silent}
+        joins = list(chain.from_iterable(map(dict.values, in_reach.values())))
+        communicators, found = cohorts.Communicators(joins), defaultdict[Origin, _Cohort](_Cohort)
+        for lobby, waiting in in_reach.items():
+            for origin, members in communicators.by_origin(waiting).items():
+                found[origin].joins += members.values()
+                found[origin].links[lobby] = list(members)
         before = self._cohorts
-        self._cohorts = {Origin(*origin): found[origin] for origin in (*before, *found) if origin in found}
+        self._cohorts = {origin: found[origin] for origin in (*before, *found) if origin in found}
         for origin, cohort in self._cohorts.items():
             cohort.instances = {join.instance for join in cohort.joins}
             known = before.get(origin)
@@ -191,9 +195,7 @@ class Rendezvous:
             else:
                 cohort.judge(self._machine)
         self._machines, self._has_news = {join.machine for join in joins}, False
-        self._instances = {
-            join.instance for lobby in lobbies for join in (lobby.joins | lobby.directed).values()
-        }
+        self._instances = None
 
     def _tell(self, cohort: _Cohort, wait: m.Wait) -> None:
         self.state = wait

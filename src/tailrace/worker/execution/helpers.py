@@ -335,11 +335,7 @@ class HelperManager:
         cursor = view.cursor(pipeline.id)
         if pipeline.resume.state_version != RESUMED or (cursor and cursor.watermark.state_version != RESUMED):
             return []
-        own = (
-            partition
-            for partition in analysis.spec.state_bytes
-            if view.primary(partition, pipeline) == view.me
-        )
+        own = filter(analysis.spec.state_bytes.__contains__, view.partitions_of(pipeline))
         return [
             partition
             for partition in own

@@ -1,6 +1,6 @@
 """What a primary knows of each of its ranks, and the progress report that it makes of that."""
 
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
 from dataclasses import dataclass, field
 
 from tailrace.protocol.control import endings
@@ -69,21 +69,27 @@ class RankSession:
         return self.has_left or bool(status and 0 <= step < status.position and step not in status.holding)
 
 
-def is_news(sessions: Mapping[int, RankSession], before: m.RankStatus | None, status: m.RankStatus) -> bool:
+def is_news(sessions: dict[int, RankSession], before: m.RankStatus | None, status: m.RankStatus) -> bool:
     """Whether a rank's new status calls for a progress report now, and not on the next tick.
 
-    Of a worker's ranks, only the first to put a step and the last to vote for one bring such news.
+    Of a worker's ranks, only the first to put a step, and the last to adopt a contract or to vote for a step,
+    bring such news.
     """
-    if before is None or (before.adopted, before.phase) != (status.adopted, status.phase):
+
+    def others() -> Iterator[m.RankStatus]:
+        """Ranks tend to report in their order, so one that has yet to is found soonest from the end."""
+        statuses = (session.status for session in reversed(sessions.values()))
+        return (other for other in statuses if other and other is not status)
+
+    if status.phase is not m.RankPhase.PUTTING or status.no.difference(before.no if before else ()):
         return True
-    if status.no - before.no or status.phase is not m.RankPhase.PUTTING:
+    if before is None:
+        return all(session.status or session.has_left for session in reversed(sessions.values()))
+    if status.adopted != before.adopted and all(other.adopted >= status.adopted for other in others()):
         return True
-    others = [
-        session.status for session in sessions.values() if session.status and session.status is not status
-    ]
-    if status.position > before.position and all(each.position < status.position for each in others):
+    if status.position > before.position and all(other.position < status.position for other in others()):
         return True
-    return any(all(offer in other.yes for other in others) for offer in status.yes - before.yes)
+    return any(all(offer in other.yes for other in others()) for offer in status.yes - before.yes)
 
 
 def count_votes(
