@@ -24,6 +24,7 @@ def is_open(run: str, registry: JobRegistry, rendezvous: Rendezvous) -> bool:
     """Whether the run takes new jobs.
 
     A simulation may be restarted before the old one is known to be dead. Then the new arrays are meant.
+    A new scheduler hears of that only from the workers, so it does not ask before its first epoch.
     """
     progress, restarted = registry.admission.progress, rendezvous.has_new_launch()
     is_dying = (

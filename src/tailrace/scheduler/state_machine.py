@@ -433,7 +433,7 @@ class Scheduler(Machine):
         return m.Overview(
             self.placement if overview.supersedes(self.placement, known, is_own=is_own) else None,
             self.placement.run
-            if overview.is_open(self.placement.run, self.registry, self._rendezvous)
+            if is_own and overview.is_open(self.placement.run, self.registry, self._rendezvous)
             else "",
             self.waiting_for,
             state.reason if state.fatal else "",
