@@ -215,6 +215,7 @@ class Checker:
         self._field, self._reference = field, reference
         self._places = np.array([field.block(rank).start[:2] for rank in range(field.ranks)])
         self._used: list[int] = []
+        self._sums: list[float] = []
         self._total: Moments | None = None
 
     def check(self, step: int, accepted: bool, results: dict[str, Any]) -> None:
@@ -246,18 +247,24 @@ class Checker:
             change = max(bulk, np.abs(stamps - self._stamps(previous)).max())
             growth = change / (time_of(step) - time_of(previous))
         self._used.append(step)
+        self._sums.append(now.sums.sum())
         return {
             "growth": growth,
             "modes": self._total,
             "alert": now,
             "maximum": now.peak[0],
-            "average": self._total.sums.sum() / len(self._used),
+            "average": self._average(),
             "total": now.sums.sum(),
             "energy": now.gram.trace(),
             "over": now.over,
             "feature": now.sums[0],
             "product": now.gram[0, -1],
         }
+
+    def _average(self) -> float:
+        """That of the used steps' sums over time, by the trapezoidal rule."""
+        times, sums = np.array([time_of(step) for step in self._used]), np.array(self._sums)
+        return np.average((sums[1:] + sums[:-1]) / 2, weights=np.diff(times)) if len(sums) > 1 else sums[0]
 
     def _snapshots(self) -> Snapshots:
         """By the method of snapshots, from the inner products between the used steps."""

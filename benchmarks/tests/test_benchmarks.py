@@ -48,6 +48,18 @@ def test_scale_measures_every_cost_and_draws_it(tmp_path):
     assert image.read_bytes().startswith(b"\x89PNG")
 
 
+@pytest.mark.slow
+def test_ten_jobs_are_checked_through_two_crashes_and_a_restart():
+    options = "--ranks 16 --workers 3 --processes 2 --steps 2 --period 2 --seed 1 --json"
+    answers = json.loads(benchmark(f"scale.bridges {options}"))["answers"]
+    assert (answers["checked"], answers["wrong"]) == (10 * 4 * 2, 0)
+
+
+def test_scripted_ranks_form_a_run_with_no_link_to_the_scheduler():
+    figures = json.loads(benchmark("scale.forming --ranks 256 --workers 2 --processes 2 --decompositions 2"))
+    assert figures["files"] < 64
+
+
 def test_slowdown_times_steps_with_and_without_a_bridge():
     output = benchmark("slowdown --ranks 1 --workers 1 --chunk 4 4 16 --seconds 0.05 --rounds 1 --json")
     figures = json.loads(output)
