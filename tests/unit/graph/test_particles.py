@@ -127,9 +127,20 @@ def test_a_rank_with_several_batches_of_rows():
 @pytest.mark.parametrize("method", METHODS)
 @pytest.mark.parametrize("column", ["x", "kind"])
 def test_quantiles_are_exact(method, column):
-    sim, levels = simulation([30_001, 5000, 2], ranks=20), [0, 0.001, 0.25, 0.5, 0.7, 1]
+    sim, levels = simulation([30_001, 5000, 100, 2], ranks=20), [0, 0.001, 0.07, 0.25, 0.5, 0.7, 1]
     expected = [np.quantile(step[column], levels, method=method) for step in sim.arrays["e"]]
     assert_array_equal(sim.values(np.quantile(sim["e"][column], levels, method=method)), expected)
+
+
+@pytest.mark.parametrize("ranks", [1, 7])
+def test_rounding_does_not_decide_a_weighted_percentile(ranks):
+    sim, levels = simulation([*range(20, 400, 20), 20_000], ranks), [0, 10, 25, 50, 75, 90, 100]
+    e, percentiles = sim["e"], partial(np.percentile, q=levels, method="inverted_cdf")
+    uneven = [percentiles(step["x"], weights=step["w"]) for step in sim.arrays["e"]]
+    assert_array_equal(sim.values(percentiles(e["x"], weights=e["w"])), uneven)
+    # Equal weights put every level right between two particles. NumPy's sums are exact for weights of 1.
+    even = [percentiles(step["x"], weights=np.ones_like(step["x"])) for step in sim.arrays["e"]]
+    assert_array_equal(sim.values(percentiles(e["x"], weights=np.full_like(e["x"], 0.1))), even)
 
 
 def test_a_step_without_particles_has_an_answer():

@@ -18,6 +18,10 @@ from tailrace.executor.kernels.statistics import Batches, Statistic
 
 BINS = 4096
 METHODS = ("linear", "lower", "higher", "nearest", "midpoint", "inverted_cdf")
+TIE = 1e-11
+"""A share of the weight that is this near a level has reached it. With equal weights it often lies right on
+the level, and the order of the sums, which depends on the ranks, must not decide."""
+_ROUNDINGS = {"lower": np.floor, "higher": np.ceil, "nearest": np.rint, "inverted_cdf": np.ceil}
 _GOLDEN_RATIO = (5**0.5 - 1) / 2
 
 Weighted: TypeAlias = tuple[Array, Array]
@@ -70,7 +74,8 @@ class Quantiles(Statistic):
 
     levels: tuple[float, ...]
     method: str
-    """One of NumPy's `METHODS`, or "median", which is "midpoint" with the rounding of `np.median`."""
+    """One of NumPy's `METHODS`. "median" is "midpoint" with the rounding of `np.median`, and "weighted" is
+    "inverted_cdf" with weights."""
     skips_nan: bool
     of_none: np.generic
     """The answer without samples, in the type of every answer."""
@@ -86,11 +91,14 @@ class Quantiles(Statistic):
         (values, weights), (edges, totals) = merged, parameters
         if not len(values) or np.isnan(values[-1]):
             return np.full(len(self.levels), self.of_none)
-        passed_over = totals.copy()
-        passed_over[self._bins(totals)] = 0
+        passed_over, wanted = totals.copy(), self._bins(totals)
+        passed_over[wanted] = 0
         bins = np.searchsorted(edges[:-1], values.astype(float), "right") - 1
         cumulative, total = weights.cumsum() + passed_over.cumsum()[bins], totals.sum()
-        pairs = values[_reaching(cumulative / total, self._shares(total))].T
+        places = _reaching(cumulative / total, self._shares(total))
+        # These sums round otherwise than the bins' did. Beyond a level's own bin lie another level's values.
+        first, last = np.searchsorted(bins, wanted), np.searchsorted(bins, wanted, "right") - 1
+        pairs = values[places.clip(first, last)].T
         fractions = np.multiply(self.levels, total - 1) % 1
         return np.array([*map(self._between, pairs, fractions.tolist())], self.of_none.dtype)
 
@@ -112,13 +120,16 @@ class Quantiles(Statistic):
 
     def _shares(self, total: float) -> Array:
         """For the samples below and above each level: the share of the weight that lies up to and on them."""
-        if self.method == "inverted_cdf":
-            return np.array([self.levels] * 2)
-        positions = np.multiply(self.levels, total - 1)
-        rounding = {"lower": np.floor, "higher": np.ceil, "nearest": np.rint}.get(self.method)
+        levels = np.array(self.levels)
+        if self.method == "weighted":
+            return np.array([levels - TIE * np.minimum(levels, 1 - levels)] * 2)
+        positions = levels * total - 1 if self.method == "inverted_cdf" else levels * (total - 1)
+        rounding = _ROUNDINGS.get(self.method)
         return np.array([((rounding or side)(positions) + 1) / total for side in (np.floor, np.ceil)])
 
     def _between(self, pair: Array, fraction: float) -> Any:
+        if self.method == "weighted":
+            return pair[0]
         if self.method == "median":
             return np.median(pair if fraction else pair[:1])
         level = self.of_none.dtype.type(fraction) if self.of_none.itemsize > pair.itemsize else fraction

@@ -47,7 +47,9 @@ def _of_all_elements(function: Any, x: VirtualArray, weights: Any = None, **opti
     if x.dtype.kind == "c" or not levels.size:
         raise TypeError(f"np.{name} takes real numbers, and one level or more")
     method = "median" if "median" in name else options.get("method", "linear")
-    if "quantile" in name and given.dtype.kind != "f":
+    if weights is not None:
+        method = "weighted"
+    elif "quantile" in name and given.dtype.kind != "f":
         method = "lower"  # NumPy takes the extremes as they are, where interpolating would spoil infinity.
     search = Quantiles(tuple(levels.tolist()), method, "nan" in name, no_value(trial.dtype))
     edges = statistic_of(Splitters(), Answer((BINS + 1,), _FLOAT), [x])
