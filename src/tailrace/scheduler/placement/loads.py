@@ -41,6 +41,8 @@ class Loads:
 
     def of_ranks(self, sizes: Bytes, copies: int = 2) -> Load:
         """The load of data that lies with the ranks' holders. The ranks may be those of an earlier run."""
+        if not sizes.any():
+            return self.everywhere(0)
         count = len(self.limits)
         if len(sizes) not in self._holders:
             primaries = np.resize(self._placement.primaries_in_turn(len(sizes)), len(sizes))

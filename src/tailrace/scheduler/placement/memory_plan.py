@@ -47,6 +47,8 @@ class Reservations:
         loads = self.loads
         self.nothing = loads.everywhere(0)
         self._prices: dict[tuple[Demand, frozenset[int]], Load] = {}
+        self._partition_loads: dict[tuple[int, int], Load] = {}
+        """Both remember what takes a pass over all ranks."""
         self.steps = {name: loads.of_ranks(sizes) for name, sizes in demand.kept_by_recipes.items()}
         """By job name: the room for steps. A job shares it with the one that it takes over from."""
         self.fixed = {job: loads.of_ranks(sizes) for job, sizes in demand.static.items()}
@@ -156,8 +158,12 @@ class Reservations:
         return "More workers would not be enough. Raise their --memory-limit, or read less."
 
     def _of_partitions(self, by_partition: Amounts, copies: int) -> Load:
-        at_coordinators = self.loads.at_coordinators(by_partition.get(COORDINATOR, 0))
-        return self.loads.of_ranks(self.demand.by_rank(by_partition), copies) + at_coordinators
+        if (key := (id(by_partition), copies)) not in self._partition_loads:
+            at_coordinators = self.loads.at_coordinators(by_partition.get(COORDINATOR, 0))
+            self._partition_loads[key] = (
+                self.loads.of_ranks(self.demand.by_rank(by_partition), copies) + at_coordinators
+            )
+        return self._partition_loads[key]
 
     def _renewed(self, spec: AnalysisSpec, copies: int) -> Load:
         """The state that one step replaces.
