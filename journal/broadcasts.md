@@ -38,3 +38,7 @@ A job of 500 analyses got a healthy worker evicted. We blamed two costs that gre
 each one that was starting, and a search for the cheapest for each one on every tick. Mending both changed nothing. A profile then showed
 32 threads starting processes at once, each polling all earlier children, while the event loop waited for the GIL. With one such thread the
 job ran with no eviction and no skip, where it had skipped 24 of 80 steps.
+
+## Later
+
+Placements now travel as [differences](differences.md), and a report never has more than a placement's heading.
