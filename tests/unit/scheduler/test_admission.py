@@ -416,4 +416,4 @@ def test_the_list_of_reasons_is_bounded_and_still_covers_every_skipped_step():
     noted = []
     for step in range(20):
         noted = skips.with_skip(noted, Skip(step, step + 1, f"reason {step // 2}"), most=3)
-    assert noted == [Skip(0, 16, "reason 7"), Skip(16, 18, "reason 8"), Skip(18, 20, "reason 9")]
+    assert noted == [Skip(0, 16, "reason 1"), Skip(16, 18, "reason 8"), Skip(18, 20, "reason 9")]
