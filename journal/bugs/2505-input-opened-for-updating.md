@@ -1,6 +1,6 @@
 # 2505: An HDF5 input that is opened with `r+` is not compared
 
-State: partly fixed. Harm: wrong. Found by [the tester of physicists' recipes](../physicists-recipes.md).
+State: fixed. Harm: wrong. Found by [the tester of physicists' recipes](../physicists-recipes.md).
 
 ## How it showed
 
@@ -25,7 +25,7 @@ A log that was there before the state began, and was written only once before a 
 
 `test_an_input_that_hdf5_only_marks_while_it_is_open_counts_by_its_contents` in `tests/cluster/campaign/test_observed_reads.py`.
 
-## What remains
+## A file that is kept open
 
-A file that is still open when the step ends has the flag in it, so it is data, and the first `reason` says so. The state goes on after such a file is replaced.
-Comparing it would reset the state in every batch job. `test_so_does_one_that_is_kept_open` is the expected failure.
+It has the flag in it when the step ends, so at first it was data, and a state went on after it was replaced. A fingerprint now leaves out HDF5's first 48 bytes, which hold the flag, and an open file is looked at after every step.
+An open log that is never flushed looks just like an input. It resets the state, which is the safe side, and the manual says to flush it.

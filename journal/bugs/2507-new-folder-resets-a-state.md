@@ -12,8 +12,8 @@ The digest had the absolute path. Under `tailrace submit ../edge.py` that was `r
 
 ## Fix
 
-`__file__` has no `..` in it. A state records its workers' two folders. If its digest differs, the recipe is traced once more, with each path in the new folders counted as its namesake in the old ones.
-What the steps read there is then compared with that namesake alone, so a file that was left behind is a change. `TMPDIR` itself is not compared.
+`__file__` has no `..` in it. A digest leaves out the temporary folder, and the folder of a dataset's file. `TMPDIR` itself is not compared.
+The first fix let every path move with the working folder, which gave the wrong answers of [2624](2624-use-of-the-working-folders-name.md). So a function that holds `Path.cwd()` still resets its state, on purpose.
 
 ## Test
 

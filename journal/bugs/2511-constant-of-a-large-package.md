@@ -1,6 +1,6 @@
 # 2511: A changed constant of a group's large package is mixed into a state
 
-State: partly fixed. Harm: wrong. Found by [the tester of physicists' recipes](../physicists-recipes.md).
+State: fixed. Harm: wrong. Found by [the tester of physicists' recipes](../physicists-recipes.md).
 
 ## How it showed
 
@@ -21,7 +21,8 @@ At first the look-up of a version imported modules between two traces. They pass
 
 `test_a_change_is_noticed_though_no_other_input_has_changed` and `test_a_function_of_a_large_package_counts_by_what_its_installer_has_recorded` in `tests/cluster/campaign/test_observed_reads.py`.
 
-## What remains
+## Machine code
 
-The machine code of a large package does not count, since nothing tells a group's edit from a SciPy that a site has built for each processor. Nor does a large package from an index or from conda.
-A case of `test_what_counts_of_a_large_package_that_was_built_from_source` in `tests/unit/campaign/test_identity.py` is the expected failure.
+At first that did not count, since nothing tells a group's edit from a SciPy that a site has built for each processor. Comparing only builds in one folder, or for one processor, would each miss some edits.
+So it now counts for every package from no index, except seven libraries that are named. Another library that a site builds anew resets a state needlessly, and the `reason` names it.
+A large package from an index or from conda is a library, which by the manual's rule is no input at any version. `test_what_counts_of_a_large_package_that_was_built_from_source` is in `tests/unit/campaign/test_identity.py`.

@@ -1,6 +1,6 @@
 # 2625: A module appears that a step had tried to import by a computed name
 
-State: open. Harm: wrong. Found by [the second test of physicists' recipes](../physicists-recipes.md#a-check-of-the-fixes).
+State: fixed. Harm: wrong. Found by [the second test of physicists' recipes](../physicists-recipes.md#a-check-of-the-fixes).
 
 ## How it showed
 
@@ -10,10 +10,10 @@ A step called `import_module(f"local_{n}")`, and fell back on a default. The fil
 
 An import that finds nothing opens no file, and Python's listing of its folders is housekeeping.
 
-## Why it is open
+## Fix
 
-It needs a new kind of read: where an import of that name would lead. Until then, import such a module at the top of the recipe, where it was noticed.
+The event log is the last of Python's finders, so it learns of each import that fails. If the analyst's code asked, that counts as failed opens of the files where the module would lie. We had expected to need a new kind of read.
 
 ## Test
 
-`test_a_module_counts_that_a_step_had_looked_for_in_vain` in `tests/cluster/campaign/test_observed_reads.py` is an expected failure.
+`test_a_module_counts_that_a_step_had_looked_for_in_vain` in `tests/cluster/campaign/test_observed_reads.py`.

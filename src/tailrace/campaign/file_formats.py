@@ -74,7 +74,6 @@ class _Identity(Struct):
     uses: tuple[int, ...] = ()
     lags: tuple[str, ...] = ()
     marks: tuple[str, ...] = ()
-    folders: tuple[bytes, ...] = ()
     text: str = ""
     reads: bytes = b""
     sketched: tuple[tuple[int, ...], ...] = ()

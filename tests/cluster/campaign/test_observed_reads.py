@@ -260,20 +260,22 @@ def test_a_change_is_noticed_though_no_other_input_has_changed(tmp_path, kind):
 
 
 PATHS = """
-START, LOADED, OPENED = Path.cwd(), xr.load_dataset("fixed.nc"), xr.open_dataset("fixed.nc")
+LOADED, OPENED = xr.load_dataset("fixed.nc"), xr.open_dataset("fixed.nc")
+SCRATCH = Path(os.environ["TMPDIR"], "held.npy")
 
-def scratch(x):
-    np.save(path := os.environ["TMPDIR"] + "/scratch.npy", 1)
+def scratch(path):
+    np.save(path, 1)
     return np.load(path)
 
 FUNCTIONS = {
-    "beside_the_recipe": lambda x: np.loadtxt(Path(__file__).with_name("fixed.txt")),
-    "in_the_folder": lambda x: np.loadtxt(START / "fixed.txt"),
+    "in_the_folder": lambda x: np.loadtxt("fixed.txt"),
     "loaded_dataset": lambda x: LOADED.gain,
     "opened_dataset": lambda x: OPENED.gain,
-    "scratch": scratch,
-    "changed": lambda x: np.loadtxt(START / "changing.txt"),
-    "left_behind": lambda x: 2 - (START / "growing/1.txt").exists(),
+    "opened_in_each_step": lambda x: xr.load_dataset("fixed.nc").gain,
+    "scratch": lambda x: scratch(os.environ["TMPDIR"] + "/scratch.npy"),
+    "held_scratch": lambda x: scratch(SCRATCH),
+    "changed": lambda x: np.loadtxt("changing.txt"),
+    "left_behind": lambda x: 2 - Path("growing/1.txt").exists(),
 }
 others = lambda u: {}
 """
@@ -290,7 +292,7 @@ def test_each_batch_job_may_have_its_own_folders(tmp_path, recipe):
         (folder / "fixed.nc").write_bytes((tmp_path / "job1/fixed.nc").read_bytes())
         job = batch_job(folder, range(2 * number - 2, 2 * number), recipe=recipe)
     expected = dict.fromkeys(job, ([1, 1], 0)) | dict.fromkeys(["changed", "left_behind"], ([2, 2], 2))
-    assert len(job) == 7 and {name: summary(rows) for name, rows in job.items()} == expected
+    assert len(job) == 8 and {name: summary(rows) for name, rows in job.items()} == expected
 
 
 def batch_jobs_in(tmp_path, folders, head):
@@ -316,12 +318,26 @@ def test_an_old_copy_in_the_new_folder_hides_no_change_of_the_file_that_is_read(
     assert next(jobs) == {"mean": ([2, 2], 2)}
 
 
+FROM_THE_FOLDER = """
+from os import getcwd
+START = Path.cwd()
+FUNCTIONS = {
+    "held": lambda x: START.name,
+    "asked": lambda x: getcwd()[-1],
+    "resolved": lambda x: Path().resolve().name,
+    "parent": lambda x: np.loadtxt(Path.cwd().parent / "gain"),
+}
+"""
+
+
 @pytest.mark.slow
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 2624")
 def test_a_state_starts_afresh_whose_steps_take_a_number_from_their_folders_name(tmp_path):
-    head = "START = Path.cwd()\nFUNCTIONS = dict(mean=lambda x: START.name)"
-    _, second = batch_jobs_in(tmp_path, ["1", "2"], head)
-    assert second == {"mean": ([2, 2], 2)}
+    jobs = batch_jobs_in(tmp_path, ["1/1", "2/2"], FROM_THE_FOLDER)
+    for number in "12":
+        (tmp_path / number).mkdir()
+        (tmp_path / number / "gain").write_text(number)
+    _, second = jobs
+    assert second == dict.fromkeys(["held", "asked", "resolved", "parent"], ([2, 2], 2))
 
 
 LOOKED_FOR = """
@@ -331,7 +347,6 @@ FUNCTIONS = {"mean": lambda x: 2 if find_spec(f"local_{len(x)}") else 1}
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 2625")
 def test_a_module_counts_that_a_step_had_looked_for_in_vain(tmp_path, monkeypatch):
     monkeypatch.syspath_prepend(tmp_path)
     jobs = batch_jobs_in(tmp_path, [".", "."], LOOKED_FOR)
@@ -351,12 +366,20 @@ def logged(x):
     return 1
 
 held = functools.cache(lambda name: h5py.File(name, "r+"))
+
+def logged_in_open_file(x):
+    held("open_log.h5")[str(x[0])] = x
+    held("open_log.h5").flush()
+    return 1
+
 FUNCTIONS = {
     "replaced": lambda x: gain("replaced.h5", "r+"),
     "appendable": lambda x: gain("appendable.h5", "a"),
     "same": lambda x: gain("same.h5", "r+"),
     "log": logged,
     "held": lambda x: held("held.h5")["gain"][()],
+    "held_and_replaced": lambda x: held("held_and_replaced.h5")["gain"][()],
+    "open_log": logged_in_open_file,
 }
 """
 
@@ -368,24 +391,14 @@ def write_gains(folder, names, gain):
 
 
 def test_an_input_that_hdf5_only_marks_while_it_is_open_counts_by_its_contents(tmp_path):
-    changing, others = ["replaced", "appendable"], ["same", "log", "held"]
+    changing, others = ["replaced", "appendable", "held_and_replaced"], ["same", "log", "held", "open_log"]
     jobs = batch_jobs_in(tmp_path, [".", "."], FOR_UPDATING)
     write_gains(tmp_path, changing + others, 1)
     next(jobs)
     write_gains(tmp_path, changing, 2)
     assert next(jobs) == dict.fromkeys(changing, ([2, 2], 2)) | dict.fromkeys(others, ([1, 1], 0))
-    reason = tailrace.open_results(tmp_path / "kept")["held"].reason[0].item()
-    assert "reads the file 'held.h5', which changed during the run" in reason
-
-
-@pytest.mark.slow
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 2505")
-def test_so_does_one_that_is_kept_open(tmp_path):
-    jobs = batch_jobs_in(tmp_path, [".", "."], FOR_UPDATING + "FUNCTIONS = dict(held=FUNCTIONS['held'])")
-    for number in 1, 2:
-        write_gains(tmp_path, ["held"], number)
-        found = next(jobs)
-    assert found == {"held": ([2, 2], 2)}
+    reasons = "".join(tailrace.open_results(tmp_path / "kept")["open_log"].reason.values)
+    assert "reads the file 'open_log.h5', which changed during the run" in reasons
 
 
 def test_a_function_of_a_large_package_counts_by_what_its_installer_has_recorded(tmp_path, monkeypatch):

@@ -355,28 +355,30 @@ def test_an_installed_helper_counts_by_its_text_until_its_version_changes(tmp_pa
 @pytest.mark.parametrize(
     ("file", "installer", "counts"),
     [
-        ("flux.py", "pip", True),
-        ("__config__.py", "pip", False),
-        ("flux.py", "conda", False),
-        pytest.param("flux.so", "pip", True, marks=pytest.mark.xfail(strict=True, reason="bug 2511")),
+        ("group/flux.py", "pip", True),
+        ("group/flux.so", "pip", True),
+        ("group/libflux.so.1.2", "pip", True),
+        ("group/flux.py", "conda", False),
+        ("skimage/flux.so", "pip", False),
     ],
 )
 def test_what_counts_of_a_large_package_that_was_built_from_source(tmp_path, file, installer, counts):
-    (info := tmp_path / "group-1.dist-info").mkdir()
-    (info / "METADATA").write_text("Name: group\nVersion: 1\n")
+    package = file.partition("/")[0]
+    (info := tmp_path / f"{package}-1.dist-info").mkdir()
+    (info / "METADATA").write_text(f"Name: {package}\nVersion: 1\n")
     (info / "INSTALLER").write_text(installer)
     (info / "direct_url.json").write_text("{}")
-    (tmp_path / "group").mkdir()
+    (tmp_path / package).mkdir()
     for name in "__init__", *range(ownership.MOST_FILES):
-        (tmp_path / f"group/{name}.py").touch()
+        (tmp_path / package / f"{name}.py").touch()
 
     def described(file_hash):
-        (info / "RECORD").write_text(f"group/__init__.py,,\ngroup/{file},sha256={file_hash},1\n")
+        (info / "RECORD").write_text(f"{package}/__init__.py,,\n{file},sha256={file_hash},1\n")
         with (
             mock.patch.object(sys, "path", [str(tmp_path), *sys.path]),
             mock.patch.object(packages, "_source_records", packages._source_records.__wrapped__),
         ):
-            return packages.describe(["group.flux"])
+            return packages.describe([f"{package}.flux"])
 
     assert (described("before") != described("after")) == counts
 

@@ -9,6 +9,7 @@ import copyreg
 import ctypes
 import dis
 import hashlib
+import os
 import re
 import sys
 from collections.abc import Callable, Iterable
@@ -35,7 +36,7 @@ from tailrace.executor.copies.ownership import is_compiled, is_library
 from tailrace.executor.copies.pickler import LOCKS, can_be_copied, made_by_workers
 from tailrace.executor.copies.variables import searched_modules
 from tailrace.executor.namespaces import closure_of, nested_code
-from tailrace.executor.reads.fingerprints import Fingerprints
+from tailrace.executor.reads.fingerprints import IN_TEMPORARY, Fingerprints, batch_folders
 from tailrace.graph import VirtualArray
 from tailrace.protocol import pythons
 from tailrace.protocol.arrays.labels import Labels
@@ -98,15 +99,29 @@ class Digests:
         self._known: dict[object, tuple[Any, str]] = {}
         """Each object beside its digest, so that it stays alive and no other takes its id."""
         self._file = cache(SourceFile)
+        self._temporary_folder, self._depth_in_datasets = batch_folders().temporary, 0
 
     def of(self, value: Any) -> str:
         if type(value) in _LITERALS:
-            return repr(value)
+            return repr(self._without_place(value) if type(value) is str else value)
         key = value if isinstance(value, _Used) else id(value)
         if key not in self._known:
             self._known[key] = (value, "itself")  # A recursive function meets this.
+            self._depth_in_datasets += (is_dataset := _package(type(value)) == "xarray")
             self._known[key] = (value, digest(*[self.of(part) for part in self.parts(value)]))
+            self._depth_in_datasets -= is_dataset
         return self._known[key][1]
+
+    def _without_place(self, text: str) -> str:
+        """Leaves out the folders that the analyst did not ask for, and that may be new in each batch job.
+
+        One is that of the file from which xarray has read a dataset. The other is the temporary folder.
+        """
+        if self._depth_in_datasets and os.path.isabs(text) and os.path.exists(text):
+            return os.path.basename(text)
+        if self._temporary_folder and f"{text}/".startswith(f"{self._temporary_folder}/"):
+            return IN_TEMPORARY + text.removeprefix(self._temporary_folder)
+        return text
 
     def variables(self) -> frozenset[tuple[str, str]]:
         """The name and the digest of each variable with data that the functions so far have used."""

@@ -37,6 +37,9 @@ class _EarlierDigests(Digests):
     def _parts_of_compiled(self, value: Any) -> Iterable[Any] | None:
         return None
 
+    def _without_place(self, text: str) -> str:
+        return text
+
     def _without_random_ids(self, value: Any, state: Any) -> Any:
         return state
 

@@ -13,6 +13,8 @@ from tailrace.campaign.identity.digests import digest
 from tailrace.campaign.identity.sources import SourceFile
 from tailrace.executor.copies.ownership import files_of_small_package, is_library
 
+_BUILT_BY_SITES = {"matplotlib", "numba", "numpy", "pandas", "scipy", "skimage", "sklearn", "tailrace"}
+"""Sites build these for each of their processors. Any other package from no index may be an analyst's."""
 _distributions = cache(packages_distributions)
 
 
@@ -23,8 +25,8 @@ def describe(modules: Iterable[str]) -> tuple[tuple[str, str, str], ...]:
 
 
 def built_from_source(modules: Iterable[str]) -> list[tuple[str, str, str]]:
-    """The same for packages of any size that came from no index, by the hashes of their Python files."""
-    tops = {name.partition(".")[0] for name in modules} - {"tailrace"}
+    """The same for packages of any size that came from no index, by the hashes of their code."""
+    tops = {name.partition(".")[0] for name in modules} - _BUILT_BY_SITES
     records = sorted(_source_records().items())
     return [(top, f"{version} recorded", digest(*files)) for (top, version), files in records if top in tops]
 
@@ -39,8 +41,7 @@ def _source_records() -> dict[tuple[str, str], list[str]]:
             continue
         version = package.version
         for line in sorted((package.read_text("RECORD") or "").splitlines()):
-            # SciPy and its kin describe in this file the processor that a site has built them for.
-            if ".py," in line and "__config__.py," not in line:
+            if re.search(r"\.(py|so[.\d]*),", line):
                 records.setdefault((re.split("[/.]", line)[0], version), []).append(line)
     return records
 

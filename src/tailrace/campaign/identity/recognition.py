@@ -13,7 +13,6 @@ import os
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
 from functools import cached_property, partial
-from operator import attrgetter
 from typing import TypeAlias
 
 from msgspec.structs import replace
@@ -22,11 +21,10 @@ from tailrace import storage
 from tailrace.campaign.identity.definitions import Definition
 from tailrace.campaign.identity.digests import Digests, digest
 from tailrace.campaign.identity.earlier_releases import EARLIER_DIGESTS
-from tailrace.campaign.identity.moves import digests_as_in
 from tailrace.campaign.identity.tracing import Trace, Tracer
 from tailrace.campaign.submitted import RecipeCopy, Submitted
 from tailrace.executor import own_modules
-from tailrace.executor.reads.fingerprints import FROM_START, batch_folders
+from tailrace.executor.reads.fingerprints import FROM_START
 from tailrace.graph.api.reactions import Reaction
 from tailrace.protocol.restarts import reads
 from tailrace.protocol.state.snapshots import Named, Signature
@@ -71,9 +69,7 @@ class Recognition:
 
     def __init__(self, submitted: Submitted, run: Run, order: Compile) -> None:
         self._submitted, self._run, self._order = submitted, run, order
-        self._tracer, self._folders = Tracer(order), batch_folders()
-        self._moved: set[str] = set()
-        """The analyses whose functions hold paths that have moved with the batch job's folders."""
+        self._tracer = Tracer(order)
         self.present = self.traced_for(run)
 
     def traced_for(self, run: Run) -> Trace:
@@ -107,9 +103,8 @@ class Recognition:
             **{part: name for part, (name, _) in named.items()},
             marks=tuple(mark for _, marks in named.values() for mark in marks),
             text=self._submitted.text,
-            folders=tuple(map(os.fsencode, self._folders)),
             changed_reads=storage.despite_disk_faults(
-                partial(self._changed_reads, analysis, earlier), "A file cannot be read", READ_PATIENCE_S
+                partial(self._changed_reads, earlier), "A file cannot be read", READ_PATIENCE_S
             ),
         )
 
@@ -142,12 +137,6 @@ class Recognition:
             if old.name == own or both[0] in old.marks or (old.marks and is_untouched_by_edit(old)):
                 name = old.name
                 break
-            if old.marks and any(
-                mark in old.marks for mark in marks(*map(measure, having_it(self._before_move)))
-            ):
-                self._moved.add(analysis)
-                name = old.name
-                break
             if not old.marks and old.name in map(measure, having_it(self._as_earlier_releases)):
                 return Named(old.name, both)
         is_repeatable = [*map(measure, having_it(self._repeated))] == [own]
@@ -170,20 +159,18 @@ class Recognition:
         culprit = f"the variable {names[0]!r}" if names else "a value that leads to its state"
         return f"{culprit} differs each time the recipe is run"
 
-    def _changed_reads(self, analysis: str, earlier: Iterable[Signature]) -> bytes:
+    def _changed_reads(self, earlier: Iterable[Signature]) -> bytes:
         before = {entry for old in earlier for entry in reads.unpack(old.reads).items()}
         compared = [
             (subject, fingerprint) for subject, fingerprint in before if reads.is_compared(fingerprint)
         ]
-        now = {subject: self._present_fingerprint(analysis, subject) for subject, _ in compared}
+        now = {subject: self._present_fingerprint(subject) for subject, _ in compared}
         return reads.pack({subject: now[subject] for subject, old in compared if now[subject] != old})
 
-    def _present_fingerprint(self, analysis: str, subject: reads.Subject) -> str:
+    def _present_fingerprint(self, subject: reads.Subject) -> str:
         """If a path may mean either of two files and those differ, the result matches no earlier read."""
         names, old_place = {subject.name}, subject.name.replace(FROM_START, "/")
-        if analysis in self._moved:  # It will look in the new folder, even for a file that is not there.
-            names = {subject.name.rpartition(FROM_START)[2]}
-        elif subject.kind == "file" and os.path.isfile(old_place):
+        if subject.kind == "file" and os.path.isfile(old_place):
             names.add(old_place)
         return " ".join(sorted({self._tracer.fingerprints.of(subject._replace(name=name)) for name in names}))
 
@@ -195,17 +182,6 @@ class Recognition:
     def _before_edit(self) -> list[Trace]:
         """An earlier text must not overwrite what the present one has written."""
         return [trace for copy in self._submitted.before_edit for trace in self._tried(copy, may_write=False)]
-
-    @cached_property
-    def _before_move(self) -> list[Trace]:
-        """As it would be in the folders of the batch jobs whose states come last before this run."""
-        usable = [state for state in self._order.earlier if state.state_version < self._run.first_step]
-        latest = {state.analysis: state.signature for state in sorted(usable, key=attrgetter("step"))}
-        exact = [state.signature for state in usable if state.is_exact_for(self._run.first_step)]
-        signatures = *latest.values(), *exact
-        earlier = {tuple(map(os.fsdecode, signature.folders)) for signature in signatures}
-        ways = [digests_as_in(folders, self._folders) for folders in earlier - {(), self._folders}]
-        return [trace for way in ways for trace in self._tried(self._submitted.present, way)]
 
     @cached_property
     def _as_earlier_releases(self) -> list[Trace]:

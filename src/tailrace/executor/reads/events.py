@@ -1,19 +1,25 @@
 """The log of what this process asks its surroundings for.
 
 Most events come from `preload/observer.c`. Python's hooks add what only they can see: its own copy of the
-environment, the pattern of a `glob`, and who is asking. An event is a letter for its kind, a context and a
-name, each of the last two ending with a zero byte. Threads and forked children write to the same log.
+environment, the pattern of a `glob`, a failed import, and who is asking. Asking for the working folder counts
+as reading the variable `PWD`.
+
+An event is a letter for its kind, a context and a name, each of the last two ending with a zero byte.
+Threads and forked children write to the same log.
 """
 
 import ctypes
 import fcntl
 import glob
 import os
+import posix
 import sys
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence, Set
 from contextlib import contextmanager, suppress
 from enum import StrEnum
-from functools import cache
+from functools import cache, wraps
+from importlib.machinery import EXTENSION_SUFFIXES
+from itertools import product
 from traceback import walk_stack
 from types import CodeType, FrameType
 from typing import Any, NamedTuple
@@ -56,7 +62,7 @@ class Event(NamedTuple):
 
 _HOUSEKEEPERS = {"importlib", "importlib_metadata", "pkgutil", "tokenize", "zipimport"}
 _GLOBBERS = {"glob", "pathlib"}
-_VARIABLE_GETTERS = {"os", "posixpath", "collections"}
+_VARIABLE_GETTERS = {"os", "posixpath", "pathlib", "collections"}
 _STARTS_A_PROGRAM = {"subprocess.Popen", "os.system", "os.posix_spawn"}
 _HAS_EFFECTS = {*_STARTS_A_PROGRAM, "os.remove", "os.rename", "os.rmdir", "os.symlink", "socket.connect"}
 _AUDITED = {
@@ -73,13 +79,19 @@ class EventLog:
         self.is_read_only = is_read_only
         self._switch, self._file = switch, memfd("tailrace-events")
         fcntl.fcntl(self._file, fcntl.F_SETFL, os.O_APPEND)
-        environ, log = type(os.environ), self
+        environ, log, self._getcwd = type(os.environ), self, os.getcwd
 
         class ObservedEnviron(environ):  # type: ignore[misc, valid-type]
             def __getitem__(self, name: str) -> Any:
                 if switch.value >= 0:
                     log._note_variable(name)
                 return super().__getitem__(name)
+
+        @wraps(os.getcwd)
+        def observed_getcwd() -> str:
+            if switch.value >= 0:
+                self._note_variable("PWD")
+            return self._getcwd()
 
         def audit(event: str, arguments: tuple[Any, ...]) -> None:
             if event in _AUDITED and switch.value >= 0:
@@ -90,7 +102,18 @@ class EventLog:
                     self._note_call(event, arguments, sys._getframe(1))
 
         os.environ.__class__ = ObservedEnviron
+        os.getcwd = posix.getcwd = observed_getcwd
         sys.addaudithook(audit)
+        sys.meta_path.append(self)
+
+    def find_spec(self, name: str, folders: Sequence[str] | None, target: object = None) -> None:
+        """Python asks this finder last. The import has failed, and counts as failed opens of its files."""
+        if self._switch.value < 0 or not (caller := _first_outside({"importlib"}, sys._getframe(1))):
+            return
+        with self.turned(on=False):
+            if not is_library(caller.f_code.co_filename):
+                for folder, suffix in product(folders or sys.path, ("", ".py", *EXTENSION_SUFFIXES)):
+                    self._note_path(Kind.READ, os.path.join(folder, name.rpartition(".")[2] + suffix))
 
     def turn(self, *, on: bool) -> None:
         self._switch.value = self._file if on else -1
@@ -122,7 +145,7 @@ class EventLog:
             os.write(self._file, os.fsencode(f"{kind}{context}\0{name}\0"))
 
     def _note_path(self, kind: Kind, path: Any) -> None:
-        self._note(kind, "" if os.path.isabs(path) else os.getcwd(), os.fsdecode(path))
+        self._note(kind, "" if os.path.isabs(path) else self._getcwd(), os.fsdecode(path))
 
     def _note_call(self, event: str, arguments: tuple[Any, ...], caller: FrameType) -> None:
         package = _package_of(caller)
@@ -149,8 +172,7 @@ class EventLog:
                     self._note(Kind.EXTERNAL, "", "")
 
     def _note_variable(self, name: str) -> None:
-        frames = (frame for frame, _ in walk_stack(sys._getframe(2)))
-        if caller := next((frame for frame in frames if _package_of(frame) not in _VARIABLE_GETTERS), None):
+        if caller := _first_outside(_VARIABLE_GETTERS, sys._getframe(2)):
             kind = Kind.VARIABLE_AT_IMPORT if self._is_importing_a_library(caller) else Kind.VARIABLE
             self._note(kind, caller.f_code.co_filename, str(name))
 
@@ -163,6 +185,10 @@ class EventLog:
                 if _package_of(frame) == "importlib":
                     return True
         return False
+
+
+def _first_outside(packages: Set[str], start: FrameType) -> FrameType | None:
+    return next((frame for frame, _ in walk_stack(start) if _package_of(frame) not in packages), None)
 
 
 def _package_of(frame: FrameType) -> str:

@@ -5,6 +5,7 @@ import errno
 import glob
 import hashlib
 import os
+import re
 import stat
 from functools import lru_cache
 from typing import NamedTuple
@@ -22,6 +23,8 @@ FROM_START = "/./"
 """In an absolute path, this follows the folder in which the process started."""
 IN_TEMPORARY = "$TMPDIR/"
 """So begins a path in the temporary folder, which is often a new one in each batch job."""
+_HDF5_HEADER = re.compile(rb"\x89HDF\r\n\x1a\n.{40}", re.DOTALL)
+"""This is left out of a file's contents, since HDF5 sets a flag in it while the file is open for updating."""
 
 
 class BatchFolders(NamedTuple):
@@ -38,7 +41,7 @@ def batch_folders() -> BatchFolders:
 
 class Fingerprints:
     def __init__(self) -> None:
-        self._variables = dict(os.environ)
+        self._variables = dict(os.environ, PWD=os.getcwd())
         """As they were before the analyst's code could set any."""
 
     def of(self, subject: Subject) -> str:
@@ -98,5 +101,6 @@ def _contents(path: str, size_bytes: int, stamp: object) -> str:
     contents = hashlib.sha256(str(size_bytes).encode())
     with open(path, "rb") as file:
         for start in range(0, size_bytes, max(1, size_bytes // HASHED_BYTES) * BLOCK_BYTES):
-            contents.update(os.pread(file.fileno(), BLOCK_BYTES, start))
+            block = os.pread(file.fileno(), BLOCK_BYTES, start)
+            contents.update(block if start else _HDF5_HEADER.sub(b"", block, count=1))
     return contents.hexdigest()[:DIGITS]

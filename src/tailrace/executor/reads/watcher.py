@@ -23,6 +23,8 @@ class Watcher:
         self._picker, self._began_ns = Picker(), time.time_ns()
         self._updatable: dict[int, set[str]] = {}
         """By inode, the fingerprints so far of each file from before the run that was opened for updating."""
+        self._held: set[Subject] = set()
+        """Those of them that the code keeps open, and so may write to with no further event."""
         self.fingerprints = Fingerprints()
 
     def __enter__(self) -> None:
@@ -44,17 +46,18 @@ class Watcher:
 
     def packed(self, observed: Observed | None) -> bytes:
         """Those reads as a state keeps them."""
-        if not (observed and self._log):
+        if not (self._log and (observed or self._held)):
             return b""
+        observed = observed or Observed()
         for inode, date_ns in observed.dates_at_opening_ns.items():
             if date_ns <= self._began_ns:
                 self._updatable.setdefault(inode, set())
         found = {}
         with self._log.turned(on=False):
-            for subject in observed.subjects:
-                with suppress(
-                    OSError
-                ):  # While a disk fails, the analyst's code has not read the file either.
+            held, self._held = self._held, set()
+            for subject in observed.subjects.union(filter(_is_open, held)):
+                # While a disk fails, the analyst's code has not read the file either.
+                with suppress(OSError):
                     found[subject] = self._fingerprint(subject, subject in observed.written)
         return reads.pack(found)
 
@@ -68,19 +71,19 @@ class Watcher:
         return self.fingerprints.of(subject)
 
     def _despite_new_date(self, subject: Subject) -> str:
-        """HDF5 marks a file while that is open for updating. Only its contents afterwards show a change."""
-        status = os.stat(locate(subject.name))
-        so_far = self._updatable.get(status.st_ino)
-        if so_far is None or len(so_far) > 1 or _is_open(status):
+        """HDF5 gives a new date to a file that it opens for updating, so only the contents show a change."""
+        so_far = self._updatable.get(os.stat(locate(subject.name)).st_ino)
+        if so_far is None or len(so_far) > 1:
             return DATA
         so_far.add(fingerprint := self.fingerprints.of(subject))
+        self._held.add(subject)
         return fingerprint
 
 
-def _is_open(file: os.stat_result) -> bool:
+def _is_open(file: Subject) -> bool:
     for descriptor in os.listdir("/proc/self/fd"):
         with suppress(OSError):  # The listing's own descriptor is closed by now.
-            if os.path.samestat(os.fstat(int(descriptor)), file):
+            if os.path.samefile(int(descriptor), locate(file.name)):
                 return True
     return False
 
