@@ -283,12 +283,13 @@ others = lambda u: {}
 
 @pytest.mark.slow
 @pytest.mark.parametrize("recipe", ["edge.py", "../job1/edge.py"])
-def test_each_batch_job_may_have_its_own_folders(tmp_path, recipe):
+def test_each_batch_job_may_have_its_own_folders(tmp_path, recipe, monkeypatch):
     (tmp_path / "kept").mkdir()
     for number in 1, 2:
         (folder := tmp_path / f"job{number}").mkdir()
         (folder / "kept").symlink_to("../kept")
         prepare(folder, PATHS, number)
+        monkeypatch.setenv("TMPDIR", str(folder / f"tmp{number}"))
         (folder / "fixed.nc").write_bytes((tmp_path / "job1/fixed.nc").read_bytes())
         job = batch_job(folder, range(2 * number - 2, 2 * number), recipe=recipe)
     expected = dict.fromkeys(job, ([1, 1], 0)) | dict.fromkeys(["changed", "left_behind"], ([2, 2], 2))

@@ -19,6 +19,8 @@ def test_the_states_of_an_analysts_own_code_go_on_after_an_upgrade(tmp_path, rel
     expected = dict.fromkeys(rows, ("ok", 0))
     if release == "0.5.0":  # It ignored what a recipe had changed in such a helper, and ran it as imported.
         expected |= dict.fromkeys(["subfolder_setting", "subfolder_memo"], ("ok", RESTART))
+    if release == "format-4":  # These hold the recipe's absolute path, and the sample was written elsewhere.
+        expected |= dict.fromkeys(["file_beside", "file_by_own_name"], ("ok", RESTART))
     assert {name: (row.status.item(), row.since.item()) for name, row in rows.items()} == expected
     recorded = tailrace.open_results(folder / "kept")
     redefined = {name for name, table in recorded.items() if len(set(table.definition.values)) > 1}
