@@ -36,7 +36,8 @@ class BatchFolders(NamedTuple):
 
 
 def batch_folders() -> BatchFolders:
-    return BatchFolders(os.getcwd(), os.environ.get("TMPDIR", "").rstrip("/"))
+    """It asks `environb`, which is not observed, so that the variable does not become an input."""
+    return BatchFolders(os.getcwd(), os.fsdecode(os.environb.get(b"TMPDIR", b"")).rstrip("/"))
 
 
 class Fingerprints:
