@@ -261,7 +261,6 @@ def test_a_change_is_noticed_though_no_other_input_has_changed(tmp_path, kind):
 
 PATHS = """
 LOADED, OPENED = xr.load_dataset("fixed.nc"), xr.open_dataset("fixed.nc")
-SCRATCH = Path(os.environ["TMPDIR"], "held.npy")
 
 def scratch(path):
     np.save(path, 1)
@@ -273,23 +272,24 @@ FUNCTIONS = {
     "opened_dataset": lambda x: OPENED.gain,
     "opened_in_each_step": lambda x: xr.load_dataset("fixed.nc").gain,
     "scratch": lambda x: scratch(os.environ["TMPDIR"] + "/scratch.npy"),
-    "held_scratch": lambda x: scratch(SCRATCH),
     "changed": lambda x: np.loadtxt("changing.txt"),
     "left_behind": lambda x: 2 - Path("growing/1.txt").exists(),
 }
-others = lambda u: {}
+
+def others(u):
+    path = Path(os.environ["TMPDIR"], "held.npy")
+    return {"held_scratch": mean(each_step(u, lambda x: scratch(path)))}
 """
 
 
 @pytest.mark.slow
 @pytest.mark.parametrize("recipe", ["edge.py", "../job1/edge.py"])
-def test_each_batch_job_may_have_its_own_folders(tmp_path, recipe, monkeypatch):
+def test_each_batch_job_may_have_its_own_folders(tmp_path, recipe):
     (tmp_path / "kept").mkdir()
     for number in 1, 2:
         (folder := tmp_path / f"job{number}").mkdir()
         (folder / "kept").symlink_to("../kept")
         prepare(folder, PATHS, number)
-        monkeypatch.setenv("TMPDIR", str(folder / f"tmp{number}"))
         (folder / "fixed.nc").write_bytes((tmp_path / "job1/fixed.nc").read_bytes())
         job = batch_job(folder, range(2 * number - 2, 2 * number), recipe=recipe)
     expected = dict.fromkeys(job, ([1, 1], 0)) | dict.fromkeys(["changed", "left_behind"], ([2, 2], 2))
