@@ -405,7 +405,13 @@ class _Scenario:
                 for got in failed
                 if not (self.storm or self._is_beyond_limits(got, admitted))
             ]
-        return violations + judge(record, users.models(self.size, admitted, self.storm, lost), excuses)
+        models = users.models(self.size, admitted, self.storm, lost)
+        for reading in (reader.reading for reader in readers):
+            if (name := reading.analysis) in excuses.suspended and name in models:
+                # Its lags leave out the steps that it missed. The judge checks that it may have missed them.
+                missed = {got.step for got in reading.results if got.status == "skipped"}
+                models[name] = users.models(self.size, sorted({*admitted} - missed), self.storm, lost)[name]
+        return violations + judge(record, models, excuses)
 
     def _is_beyond_limits(self, got, admitted):
         """Whether the step had too many particles, or one of the two that it may lag to had."""

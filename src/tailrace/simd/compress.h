@@ -31,9 +31,6 @@ INLINE void take_rows(Column *column, Py_ssize_t first, const uint16_t *indices,
     /* Writing past the cache pays only for many whole lines. */
     int is_streamed = count >= BATCH_ROWS / 4 && (size == 4 || size == 8) && (uintptr_t)column->to % 4 == 0;
     char *to = is_streamed ? staged : column->to;
-    if (count >= BATCH_ROWS / 32 && stride == size) /* The processor does not foresee reads with gaps. */
-        for (Py_ssize_t at = 0; at < BATCH_ROWS * size; at += CACHE_LINE_BYTES)
-            __builtin_prefetch(from + BATCH_ROWS * size + at, 0, 2);
     if (size == 8) TAKE(8);
     else if (size == 4) TAKE(4);
     else if (size == 1) TAKE(1);

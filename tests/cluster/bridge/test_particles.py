@@ -6,7 +6,6 @@ import numpy as np
 import pytest
 
 import tailrace
-from tests.checker.ranks import hold_the_gil
 from tests.cluster.playing import published, values
 from tests.system import PATIENCE_S, wait_to_join
 
@@ -101,17 +100,3 @@ def test_steps_that_each_fill_the_buffer_wait_for_one_another(cluster, client):
             put(bridges, [100_000], step)
             assert bridges[0].statistics().buffer_bytes <= 1_000_000
     assert values(published(job)["last"]) == [99_999 + step for step in range(12)]
-
-
-def test_a_solver_that_holds_the_gil_has_sent_its_particles_when_put_returns(
-    cluster, client, patient_bridges
-):
-    with ranks(cluster.address, 1, put_timeout=PATIENCE_S) as (bridge,):
-        client.submit({"total": client.array("e")["x"].sum()})
-        assert bridge.wait_for_analysis(PATIENCE_S)
-        arrays, sent_bytes = {"e": table(100_000), "phi": np.ones(1)}, []
-        for _ in range(5):
-            hold_the_gil(0.6)
-            bridge.put(arrays)
-            sent_bytes.append(bridge._machine.outbox.sent_bytes)
-    assert sent_bytes[2:] == [800_000 * steps for steps in (3, 4, 5)]

@@ -14,9 +14,11 @@ from tailrace.executor.pieces import ColumnReader, PartIndex, TooManyParticles
 from tailrace.protocol.arrays.assembly import assemble
 from tailrace.protocol.arrays.particles import ColumnRead, Comparison
 from tailrace.protocol.control.jobs import Read, Steps
+from tailrace.protocol.wire import messages as m
 from tailrace.protocol.wire.pushdown import MOST_FILTERS
 from tailrace.protocol.wire.tiles import Term
 from tailrace.simd import _native
+from tests.unit.bridge import test_rank
 
 DTYPES = {"kind": "int8", "x": "float64", "u": "float32", "id": "uint64", "z": "complex128", "h": "float16"}
 DECLARED = {"e": Particles(DTYPES).cell(3, 4)}
@@ -136,6 +138,24 @@ def test_a_put_waits_for_the_earlier_steps_that_are_in_its_way(is_freed):
     outbox.entries[0] = OutboxEntry(buffer_bytes=8000)
     limits = PutLimits(3, 0.2, 10_000, outbox, lambda *_: is_freed and outbox.abandon())
     assert Step(table(1000), [column("x")], limits=limits).copied.nbytes == 8000 * is_freed
+
+
+def test_an_excess_is_only_offered_and_a_put_that_holds_the_gil_waits_for_the_answer(monkeypatch):
+    """Such a put lets the background thread run while the rank `is_connecting`."""
+    monkeypatch.setitem(test_rank.BLOCKS, "e", Particles(DTYPES).cell(1, 2))
+    driven = test_rank.Driven([Term(1, -1, Steps(), [Read("e", ((1, 2, 1),), column=column("x"))])])
+    driven.hear("old", test_rank.admitted(0))
+    rank, columns = driven.rank, table(5000)
+    _, reservation = rank.begin()
+    reservation.copy_particles({"e": columns}, PutLimits(1, 0.2, None, rank.outbox, print))
+    rank.finish(0, 0.0, reservation.tiles({}, 0, 1))
+    (have,) = driven.sent(m.Have | m.TileCopy)
+    ((key, size_bytes),) = have.excess
+    driven.hear("old", m.Got([test_rank.piece(7)]))
+    assert (size_bytes, rank.is_connecting) == (40_000, True)
+    driven.hear("old", m.Want([key]), m.Got([]))
+    (sent,) = driven.flush(m.TileCopy)
+    assert (bytes(sent.payload), rank.is_connecting) == (columns["x"].tobytes(), False)
 
 
 def test_the_spare_buffer_grows_ahead_of_the_steps_and_shrinks_after_them():
