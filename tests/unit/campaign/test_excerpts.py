@@ -1,5 +1,7 @@
 """A worker that resumes looks only at the chunks near its own, and at an outline of the others."""
 
+from pathlib import Path
+
 import numpy as np
 import pytest
 from hypothesis import given
@@ -55,6 +57,12 @@ def test_a_worker_reads_few_of_the_chunks_of_a_large_state(tmp_path):
     whole = files.read_parts(tmp_path)
     assert (set(whole.map.slots), whole.files) == (set(states.slots), names)
     assert (tmp_path / files.PARTS).stat().st_size < 2000
+
+
+def test_the_sample_of_format_4_with_pages_opens_whole():
+    parts = files.read_parts(Path(__file__).parents[1] / "samples" / "paged-index-4")
+    assert set(parts.map.slots) == set(map_of(grid((32, 32), (16, 16)).values()).slots)
+    assert parts.files == {rank: f"{rank // 16}.npz" for rank in range(256)}
 
 
 def test_a_damaged_page_is_named(tmp_path):
