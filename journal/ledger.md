@@ -54,5 +54,64 @@ That added about 170 lines. Twelve results of 18 MB now take a worker of 500 MB 
 | A job's three steps are three times the present price | A new job can make another's tiles smaller. That one's older steps then filled its reservation, and it was refused a step. The property test showed it in 5 of 120 histories. | What a step takes beyond its present price is a loan. |
 | A step that is free for a quick analysis is free for a slow one of the same job | It became a loan at the quick one's commit, where nothing checks. The backlog grew unchecked, and a new job waited for good (the simulator's seed 2000131). | Whatever an analysis holds beyond its first three steps is a loan from the start. |
 | Only a suspended analysis is halted | A lone one that hangs is never suspended, so a new job was neither started nor refused. | Both decisions count every hung analysis as halted. |
-| Only a joiner can be too small for a backlog | After a loss, a small worker that stood by for nobody became the only standby, in 7 of 120 histories. | No worker gets a new duty until the backlog fits. Some of this remains, as [2381](bugs/2381-cover-among-unequal-workers.md). |
-| 21 GB alone ride out a hang | The top priority's window is the ranks' four buffers less the lag, so steps were still skipped. | It takes six buffers as well. A window beyond the buffers was not built, since every overload would then copy its backlog between workers. |
+| Only a joiner can be too small for a backlog | After a loss, a small worker that stood by for nobody became the only standby, in 7 of 120 histories. | No worker gets a new duty until the backlog fits. The rest was [2381](bugs/2381-cover-among-unequal-workers.md). |
+| 21 GB alone ride out a hang | The top priority's window is the ranks' four buffers less the lag, so steps were still skipped. | The ranks hand over [the steps of a lingering analysis](#a-hang-on-four-buffers). |
+
+## After a loss
+
+The first estimate tried to predict the next placement. It was too low among unequal workers ([2381](bugs/2381-cover-among-unequal-workers.md)), and far too high beside a small rack ([2571](bugs/2571-a-small-rack-limits-every-job.md)).
+
+| Option | Outcome |
+|---|---|
+| Work out the real placement for each possible loss | Not built. One placement of 65,536 ranks took 0.2 s, and there may be 512 machines. |
+| Count a third share wherever the groups are unequal | Not built. Machines of 4, 4 and 3 workers would reserve half as much again. |
+| **Reserve for one plain placement, and fall back on it** | Chosen. The workers that can hold second copies share everything evenly, whatever their groups. |
+
+The price is the cover for a second fault. If a small rack or machine cannot stand by for a large one, some copies lie together, and the status says so. Before, they stayed apart and jobs skipped steps.
+The plain placement needs each worker to stand by for exactly one. The greedy choice of standbys could leave one with two, so it now trades a pair. We also forgot at first that a worker with no ranks needs no standby of its own.
+
+## Whole steps in turn
+
+Loans for one batch left out what a step holds between batches: values on their way, in the store and again in the executor, and the next result. The table has the highest samples of a worker's proportional set size, in MB, on a busy machine.
+Each row adds to those above it. A sample takes about 0.1 s, so it may add up peaks that were not simultaneous.
+
+| Change | Twelve undeclared results of 18 MB, limit 500 | Four analyses that each move 39 MB |
+|---|---|---|
+| Before | 625 | 523 of 504 |
+| A step keeps a claim until it is committed. All workers use one order, so none can wait in a circle. | 495, 516 | 535 of 504 |
+| Claims must fit on the tightest worker too, and a job reserves what its coordinators gather | 535 to 541 | 544 to 602 of 586 |
+| An executor gives back the top of its thread's heap, and the latest results get 42% of the memory | 495 to 510 | 498 to 522 of 586 |
+| Undeclared latest results get a quarter, and loans too must fit on the tightest worker | 460, 460 and 694 | 450 to 547 of 586 |
+| Loans go out by step and pipeline, in place of first come, first served | 424 to 456 | 531 of 572 |
+
+- We took turns alone for enough. But a sender with free memory ran ahead, and its values piled up on the coordinator. A request before each large value would be exact. It was not built, since it adds a round trip to each and needs the same order against deadlock.
+- `malloc_trim` leaves the top of a thread's heap alone. So an idle executor could keep 36 MB after its first step, which hid the gain of the third row.
+- The twelve executors and latest results take 465 MB at rest, so no order of turns could have fitted them. Results are the one thing that may be dropped.
+- The 694 came at a load average of 85. Our reading is that first steps were cut into two batches, and each second batch queued behind all the other first ones. We did not trace it.
+
+Turns cost a commit's round trip for each step, but only where the steps do not fit together. If such a step hangs on another worker, those behind it wait 20 s.
+
+## A hang on four buffers
+
+| Option | Outcome |
+|---|---|
+| The top priority gets the long window of the others | Not built. Every overload would copy each step between workers, which halves a full link's rate. |
+| A step is handed over once its analysis is two periods late | Not built. At a flood of puts every analysis is. |
+| **It is handed over after 8 s on one step, if another analysis has used its elements** | Chosen. That other analysis shows that the links are not the cause. |
+
+In the simulator, a job like Halden's now skips nothing on four buffers, whichever of its three analyses hangs. If the only analysis of a priority that reads elements hangs, its equals still skip until it is suspended.
+
+## Ten jobs that all lag
+
+They still need 36.9 GB, and 40.3 with eight racks. Each of ten jobs may hang at another step, and then holds its lag, its step and two final offers. Those 40 steps, with second copies on seven racks of eight, are 28.3 GB
+a worker before any unevenness, executor or result. So 32 GB would need one of these, and we chose neither.
+
+| Option | Limit with eight racks, on paper | What it gives up |
+|---|---|---|
+| Jobs share one reservation for the same lags | 31.3 GB | Memory is promised twice again. Eight hung jobs would stop a ninth. |
+| A job with a lag reserves one offer, and borrows the other | 30.3 GB | Ranks that hold the GIL skip steps, and nothing bridges a lost scheduler. |
+
+## Its size
+
+We looked for mechanisms to delete from `scheduler/flow`, and found few. Counting steps in place of bytes would shorten the accounts, but fails for steps that were cut for earlier jobs, and for draining jobs.
+Charging a lag for its whole step, without asking whether a slower analysis holds that step, broke an invariant in three stories. What stayed is that a job's reservation holds its newest steps, which needs no account inside an account.

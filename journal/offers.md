@@ -36,8 +36,12 @@ Its results were up to 2.3 to 5.1 s apart, against 1.6 to 2.9 s, on a machine th
 ## How far ahead
 
 A takeover may take 6 s, so offers reach 6.5 s ahead and at least two steps. A job that is alone on the ranks' slots may now be promised all of them, where it had half.
-Before the pace is known, a run is offered eight steps, since a burst of puts would otherwise skip. The price is that a replacement in a slow run's first six steps still waits for the eighth.
-Ending the old job sooner would need its coordinators' word that they have published nothing beyond that step. That was not built.
+Before the pace is known, a run is offered eight steps, since a burst of puts would otherwise skip.
+
+A replacement in a slow run's first six steps therefore began only at the ninth. It is now invited to the promised steps beyond what the pace calls for, and the old job ends where it begins.
+We thought that this needed the coordinators' word that they had published nothing beyond. It does not: while they know of a waiting replacement, they publish no step until the run state says that it was put.
+The ranks still send the old job's tiles for those steps. Sparing them that was built and undone, since a successor that has not heard the verdict may give the steps back to the old job.
+For that reason a quick run's replacement still waits for the 6.5 s that are promised.
 
 ## What went wrong on the way
 

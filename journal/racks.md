@@ -35,7 +35,7 @@ This is the memory limit that the ledger asks for one job that reads 48 MB from 
 |---|---|---|---|---|---|---|
 | GB for each worker | 6.4 | 7.0 | 8.1 | 12.0 | 93 | 185 |
 
-Unequal racks are dear ([2571](bugs/2571-a-small-rack-limits-every-job.md)). The first idea for the Slurm script was to pass each node's leaf switch as its rack.
+Unequal racks were dear at first ([2571](bugs/2571-a-small-rack-limits-every-job.md)). The first idea for the Slurm script was to pass each node's leaf switch as its rack.
 But the last nodes of an allocation may well lie 31 to 1, and a chain would then be refused in one link of many. So the script picks equal shares from the racks, or names none.
 
 ## Placing 4,096 workers

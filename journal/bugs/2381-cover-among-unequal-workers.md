@@ -1,6 +1,6 @@
 # 2381: The loss of a large worker can overfill one of unequal workers
 
-State: open. Harm: promise. Found by the property test of [the ledger](../ledger.md). The estimate is that of 0.6.0. It was not shown on real processes.
+State: fixed. Harm: promise. Found by the property test of [the ledger](../ledger.md). The estimate is that of 0.6.0. It was not shown on real processes.
 
 ## How it showed
 
@@ -15,9 +15,11 @@ Seed 321 is the first case: a worker comes to hold 11 of 12 ranks, where 10 were
 
 ## Fix
 
-None. Working out the real placement for each possible loss would be exact, but costs one placement for each machine at every submit.
-Counting a third share wherever a worker stands by for nobody was rejected on paper, since one small joiner would raise all reservations by half.
+The estimate no longer predicts the next placement. It names one that always exists, in which only the workers that can hold second copies hold anything, and each stands by for one other.
+`assignment.arrange_for_backlog` falls back on that placement if the usual one has no room for the backlog or the reservations. [The ledger's entry](../ledger.md#after-a-loss) has the options.
+
+Seed 342 is no longer played as it was. The model now loses no worker that holds both copies, since no memory is reserved for a loss that the data cannot survive. The status is `degraded` then.
 
 ## Test
 
-`test_that_holds_for_the_loss_of_a_large_worker_beside_small_ones` in `tests/unit/scheduler/test_ledger.py` is expected to fail.
+`test_that_holds_for_the_loss_of_a_large_worker_beside_small_ones` in `tests/unit/scheduler/test_ledger.py`.

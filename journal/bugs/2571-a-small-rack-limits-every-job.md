@@ -1,6 +1,6 @@
 # 2571: A small rack limits every job
 
-State: open. Harm: stops. Found by asking the ledger about [unequal racks](../racks.md).
+State: fixed. Harm: stops. Found by asking the ledger about [unequal racks](../racks.md).
 
 ## How it showed
 
@@ -13,8 +13,9 @@ So adding it can get new jobs refused.
 
 ## Fix
 
-None. After a rack's loss it would be enough to keep the copies on different machines. The estimate and `assignment.arrange_for_backlog` would have to change together, or the backlog could overfill the small rack.
+That of [2381](2381-cover-among-unequal-workers.md): after a loss, the survivors are counted on to share everything evenly. If the copies do not fit in different racks then, they lie on different machines, and the status is `degraded`.
+Nothing is reserved for the loss of a rack or machine that holds both copies already.
 
 ## Test
 
-None.
+`test_a_small_rack_that_joins_gets_no_job_refused` and the test after it, in `tests/unit/scheduler/test_failure_groups.py`.

@@ -1,6 +1,6 @@
 # 2611: Large values on their way between workers can take a worker past its limit
 
-State: open. Harm: stops. Found by the tester of [the ledger](../ledger.md).
+State: fixed. Harm: stops. Found by the tester of [the ledger](../ledger.md).
 
 ## How it showed
 
@@ -27,7 +27,7 @@ Alone, `u * 2` peaked at 448 MB, and the transform at 333. The code shows three 
 
 ## Fix
 
-None. Near the least limit, leave a fifth of room between `--memory-limit` and a control group's. A full fix has a worker ask for room before it sends a large value.
+Large steps [take turns until they are committed](../ledger.md#whole-steps-in-turn), and a job reserves what is gathered on its coordinators.
 
 ## What did not work
 
@@ -35,4 +35,4 @@ Reserving the waiting values of all analyses is one line, but raises this job's 
 
 ## Test
 
-None yet.
+`test_analyses_that_each_move_a_whole_field_keep_to_the_limit_that_their_refusal_names` in `tests/cluster/worker/test_large_results.py`.

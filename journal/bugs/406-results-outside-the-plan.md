@@ -1,13 +1,11 @@
 # 406: Results on their way are outside the plan
 
-State: partly fixed. Harm: stops. Found by the stress tester.
+State: fixed. Harm: stops. Found by the stress tester.
 
 ## Since [the ledger](../ledger.md)
 
-Executors now take turns with their temporary values. Six results of 18 MB on workers of 500 MB peaked at 409 MB, and that case passes. Twelve peaked at 552 and 568 MB, down from 981, and remain an expected failure:
-their latest and next results alone are 432 MB beside the interpreters' 105.
-Keeping an executor's loan until its result is committed would make the next results take turns too. It was not built, since a commit needs the other workers' loans, and two analyses could wait for each other.
-Values of a known size have a like gap, which is [2611](2611-values-in-transit-outside-the-plan.md).
+Large steps [take turns until they are committed](../ledger.md#whole-steps-in-turn), and the latest results of no declared size may take a quarter of the limit. Beyond that the oldest are dropped, as earlier results are.
+Twelve results of 18 MB on workers of 500 MB now peak at 424 to 456 MB, down from 981. What a recorder has yet to write is never dropped, so the latest results of a recorded job must still fit.
 
 The sections below tell how things stood before that.
 
@@ -47,8 +45,7 @@ The two tests of `later_steps_wait` in `tests/unit/executor/test_runner.py`, and
 
 `tests/simulated/jobs/test_large_results.py` has the backlog, and the two ways in which making room for results could starve a job.
 
-For what remains, `test_a_worker_stays_within_its_limit_beside_many_results_of_no_declared_size` in `tests/cluster/worker/test_large_results.py` is expected to fail.
-The peak is sampled and can be missed, so the mark is not strict.
+`test_a_worker_stays_within_its_limit_beside_many_results_of_no_declared_size` in `tests/cluster/worker/test_large_results.py` has the twelve.
 
 ## Cost
 

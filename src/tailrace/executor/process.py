@@ -45,8 +45,8 @@ NICENESS = 2
 """Executors run at a lower priority than their store, since a silent store is taken for a failed one."""
 BATCH_S = 0.05
 """No more tasks join a batch after this long, so a batch that lasts much longer is one long task."""
-M_MMAP_THRESHOLD = -3
-"""The option of `mallopt` for the size from which a block has its own mapping."""
+M_MMAP_THRESHOLD, M_TRIM_THRESHOLD = -3, -1
+"""Options of `mallopt`: the size from which a block has its own mapping, and what a heap may keep free."""
 INBOX_BYTES = 256 << 10
 JOIN_BYTES = 64 << 10
 """Payloads up to this size are copied into one write with their neighbours."""
@@ -151,7 +151,7 @@ def _run_tasks(
         if (step := runner.next_step()) is not None and not activity.is_promoted():
             if borrows := activity.must_borrow(limit.peaks.highest_bytes):
                 activity.mark(IDLE)
-                send_frame(store, [(tasks.Borrow(limit.peaks.highest_bytes), b"")])
+                send_frame(store, [(tasks.Borrow(step, limit.peaks.highest_bytes), b"")])
                 inbox.await_loan()
             activity.mark(step)
             if outputs := runner.work(_timer(BATCH_S)):
@@ -170,7 +170,10 @@ def _run_tasks(
                         activity.mark(IDLE)
                         os._exit(SPOILED_STATUS)
             if borrows:
-                send_frame(store, [(tasks.Repaid(), b"")])
+                peak_bytes = limit.peaks.highest_bytes or 0
+                send_frame(
+                    store, [(tasks.Repaid(peak_bytes if activity.must_borrow(peak_bytes) else 0), b"")]
+                )
     activity.step_down()
 
 
@@ -190,7 +193,9 @@ def _stop_keeping_freed_memory() -> None:
     libc = ctypes.CDLL(None)
     with suppress(AttributeError):  # Only glibc keeps it.
         libc.mallopt(M_MMAP_THRESHOLD, UNPLANNED_BYTES)
+        libc.mallopt(M_TRIM_THRESHOLD, UNPLANNED_BYTES)
         libc.malloc_trim(0)
+        bytearray(UNPLANNED_BYTES // 4)  # The top of a thread's heap goes back only as a block is freed.
 
 
 def _timer(seconds: float) -> Callable[[], bool]:

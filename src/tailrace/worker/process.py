@@ -25,7 +25,7 @@ from tailrace.net.shell import Shell
 from tailrace.net.system import hosts, limits
 from tailrace.protocol.control import memory
 from tailrace.protocol.control.placement import ONE_THREAD, Member
-from tailrace.protocol.control.run_state import Schedule
+from tailrace.protocol.control.run_state import RunState, Schedule
 from tailrace.protocol.state_machine import EXECUTOR, STAND_IN, TICK_S, Ending, Link, Message, Payload, Use
 from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire import tasks
@@ -282,6 +282,8 @@ class _StoreShell(Shell[Store]):
             self.connections[link].drain()
         placement, serving = self.machine.view.placement, self.machine.view.serving
         super().received(link, message, payload)
+        if isinstance(message, RunState):  # A commit ends a claim.
+            self._lend_scratch()
         # Any message may bring a new placement into force, since that can wait for a download from a peer.
         if (view := self.machine.view).placement is not placement:
             if serving != view.serving:
@@ -435,15 +437,28 @@ class _StoreShell(Shell[Store]):
                 executor.kill(f"ran out of memory at {usages[executor].size_bytes >> 20} MiB")
 
     def _hear_of_scratch(self, link: Link, message: tasks.Borrow | tasks.Repaid) -> None:
-        self._scratch.end_loan(link)
-        for driver in self.machine.pipelines.drivers.values():
+        if isinstance(message, tasks.Repaid):
+            self._scratch.end_loan(link, message.next_bytes)
+        for pipeline, driver in self.machine.pipelines.drivers.items():
             if driver.link == link and isinstance(message, tasks.Borrow):
-                self._scratch.ask(link, scratch.Request(driver.analysis.priority, message.size_bytes))
+                turn = scratch.Turn(message.step, pipeline, driver.analysis.priority)
+                self._scratch.ask(link, scratch.Request(turn, message.size_bytes))
         self._lend_scratch()
+
+    def _turns(self) -> dict[Link, scratch.Turn]:
+        return {
+            driver.link: scratch.Turn(step, pipeline, driver.analysis.priority)
+            for pipeline, driver in self.machine.pipelines.drivers.items()
+            if (cursor := self.machine.view.cursor(pipeline)) and not (cursor.suspended or cursor.is_held_up)
+            for step in cursor.uncommitted()[:1]
+        }
 
     def _lend_scratch(self) -> None:
         for link in self._scratch.lend(
-            lambda: self._limit_bytes - self._store_bytes(), self._shares.task_bytes
+            lambda: self._limit_bytes - self._store_bytes(),
+            self._shares.task_bytes,
+            self._turns,
+            self.machine.view.run_state.unreserved_bytes,
         ):
             if connection := self.connections.get(link):
                 connection.send(tasks.Lent())

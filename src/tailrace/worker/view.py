@@ -61,6 +61,15 @@ class View:
             return replace(cursor, watermark=committed)
         return cursor
 
+    def may_be_taken_over(self, pipeline: int, step: int) -> bool:
+        """Whether a replacement of the pipeline's job may yet begin at this step or before it."""
+        job = self._replacements.get(pipeline)
+        return (
+            job is not None
+            and not self.run_state.has_started(job)
+            and step >= self.run_state.schedule.reached
+        )
+
     def seal(self) -> None:
         self.is_sealed = True
 
@@ -75,6 +84,13 @@ class View:
         }
         self.fed = [analysis for analysis in self.analyses.values() if not analysis.pipeline.draining]
         """The analyses that get this run's steps."""
+        replacements = {job.replaces: job for job in placement.fed()}
+        self._replacements = {
+            pipeline.id: replacements[job.id]
+            for job in placement.jobs
+            if job.id in replacements
+            for pipeline in job.pipelines
+        }
         self._run_of = {pipeline.id: job.run for job in placement.jobs for pipeline in job.pipelines}
         self._static_revisions = {job.static_step: job.revision for job in placement.running()}
         self._revisions = {

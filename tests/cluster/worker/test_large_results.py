@@ -1,7 +1,8 @@
-"""A worker's memory beside large results whose size nobody has declared."""
+"""A worker's memory beside large results, and large values that travel between workers."""
 
+import re
 import threading
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 
 import dask
 import numpy as np
@@ -48,31 +49,89 @@ def test_a_worker_keeps_no_memory_that_results_of_no_declared_size_have_freed():
         eventually(lambda: max(map(memory_bytes, cluster.workers)) <= LIMIT_BYTES, "the store to do so")
 
 
-@pytest.mark.parametrize(
-    "count", [6, pytest.param(12, marks=pytest.mark.xfail(strict=False, reason="bug 406"))]
-)
-def test_a_worker_stays_within_its_limit_beside_many_results_of_no_declared_size(count):
-    """The peak is brief, so a sample can miss it."""
+@contextmanager
+def sampling(cluster):
+    """Collects samples of each worker's memory. A peak is brief, so they can miss it."""
     samples, done = [], threading.Event()
 
     def sample():
         while not done.wait(0.02):
             samples.extend(map(memory_bytes, cluster.workers))
 
+    threading.Thread(target=sample, daemon=True).start()
+    try:
+        yield samples
+    finally:
+        done.set()
+
+
+def await_step(client, step):
+    eventually(
+        lambda: all(analysis.committed >= step for analysis in client.status().jobs[0].analyses),
+        "every analysis to get there",
+    )
+
+
+@pytest.mark.parametrize("count", [6, pytest.param(12, marks=pytest.mark.slow)])
+def test_a_worker_stays_within_its_limit_beside_many_results_of_no_declared_size(count):
     with (
         tailrace.LocalCluster(2, memory_limit=LIMIT_BYTES) as cluster,
         tailrace.Client(cluster.address) as client,
         run(cluster, {"x": np.ones((6, 1500))}, {"x": (1,)}) as ranks,
     ):
         client.submit(outer_products(client, count))
-        threading.Thread(target=sample, daemon=True).start()
-        try:
+        with sampling(cluster) as samples:
             ranks.put(6)
-        finally:
-            done.wait(3)
-            done.set()
-    print("PEAK", count, max(samples))
+            await_step(client, 6)
+    print("PEAK", max(samples))
     assert max(samples) <= LIMIT_BYTES
+
+
+def test_analyses_whose_latest_results_were_dropped_go_on_after_a_crash():
+    with (
+        tailrace.LocalCluster(2, memory_limit=LIMIT_BYTES) as cluster,
+        tailrace.Client(cluster.address) as client,
+        run(cluster, {"x": np.ones((3, 1500))}, {"x": (1,)}) as ranks,
+    ):
+        job = client.submit(outer_products(client, 12))
+        ranks.put(2)
+        await_step(client, 2)
+        with pytest.raises(tailrace.ResultsMissed):
+            next(job.results("a0", start=1, timeout=60))
+        cluster.workers[0].kill()
+        reader = job.results("a0", start=2, timeout=60)
+        ranks.put()
+        assert next(reader).status == "ok"
+        await_step(client, 3)
+
+
+def test_analyses_that_each_move_a_whole_field_keep_to_the_limit_that_their_refusal_names():
+    field = {"x": np.random.default_rng(0).random((4, 192, 160, 160))}
+
+    def peak_bytes(limit_bytes):
+        with (
+            tailrace.LocalCluster(3, memory_limit=limit_bytes) as cluster,
+            tailrace.Client(cluster.address) as client,
+            run(cluster, field, {"x": (6, 1, 1)}) as ranks,
+            sampling(cluster) as samples,
+        ):
+            x, space = client.array("x"), (1, 2, 3)
+            analyses = {
+                "double": x * 2,
+                "spectrum": abs(np.fft.fftn(x, axes=space)).max(axis=space),
+                "lowest": np.sort(x, axis=1)[:, 0].max(axis=(1, 2)),
+                "median": x.apply(np.median, shape=(), dtype=float),
+            }
+            client.submit(analyses)
+            ranks.put(4)
+            await_step(client, 4)
+        print("PEAK", max(samples), limit_bytes)
+        return max(samples)
+
+    with pytest.raises(tailrace.JobRefused, match="would need a memory limit") as refusal:
+        peak_bytes(300_000_000)
+    least_bytes = int(1e6 * float(re.search(r"limit of ([\d.]+) MB", str(refusal.value))[1]))
+    assert peak_bytes(least_bytes) <= least_bytes
 
 
 def test_no_accepted_step_fails_because_a_worker_holds_several_such_results():

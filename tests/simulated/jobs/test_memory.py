@@ -252,17 +252,18 @@ def test_one_hung_analysis_costs_the_others_of_its_job_nothing(hung):
         assert goes_on(story, story.reader, *readers)
 
 
-def test_with_haldens_period_and_21_gb_they_skip_nothing_before_the_suspension_either():
-    """The ranks' buffers limit the top priority's window, so they need room for those steps too."""
+@pytest.mark.parametrize("hanging", range(3))
+def test_with_haldens_period_and_21_gb_they_skip_nothing_before_the_suspension_either(hanging):
     analyses = ("total", "salted", "climb")
-    with tight_story(9.5, buffers=6, period_s=5.0, analysis="corner") as story:
+    with tight_story(9.5, period_s=5.0, analysis="corner") as story:
         assert not refusal_of(story, 200, *analyses)
-        *readers, hung = story.cluster.read(200, analyses)
+        readers = story.cluster.read(200, analyses)
+        hung = readers.pop(hanging)
         assert story.world.run(60, lambda: len(used(hung)) > 1)
         story.world.hung.add(hung.pipeline)
         story.world.run(2 * STUCK_S + 10)
         assert story.cursors[hung.pipeline].suspended
-        assert [statuses(reader) for reader in readers] == [{"ok"}, {"ok"}]
+        assert [statuses(reader) - {"warmup"} for reader in readers] == [{"ok"}, {"ok"}]
 
 
 def test_two_hung_analyses_cost_only_their_own_job_its_steps():

@@ -10,7 +10,7 @@ from tailrace.scheduler.flow.rate import AHEAD_S, FIRST_AHEAD, MIN_AHEAD
 from tailrace.scheduler.flow.steps import StepTable
 from tests.simulated import users
 from tests.simulated.invariants import Invariants
-from tests.simulated.story import Story
+from tests.simulated.story import SIZE, Story
 
 PIECE_BYTES = 8 * users.length(1)
 
@@ -56,6 +56,35 @@ def test_a_job_comes_is_replaced_and_goes_promptly_and_costs_an_alert_nothing(pe
     assert story.cancel(300).last_step < cancelled_at + most_steps
     world.run(3 * period_s)
     assert [statuses(reader) for reader in (story.reader, *readers)] == [{"ok"}] * 3
+
+
+@pytest.mark.parametrize("holds_gil", [False, True])
+@pytest.mark.parametrize("period_s", [5, 20])
+def test_a_replacement_takes_over_steps_that_were_promised_long_ahead(period_s, holds_gil):
+    """A slow run has been promised its first eight steps."""
+    story = Story(period_s=period_s, holds_gil=holds_gil)
+    submitted_at, promised = story.simulation.position, max(story.cursors[100].leased)
+    successor = story.submit(200, "total", replaces=100)
+    assert story.world.run(12 * period_s, lambda: story.reader.done and len(successor.reading.results) > 2)
+    first = successor.reading.results[0].step
+    assert story.results[-1].step + 1 == first <= min(promised, submitted_at + MIN_AHEAD + holds_gil)
+    assert statuses(story.reader) == statuses(successor) == {"ok"}
+
+
+def test_no_step_goes_to_both_jobs_if_the_scheduler_is_late_with_its_verdict_on_a_replacement():
+    story = Story(period_s=5)
+    story.cluster.submit(200, SIZE, ("total",), replaces=100)
+    view = story.primary(0).machine.view
+    assert any(story.world.run(0.0002) or view.run_state.offered_to(200) for _ in range(10_000))
+    story.cluster.scheduler.paused = True
+    story.world.run(22)
+    coordinator = story.world.nodes[view.workers[view.pipelines[100].coordinators[0]].address].machine
+    published_before = coordinator.pipelines.coordinators[100].committed.step
+    assert published_before <= min(view.run_state.offered_to(200)) < story.simulation.position
+    story.world.resume(story.cluster.scheduler)
+    (successor,) = story.cluster.read(200, ("total",))
+    assert story.world.run(20, lambda: story.reader.done and successor.reading.results)
+    assert story.results[-1].step + 1 == successor.reading.results[0].step
 
 
 def test_an_alert_costs_a_lower_job_no_step_when_one_takes_longer_than_a_period():

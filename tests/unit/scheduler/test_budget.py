@@ -71,10 +71,11 @@ def test_admitted_steps_fit_with_their_second_copies_after_a_worker_is_lost(work
 
 @pytest.mark.parametrize("machines", ["aabbbb", "aaabbb", "aabbcc", "aaabbbc", "aaaabbbbc"])
 def test_admitted_steps_fit_with_their_second_copies_after_a_machine_is_lost(machines):
-    credits = plan(limits=[1000 * MB] * len(machines), machines=machines).credits
+    before, demand = placed(limits=[1000 * MB] * len(machines), machines=machines)
+    credits = memory_plan.plan(before, demand).credits
     for lost in set(machines):
-        left = machines.replace(lost, "")
-        survivors, _ = placed(limits=[1000 * MB] * len(left), machines=left)
+        left = [member for member in before.members if member.machine != lost]
+        survivors = assignment.arrange_for_backlog(before, left, demand, {}, [credits * demand.whole])
         most = max(sum(w in survivors.holders(rank) for rank in range(RANKS)) for w in range(len(left)))
         assert 0 < credits * most * 2 * MB <= backlog_bytes(1000 * MB)
 
@@ -170,7 +171,7 @@ def test_second_copies_lie_on_another_machine_though_it_has_less_memory(machines
 
 def test_they_stay_there_though_a_backlog_then_leaves_no_room_for_a_step():
     placement, demand = placed(limits=[600 * MB, 600 * MB, 400 * MB], machines="aab")
-    backlog = [np.full(RANKS, 10 * MB)]
+    backlog = [np.full(RANKS, 9 * MB)]
     assert assignment.arrange_for_backlog(placement, placement.members, demand, {}, backlog).standbys[:2] == [
         2,
         2,

@@ -1,6 +1,7 @@
 """Racks decide where second copies and stand-ins go, what is reserved, and what the status says."""
 
 import random
+from bisect import bisect_left
 from collections import Counter
 
 import pytest
@@ -93,6 +94,34 @@ def test_copies_that_a_small_rack_cannot_hold_stay_on_different_machines_and_the
     )
 
 
+def in_racks(*sizes):
+    """Racks with these numbers of machines, which have two workers each."""
+    return [
+        Member(f"{rack}.{number}", "", f"{rack}.{number // 2}", 0, 1000 * MB, rack=f"rack {rack}")
+        for rack, size in enumerate(sizes)
+        for number in range(2 * size)
+    ]
+
+
+def longest_lag(members):
+    return bisect_left(range(500), True, key=lambda depth: bool(arranged(members, depth)[1].shortfall)) - 1
+
+
+@pytest.mark.parametrize("sizes", [(5,), (5, 4), (3, 3, 3)])
+def test_a_small_rack_that_joins_gets_no_job_refused(sizes):
+    assert longest_lag(in_racks(*sizes, 1)) >= longest_lag(in_racks(*sizes))
+
+
+@pytest.mark.parametrize("sizes", [(5, 4, 1), (4, 4, 3), (3, 3, 3)])
+@pytest.mark.parametrize("lost", ["rack 0", "rack 1", "rack 2"])
+def test_the_largest_job_fits_after_the_loss_of_any_rack_with_its_copies_on_two_machines(sizes, lost):
+    before, budget = arranged(members := in_racks(*sizes), longest_lag(members))
+    survivors, demand = [member for member in members if member.rack != lost], budget.reservations.demand
+    after = assignment.arrange_for_backlog(before, survivors, demand, {}, [])
+    assert memory_plan.plan(after, demand).fits
+    assert all(one.machine != other.machine for one, other in pairs(after))
+
+
 def test_a_lone_rack_is_degraded_only_while_another_is_silent():
     placement, _ = arranged(workers("a1 a2"))
     assert not degradation_of(placement, RunState())
@@ -100,11 +129,11 @@ def test_a_lone_rack_is_degraded_only_while_another_is_silent():
     assert "racks' workers are silent" in degradation_of(replace(placement, absent=workers("b3")), RunState())
 
 
-def test_each_of_thousands_of_workers_stands_by_for_about_one_also_after_a_rack_is_lost():
+def test_each_of_thousands_of_workers_stands_by_for_one_also_after_a_rack_is_lost():
     members = [Member(str(n), "", f"m{n // 8}", 0, MB, rack=f"r{n // 512}") for n in range(4096)]
     random.Random(0).shuffle(members)
     whole = assignment.arrange(Placement(), members, None, {})
     rest = assignment.arrange(whole, [member for member in members if member.rack != "r0"], None, {})
     for placement in (whole, rest):
         assert all(one.rack != other.rack for one, other in pairs(placement))
-        assert max(Counter(placement.standbys).values()) <= 2
+        assert max(Counter(placement.standbys).values()) == 1

@@ -36,7 +36,7 @@ class Worker:
             pipeline: Pipeline(pipeline, str(pipeline), Steps(), 0, coordinators=[0, 1])
             for pipeline in pipelines
         }
-        self.analyses = set(pipelines)
+        self.analyses = dict.fromkeys(pipelines, SimpleNamespace(spec=SimpleNamespace(result_bytes=0)))
         self.run_state = RunState(
             cursors={pipeline: Cursor(0, Watermark()) for pipeline in pipelines}, complete=True
         )
@@ -165,7 +165,7 @@ def test_one_analysis_may_use_the_whole_room_and_gives_way_to_smaller_ones():
 def test_stopped_jobs_give_way_first_but_keep_enough_for_their_readers_to_finish():
     worker = Worker([1, 2], 10 * MIB)
     worker.publish(1, bytes(100_000), 40)
-    worker.analyses.remove(1)
+    del worker.analyses[1]
     worker.publish(2, bytes(100_000), 90)
     assert len(worker.readable(2)) == 90
     worker.publish(2, bytes(100_000), 90)

@@ -4,7 +4,8 @@ from types import SimpleNamespace
 
 import pytest
 
-from tailrace.worker.execution.scratch import Request, Scratch
+from tailrace.protocol.timeouts import TIMEOUTS
+from tailrace.worker.execution.scratch import Request, Scratch, Turn
 
 ROOM_BYTES, ALLOWED_BYTES = 100, 60
 
@@ -23,20 +24,20 @@ def scratch(executors):
     return Scratch(executors)
 
 
-def lend(scratch):
+def lend(scratch, turns=None, unreserved_bytes=ROOM_BYTES):
     scratch.watch()
-    return scratch.lend(lambda: ROOM_BYTES, ALLOWED_BYTES)
+    return scratch.lend(lambda: ROOM_BYTES, ALLOWED_BYTES, lambda: turns or {}, unreserved_bytes)
 
 
-def ask(scratch, link, size_bytes, priority=0):
+def ask(scratch, link, size_bytes, priority=0, step=0):
     scratch.end_loan(link)
-    scratch.ask(link, Request(priority, size_bytes))
+    scratch.ask(link, Request(Turn(step, link, priority), size_bytes))
     return lend(scratch)
 
 
 def test_peaks_that_do_not_fit_together_take_turns(scratch):
     assert [ask(scratch, link, 40) for link in range(3)] == [[0], [1], []]
-    assert ask(scratch, 0, 40) == [2]
+    assert ask(scratch, 0, 40, step=1) == [2]
 
 
 def test_none_waits_for_a_lower_priority_or_for_room_that_it_alone_lacks(scratch):
@@ -48,6 +49,40 @@ def test_a_long_first_step_counts_for_what_it_has_taken(scratch, executors, take
     assert [ask(scratch, link, None) for link in range(2)] == [[0], []]
     executors[0] = executor(taken_bytes, stuck_s=0.5)
     assert lend(scratch) == granted
+
+
+def behind_a_claim(scratch):
+    """The first executor is between two batches of a large step, as the second asks for as much."""
+    scratch.end_loan(0, 40)
+    scratch.ask(1, Request(Turn(5, 1, 0), 40))
+
+
+@pytest.mark.parametrize(
+    ("claimant", "granted"),
+    [
+        (Turn(5, 0, 0), []),
+        (Turn(4, 2, 1), []),
+        (Turn(6, 0, 0), [1]),
+        (Turn(5, 2, 0), [1]),
+        (Turn(4, 0, -1), [1]),
+    ],
+)
+def test_a_step_waits_only_for_earlier_claims_of_no_lower_priority(scratch, claimant, granted):
+    behind_a_claim(scratch)
+    assert lend(scratch, {0: claimant, 1: Turn(5, 1, 0)}) == granted
+
+
+@pytest.mark.parametrize(("unreserved_bytes", "granted"), [(40, [1]), (39, [])])
+def test_claims_must_fit_on_the_tightest_worker_too(scratch, unreserved_bytes, granted):
+    scratch.end_loan(0, 10)
+    scratch.ask(1, Request(Turn(5, 1, 0), 10))
+    assert lend(scratch, {0: Turn(5, 0, 0), 1: Turn(5, 1, 0)}, unreserved_bytes) == granted
+
+
+def test_a_claim_lapses_if_its_step_hangs_on_another_worker(scratch):
+    behind_a_claim(scratch)
+    granted = [lend(scratch, {0: Turn(5, 0, 0), 1: Turn(5, 1, 0)}) for _ in range(TIMEOUTS.stuck + 1)]
+    assert granted == [[]] * TIMEOUTS.stuck + [[1]]
 
 
 @pytest.mark.parametrize("dies", [False, True])

@@ -60,7 +60,12 @@ def checkpoint_room(limits: Iterable[int]) -> int:
     return int(CHECKPOINT_SHARE * sum(divide(limit).data_bytes for limit in limits))
 
 
-def limit_for(data_bytes: float, task_bytes: float) -> float:
-    """The least memory limit that has room for both."""
-    together = (data_bytes + task_bytes) / (1 - RESULT_SHARE)
-    return BASE_BYTES + max(data_bytes / DATA_SHARE, task_bytes / TASK_SHARE, together)
+def limit_for(data_bytes: float, task_bytes: float, result_bytes: float = 0) -> float:
+    """The least memory limit that has room for all three. Results beyond their share count as data."""
+    return BASE_BYTES + max(
+        data_bytes / DATA_SHARE,
+        task_bytes / TASK_SHARE,
+        (data_bytes + task_bytes) / (1 - RESULT_SHARE),
+        (data_bytes + result_bytes) / (DATA_SHARE + RESULT_SHARE),
+        data_bytes + task_bytes + result_bytes,
+    )

@@ -58,6 +58,8 @@ class Cursor(Struct, frozen=True, array_like=True):
     """Its steps are those of an earlier run."""
     is_held_up: bool = False
     """Its next result waits until a recorder has written earlier ones. Only a commit or a hang ends that."""
+    lingers: bool = False
+    """It has been on one step for so long that it may turn out to hang."""
 
     def uncommitted(self, watermark: Watermark | None = None) -> list[int]:
         """The leased steps from the cursor's watermark on, or from a newer `watermark`."""
@@ -173,6 +175,8 @@ class RunState(Message):
     ranks_given_up: GivenUp = GivenUp.NONE
     is_covered: bool = True
     """The running jobs would still fit in the workers' memory after the loss of one more worker."""
+    unreserved_bytes: int = FOREVER
+    """What the tightest worker has beside its reservations and results. Values may be sent to any worker."""
     steered_at: dict[str, int] = {}
     """By steering name: the step of the latest value that an analysis has given it."""
 

@@ -146,6 +146,7 @@ class Finished(Message):
 class Borrow(Message):
     """Asks for room for the temporary values of the next batch of tasks, and waits for `Lent`."""
 
+    step: int
     size_bytes: int | None
     """None if no step has shown yet how much that is."""
 
@@ -156,6 +157,9 @@ class Lent(Message):
 
 class Repaid(Message):
     """The batch has ended."""
+
+    next_bytes: int = 0
+    """What its next step will borrow, as far as that is known."""
 
 
 Input: TypeAlias = Table | Load | Begin | Arrived | Timestamp | Blob | Carry | Retain | Value

@@ -20,7 +20,7 @@ from tailrace.scheduler.flow.batching import Batcher
 from tailrace.scheduler.flow.ledger import Ledger
 from tailrace.scheduler.flow.newcomers import Newcomers, start_invited
 from tailrace.scheduler.flow.offering import Round
-from tailrace.scheduler.flow.rate import MIN_AHEAD, Pace
+from tailrace.scheduler.flow.rate import FIRST_AHEAD, MIN_AHEAD, Pace
 from tailrace.scheduler.flow.steps import StepTable, Verdicts
 from tailrace.scheduler.flow.windows import levels
 from tailrace.scheduler.placement.memory_plan import Budget
@@ -39,6 +39,9 @@ class Admission:
         self._steps, self._batcher, self._pace = StepTable(run_state.schedule), Batcher(run_state), Pace()
         self.tried_elsewhere: Set[int] = frozenset()
         """The pipelines that hang again after their work has moved, and so need no further patience."""
+        self._needed_ahead = MIN_AHEAD
+        """How many coming steps the pace alone calls for."""
+        self._lingerers = leases.Lingerers()
         self._jobs: Sequence[JobEntry] = []
         self._running: list[JobEntry] = []
         """The running jobs that receive this run's steps."""
@@ -75,6 +78,14 @@ class Admission:
         return hangs.held_up(self.run_state)
 
     @property
+    def replaceable_from(self) -> int:
+        """Where a replacement may begin. Only a slow run's first promises reach further than they need to."""
+        schedule = self.run_state.schedule
+        if self.run_state.accepted + self._needed_ahead >= FIRST_AHEAD:
+            return schedule.after_promised
+        return min(schedule.after_promised, schedule.reached + self._needed_ahead)
+
+    @property
     def verdicts_unknown(self) -> bool:
         """Whether other workers may have decided more steps under an earlier scheduler, and are gone."""
         return self.run_state.schedule.unknown_before == FOREVER
@@ -100,7 +111,9 @@ class Admission:
         """Adopts a placement's jobs and budget, without changing the epoch."""
         self._jobs, self._running, self._planned = placement.jobs, placement.fed(), budget
         run_state = leases.summarise(leases.end_cancelled(self.run_state, self._jobs), self._running, budget)
-        self._run_state = replace(run_state, is_covered=budget.is_covered)
+        self._run_state = replace(
+            run_state, is_covered=budget.is_covered, unreserved_bytes=budget.unreserved_bytes
+        )
 
     def install(self, placement: Placement, budget: Budget) -> RunState:
         """Starts a new epoch, and returns its first run state."""
@@ -133,6 +146,7 @@ class Admission:
         run_state = steering.take_settings(run_state, progress)
         run_state = leases.renew(run_state, self._jobs, progress, verdicts.agreed)
         run_state = start_invited(run_state, self._running, verdicts.agreed)
+        run_state = self._lingerers.mark(run_state, progress.pipelines.stuck, now)
         run_state = leases.summarise(run_state, self._running, self.budget)
         # A rank that was given up may yet wake, and must not take an admitted step for a skipped one.
         if not run_state.schedule.aborted:
@@ -147,6 +161,7 @@ class Admission:
     def publish(self, now: float) -> RunState | None:
         """Starts jobs and makes offers. Returns the run state if it should go out."""
         running, is_full = self._running, self.reasons.is_top_full
+        self._needed_ahead = self._pace.ahead(FIRST_AHEAD, now)
         if self.progress and self._batcher.may_offer(self.run_state, running, now, is_full=is_full):
             self._make_offers(self.progress, now)
             started = self.run_state.cursors.keys()
@@ -231,10 +246,14 @@ class Admission:
 
     def _take_on(self, job: JobEntry, first: int, progress: ProgressReport) -> None:
         """Invites a new job to the coming steps from `first` on, or else starts it at once."""
-        is_replacement = leases.replaced_by(job, self.run_state, self._jobs)
-        may_invite = not is_replacement and self.newcomers.may_invite(job, first, self.run_state)
-        last = max([first + MIN_AHEAD - 1, *leases.promised_to_peers(job, self.run_state, self._jobs)])
-        offering, steps = self._new_round(), range(first, last + 1)
+        may_invite = self.newcomers.may_invite(job, first, self.run_state)
+        if leases.replaced_by(job, self.run_state, self._jobs):
+            may_invite &= progress.revision >= job.revision
+            steps = range(max(first, self.replaceable_from), self.run_state.schedule.after_promised)
+        else:
+            promised = leases.promised_to_peers(job, self.run_state, self._jobs)
+            steps = range(first, max(first + MIN_AHEAD, max(promised, default=0) + 1))
+        offering = self._new_round()
         if may_invite and self._may_offer(progress, job) and offering.invite(job, steps, self.budget):
             self.newcomers.note_invited(job)
             self._record(offering)

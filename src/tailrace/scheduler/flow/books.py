@@ -8,13 +8,14 @@ are: jobs that borrow room for the same elements of the same step are charged on
 from collections.abc import Collection, Iterable, Mapping, Sequence, Set
 from dataclasses import dataclass, replace
 from functools import cached_property
+from heapq import nlargest
 from typing import NamedTuple
 
 import numpy as np
 
 from tailrace.protocol.control.jobs import FOREVER
 from tailrace.protocol.control.placement import JobEntry, Pieces, Pipeline
-from tailrace.scheduler.placement.demand import STEPS_BESIDE_A_HANG, Bytes, Demand, lags_of, window_of
+from tailrace.scheduler.placement.demand import STEPS_BESIDE_A_HANG, Bytes, Demand, Need, lags_of, window_of
 from tailrace.scheduler.placement.loads import AFTER_LOSS, NOW, Load
 from tailrace.scheduler.placement.memory_plan import Reservations
 
@@ -62,20 +63,24 @@ class Account:
         least_window = min(window.steps, STEPS_BESIDE_A_HANG) * plan.price(active)
         left = self.room - lag_room - self._sum(kept)
         window_room = np.clip(left, least_window, plan.total([window]))
-        # Each pipeline has only its first steps in that room, or a small one could fill it and then hang.
-        unlagged = [replace(holder, lagged_steps=[]) for holder in active.values()]
-        later = [replace(holder, open_steps=holder.open_steps[window.steps :]) for holder in unlagged]
-        under_way = self._sum(self._holdings(unlagged))
-        in_window = np.minimum(window_room, under_way - self._sum(self._holdings(later)))
-        if cut_for and active:  # What a step takes beyond its present price is a loan.
-            first = [replace(holder, open_steps=holder.open_steps[: window.steps]) for holder in unlagged]
-            in_window = np.minimum(in_window, self._sum(Account(first, plan, {}).holdings))
-        in_lags = np.minimum(lag_room, self._sum(moving) - under_way)
+        # Only the newest steps are in that room, or a small pipeline could fill it and then hang. What a step
+        # takes beyond its present price is a loan too.
+        in_window = np.minimum(window_room, self._newest(active, window.steps))
+        under_way = self._holdings(replace(holder, lagged_steps=[]) for holder in active.values())
+        in_lags = np.minimum(lag_room, self._sum(moving) - self._sum(under_way))
         self.active_loans = beyond(moving, in_window + in_lags)
         self.halted_loans = beyond(kept, np.maximum(0, self.room - lag_room - least_window))
         is_provided_for = len(halted) == 1 and len({holder.job.id for holder in holders}) == 1
         self.is_short = not is_provided_for and bool(kept) and not plan.loads.fit(least_window, left)
         """Whether the least window needs more than is reserved, which is enough for one hung analysis."""
+
+    def _newest(self, holders: Mapping[int, Holder], count: int) -> Load:
+        """The present price of these pipelines' newest steps."""
+        steps = nlargest(count, {step for holder in holders.values() for step in holder.open_steps})
+        return self._plan.total(
+            Need(1, [pipeline for pipeline, holder in holders.items() if step in holder.open_steps])
+            for step in steps
+        )
 
     def _sum(self, holdings: Iterable[Holding]) -> Load:
         return sum((holding.load for holding in holdings), self._plan.nothing)
@@ -233,7 +238,8 @@ def beyond(holdings: Iterable[Holding], room: Load) -> list[Holding]:
     left_over = []
     for holding in holdings:
         inside = np.minimum(room, holding.load)
-        left_over.append(holding._replace(load=holding.load - inside))
+        if (rest := holding.load - inside).any():
+            left_over.append(holding._replace(load=rest))
         room = room - inside
     return left_over
 

@@ -11,6 +11,32 @@ from tailrace.protocol.control.run_state import Cursor, Offer, RunState, Skip
 from tailrace.scheduler.flow import skips, windows
 from tailrace.scheduler.placement.memory_plan import Budget
 
+LINGER_S = 8.0
+"""A hang is known only after 20 s. With a step every 5 s, the ranks' buffers are full after 10."""
+
+
+class Lingerers:
+    """Finds the pipelines that have been on one step for `LINGER_S`, and are not yet known to be stuck."""
+
+    def __init__(self) -> None:
+        self._since: dict[tuple[int, int], float] = {}
+        """By pipeline and step: since when the step has been put, and next in line."""
+
+    def mark(self, run_state: RunState, stuck: Collection[int], now: float) -> RunState:
+        self._since = {
+            (pipeline, step): self._since.get((pipeline, step), now)
+            for pipeline, cursor in run_state.cursors.items()
+            for step in cursor.uncommitted()[:1]
+            if step < run_state.schedule.reached and pipeline not in stuck
+        }
+        lingering = {pipeline for (pipeline, _), since in self._since.items() if now - since >= LINGER_S}
+        changed = {
+            pipeline: replace(cursor, lingers=pipeline in lingering)
+            for pipeline, cursor in run_state.cursors.items()
+            if cursor.lingers != (pipeline in lingering)
+        }
+        return replace(run_state, cursors=run_state.cursors | changed)
+
 
 def ready_jobs(run_state: RunState, running: Sequence[JobEntry], progress: ProgressReport) -> list[JobEntry]:
     """The jobs that have yet to start, although every rank and every executor is ready for them."""
@@ -55,9 +81,12 @@ def start_job(
         [first, *(step + 1 for step in promised_to_peers(job, run_state, jobs) if step not in joined)]
     )
     if replaced := replaced_by(job, run_state, jobs):
-        # Their coordinators may publish any step that has been offered, without asking anybody.
-        first = max(first, run_state.schedule.after_promised)
-        cursors |= _ending(cursors, replaced, first)
+        # Their coordinators publish no step from `reached` on while they know of a waiting replacement.
+        promised = (step for pipeline in replaced for step in run_state.steps_of(pipeline))
+        taken_over = max([run_state.schedule.reached, *(step + 1 for step in promised if step not in joined)])
+        first = max(first, taken_over if joined else run_state.schedule.after_promised)
+        for old, cursor in _ending(cursors, replaced, first).items():
+            cursors[old] = replace(cursor, leased=[step for step in cursor.leased if step < first])
     due = first if replaced or job.due_from is None else job.due_from
     for pipeline in job.pipelines:
         missed = [Skip(due, first, skips.UNREADY)] if due < first else []

@@ -7,7 +7,6 @@ of it is lent meanwhile. What pipelines hold is read from the run state, so a su
 
 from collections.abc import Collection, Iterable, Iterator, Sequence, Set
 from dataclasses import replace
-from itertools import groupby
 
 import numpy as np
 
@@ -99,7 +98,9 @@ class Ledger:
         """The most that any step of these pipelines takes. They note it as they begin to drain."""
         demands = {self._demand_of(step) for pipeline in pipelines for step in run_state.steps_of(pipeline)}
         sizes = np.max([demand.pinned_by(pipelines) for demand in demands or [self._demand_of(0)]], axis=0)
-        return tuple((int(size), len([*alike])) for size, alike in groupby(sizes.tolist()))
+        starts = np.flatnonzero(np.diff(sizes, prepend=-1))
+        counts = np.diff(starts, append=len(sizes))
+        return tuple(zip(sizes[starts].astype(int).tolist(), counts.tolist(), strict=True))
 
     def violations(self, run_state: RunState) -> Iterator[str]:
         """The invariants that are broken, in words. The simulator asks after every event."""

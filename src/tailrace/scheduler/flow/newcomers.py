@@ -4,8 +4,9 @@ The coming steps are already promised to the running jobs, so a new one is invit
 own. It starts at the first of those once the ranks have agreed. If a rank got there first, it is invited
 again from a later step, until none is left and it starts after them all. So it never begins with a skip.
 
-Two kinds of job need no invitation. A replacement starts where the promises to the old job end. A recipe that
-came before the run's first put owes a result for every step, and is offered the coming ones like any other.
+A replacement starts where the promises to the old job end. It is invited only to the first steps of a slow
+run, which were promised further ahead than the pace calls for. A recipe that came before the run's first put
+owes a result for every step, and is offered the coming ones like any other.
 """
 
 from collections.abc import Collection, Sequence

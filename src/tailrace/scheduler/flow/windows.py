@@ -4,7 +4,7 @@ A priority's window has the steps that its pipelines were offered, and have yet 
 steps of the top level, so their slots are its window. Levels that are sent only summaries take no slots, so
 the top level is the first that is sent elements. The others' steps are handed over to the workers when a slot
 is needed. So are the top level's, if it has a time window, or if its slots are few only because a lower
-level's pieces are large.
+level's pieces are large. So are the steps that only a lingering pipeline holds, which may turn out to hang.
 """
 
 from collections import defaultdict
@@ -50,7 +50,10 @@ def levels(
         limit = min(MOST_STEPS, ahead + behind)
         if priority == (bulky or [*active])[0]:
             own_slots = budget.own_slots.get(priority, slots) if bulky else slots
-            limit = min(limit, own_slots - _kept_lags(pipelines, budget))
+            limit = min(
+                limit,
+                own_slots - _kept_lags(pipelines, budget) + len(_left_behind(run_state, pipelines, budget)),
+            )
         # Promises take buffers too. They leave half to the steps that other levels have in progress.
         is_alone = priority == on_ranks and len(bulky or active) == 1
         own_ahead = min(ahead, limit, slots if is_alone else max(MIN_AHEAD, slots // 2))
@@ -71,7 +74,25 @@ def kept_steps(run_state: RunState, jobs: Sequence[JobEntry], budget: Budget) ->
     cursors = [*filter(None, (run_state.cursors.get(pipeline.id) for pipeline in active[priority]))]
     in_progress = {step for cursor in cursors for step in cursor.uncommitted()}
     lagged = sorted({step for cursor in cursors for step in cursor.leased} - in_progress, reverse=True)
+    in_progress -= _left_behind(run_state, active[priority], budget)
     return sorted([*in_progress, *lagged[: _kept_lags(active[priority], budget)]])
+
+
+def _left_behind(run_state: RunState, pipelines: Sequence[Pipeline], budget: Budget) -> set[int]:
+    """The steps that only lingering pipelines have yet to commit.
+
+    Another must have used their elements. Else the links may be too slow, and copies would slow them more.
+    """
+    cursors = {
+        pipeline.id: cursor for pipeline in pipelines if (cursor := run_state.cursors.get(pipeline.id))
+    }
+    used = max((cursors[bulky].watermark.step for bulky in cursors.keys() - budget.summarised), default=0)
+    steps = {
+        step for cursor in cursors.values() if cursor.lingers for step in cursor.uncommitted() if step < used
+    }
+    return steps.difference(
+        *(cursor.uncommitted() for cursor in cursors.values() if steps and not cursor.lingers)
+    )
 
 
 def _active_pipelines(run_state: RunState, jobs: Sequence[JobEntry]) -> ByPriority:

@@ -116,7 +116,7 @@ class Origins:
             self._histories.first_step() or segment.first_step,
         )
         if is_replacement := any(map(self._registry.has_started, self._registry.running(campaign.name))):
-            first_step = schedule.after_promised
+            first_step = admission.replaceable_from
         elif campaign.joined == segment.run:
             first_step = schedule.reached
         # A replacement does not wait for what hangs, since it may be the analyst's way out of the hang.

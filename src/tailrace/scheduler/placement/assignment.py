@@ -1,7 +1,7 @@
 """Spreading ranks, standbys and coordinators over the workers, moving as little as possible."""
 
 from collections import Counter
-from collections.abc import Hashable, Mapping, Sequence, Set
+from collections.abc import Hashable, Iterator, Mapping, Sequence, Set
 from itertools import pairwise
 from statistics import median
 from typing import TypeAlias
@@ -14,6 +14,7 @@ from tailrace.protocol.control.failure_groups import FailureGroup, failure_group
 from tailrace.protocol.control.placement import NO_SPEED, Member, Placement
 from tailrace.scheduler.placement import memory_plan
 from tailrace.scheduler.placement.demand import Bytes, Demand
+from tailrace.scheduler.placement.loads import NOW
 from tailrace.scheduler.placement.weights import STANDBY_WEIGHT, memory_weights
 
 Mask: TypeAlias = NDArray[np.bool_]
@@ -95,27 +96,51 @@ def arrange_for_backlog(
     """Like `arrange`, but gives no worker more of the backlog than it has room for, if that can be avoided.
 
     The backlog was let in by other workers, which may have had more memory. If a smaller share does not
-    help, no worker gets a duty that it did not have, until `JobRegistry.may_separate_copies`.
+    help, the placement is the one that memory was reserved for, until `JobRegistry.may_separate_copies`.
     """
 
-    def has_room(placement: Placement) -> bool:
-        return memory_plan.Reservations(placement, demand).hold(backlog)
+    def candidates() -> Iterator[Placement]:
+        yield (usual := arrange(before, members, demand, barred))
+        loaded = demand.keeping([(0, sizes) for sizes in backlog])
+        if (weights := memory_weights(members, loaded)) != memory_weights(members, demand):
+            relieved = _arrange_by(weights, before, members, demand, barred)
+            if exposure(relieved) <= exposure(usual):
+                yield relieved
+        yield from _as_reserved(before, members, demand, barred)
 
-    usual = arrange(before, members, demand, barred)
-    if not any(sizes.any() for sizes in backlog) or has_room(usual):
-        return usual
-    loaded = demand.keeping([(0, sizes) for sizes in backlog])
-    relieved = _arrange_by(memory_weights(members, loaded), before, members, demand, barred)
-    if exposure(relieved) <= exposure(usual) and has_room(relieved):
-        return relieved
+    tried = []
+    for placement in candidates():
+        reservations = memory_plan.Reservations(placement, demand)
+        if (holds := reservations.hold(backlog)) and reservations.fit(NOW):
+            return placement
+        tried.append((holds, placement))
+    return next((placement for holds, placement in tried if holds), tried[0][1])
+
+
+def _as_reserved(
+    before: Placement, members: Sequence[Member], demand: Demand, barred: Mapping[str, Set[int]]
+) -> Iterator[Placement]:
+    """Placements on only those workers that `Loads` has counted on after a loss, the safest first.
+
+    A small rack or machine cannot stand by for a large one, so the copies come closer together in each.
+    """
     old_weights = dict(zip(new_places(before, members), before.weights, strict=True))
     old_standbys = {before.members[standby].id for standby in before.standbys}
-    able = {worker for worker, member in enumerate(members) if member.id in old_standbys}
-    weights = [old_weights.get(worker, 0.0) for worker in range(len(members))]
-    if not (able and any(weights)):
-        return usual
-    unchanged = _spread(before, members, demand, barred, weights, able)
-    return unchanged if has_room(unchanged) else usual
+    able = {
+        worker
+        for worker, member in enumerate(members)
+        if member.id in old_standbys or old_weights.get(worker, 0) >= 1
+    }
+    weights = [old_weights[worker] if worker in able else 0.0 for worker in range(len(members))]
+    if not any(weights):
+        return
+    placement = _spread(before, members, demand, barred, weights, able)
+    # The other workers hold nothing, so the able ones are paired off as if they were alone.
+    chosen, workers = np.array(placement.standbys), np.array(sorted(able))
+    for groups in failure_groups(members), [member.machine for member in members], range(len(members)):
+        present = np.searchsorted(workers, chosen[workers]).tolist()
+        chosen[workers] = workers[standbys(present, [groups[worker] for worker in workers.tolist()])]
+        yield replace(placement, standbys=chosen.tolist())
 
 
 def _arrange_by(
@@ -135,16 +160,12 @@ def _arrange_by(
     optional = elsewhere | {worker for worker in able - {roomiest[0]} if weights[worker] < 1}
     if not (optional and demand):
         return apart
-    moved = new_places(before, members)
-    are_there = any(moved[standby] in elsewhere for standby in before.standbys)
     budget = memory_plan.plan(apart, demand)
     if budget.fits:
         return apart
     together = _spread(before, members, demand, barred, weights, able - optional or {roomiest[0]})
     other = memory_plan.plan(together, demand)
-    if budget.runs:  # After a loss, the copies stay apart as long as the jobs can run at all.
-        return together if other.fits and not (are_there and None in moved) else apart
-    return together if other.runs else apart
+    return together if other.fits or (other.runs and not budget.runs) else apart
 
 
 def exposure(placement: Placement) -> int:
@@ -293,7 +314,12 @@ def standbys(
         standby_counts[chosen[worker]] += 1
     # A worker that joins would otherwise stand by for nobody, while one ends up in every pair.
     for idle in (worker for worker in sorted(able) if not standby_counts[worker]):
-        if (movable := (standby_counts[chosen] > 1) & (places != places[idle])).any():
+        crowded, apart = standby_counts[chosen] > 1, places != places[idle]
+        if crowded.any() and not (crowded & apart).any() and (elsewhere := apart & apart[chosen]).any():
+            # Only its own group needs relief, so one of those workers trades standbys with an outsider.
+            pair = [int(crowded.argmax()), int(elsewhere.argmax())]
+            chosen[pair] = chosen[pair[::-1]]
+        if (movable := (standby_counts[chosen] > 1) & apart).any():
             worker = int(movable.argmax())
             standby_counts[chosen[worker]] -= 1
             chosen[worker], standby_counts[idle] = idle, 1

@@ -12,7 +12,7 @@ from numpy.typing import NDArray
 
 from tailrace.protocol.arrays import boxes
 from tailrace.protocol.control.by_partition import NO_AMOUNTS, Amounts
-from tailrace.protocol.control.jobs import AnalysisSpec, Read, Steps
+from tailrace.protocol.control.jobs import COORDINATOR, AnalysisSpec, Read, Steps
 from tailrace.protocol.control.placement import PEEK_PRIORITY
 from tailrace.protocol.wire import documents, pushdown, tiles
 from tailrace.protocol.wire.documents import Run
@@ -56,7 +56,11 @@ class Demand:
         """By pipeline, even a stopped one: what the workers have found that its results take."""
         self._sent_bytes = NO_AMOUNTS
         """By rank: what it has been seen to send for a step."""
-        known = earlier._kinds if earlier and earlier.run is run else None
+        earlier = earlier if earlier and earlier.run is run else None
+        self._ranks_by_buffer: list[NDArray[np.intp]] = (
+            earlier._ranks_by_buffer if earlier else _ranks_by_buffer(run)
+        )
+        known = earlier._kinds if earlier else None
         self._kinds: RankKinds = RankKinds((claim.spec for claim in claims), run.layouts, run.size, known)
         efforts, by_rank = [_effort(run, claims, rank) for rank in self._kinds.alike], self._kinds.by_rank
         self.static = {job: by_rank(effort.static[job] for effort in efforts) for job in self.by_job()}
@@ -113,6 +117,13 @@ class Demand:
         """Turns sizes by partition into an array by rank, leaving out the coordinator's."""
         return _by_rank(amounts, self.run.size)
 
+    def fewest_slots(self, piece: Bytes) -> tuple[int, int]:
+        """How many such pieces fit in the buffers of the tightest rank, and which rank that is."""
+        largest = (int(ranks[piece[ranks].argmax()]) for ranks in self._ranks_by_buffer)
+        return min(
+            (documents.buffer_slots(int(piece[rank]), self.run.buffer_bytes[rank]), rank) for rank in largest
+        )
+
     def by_job(self) -> dict[int, list[Claim]]:
         jobs: dict[int, list[Claim]] = {}
         for claim in self.claims:
@@ -160,6 +171,14 @@ class Demand:
         return sum(spread, self.size_of(lags_of(self.claims)))
 
 
+def _ranks_by_buffer(run: Run) -> list[NDArray[np.intp]]:
+    """The ranks, in groups that have the same `buffer_bytes`."""
+    groups: dict[int | None, list[int]] = {}
+    for rank, buffer_bytes in enumerate(run.buffer_bytes):
+        groups.setdefault(buffer_bytes, []).append(rank)
+    return [np.array(ranks) for ranks in groups.values()]
+
+
 def window_of(claims: Sequence[Claim]) -> Need:
     """The steps that analyses have on offer or in work while they keep up. A peek needs only one."""
     asked = (1 if claim.priority == PEEK_PRIORITY else len(claim.spec.steps.between(0)) for claim in claims)
@@ -182,6 +201,14 @@ def _lagging_together(claims: Sequence[Claim]) -> list[list[Claim]]:
         if claim.spec.depth:
             groups.setdefault((claim.priority, claim.spec.steps), []).append(claim)
     return list(groups.values())
+
+
+def coordinated_bytes(spec: AnalysisSpec) -> int:
+    """What a coordinator's store holds: the latest result, the next, and the values that are sent for that.
+
+    The compiler counts those values twice, which also covers the copy that waits in the executor.
+    """
+    return 2 * spec.result_bytes + spec.scratch_bytes.get(COORDINATOR, 0)
 
 
 def document_bytes(spec: AnalysisSpec) -> int:

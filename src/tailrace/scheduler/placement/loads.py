@@ -1,6 +1,9 @@
-"""Turns bytes by rank into bytes by worker, both as things are and after the worst single loss."""
+"""Turns bytes by rank into bytes by worker, both as things are and after the worst single loss.
 
-from collections import defaultdict
+After a loss, the workers that can hold second copies are counted on to share everything evenly between them.
+`assignment.arrange_for_backlog` falls back on just that placement if a safer one does not fit.
+"""
+
 from collections.abc import Collection, Sequence
 from math import ceil
 from typing import TypeAlias
@@ -9,7 +12,12 @@ import numpy as np
 from numpy.typing import NDArray
 
 from tailrace.protocol.control import memory
-from tailrace.protocol.control.failure_groups import FailureGroup, failure_groups, worst_loss
+from tailrace.protocol.control.failure_groups import (
+    FailureGroup,
+    failure_groups,
+    with_both_copies,
+    worst_loss,
+)
 from tailrace.protocol.control.placement import Placement
 from tailrace.scheduler.placement.demand import Bytes
 
@@ -22,15 +30,21 @@ class Loads:
     def __init__(self, placement: Placement) -> None:
         self._placement, count = placement, len(placement.members)
         self._weights = np.array(placement.weights or [1.0] * count)
-        self._stands_by = np.isin(np.arange(count), placement.standbys)
-        groups = failure_groups(placement.members)
-        self._shares = shares_after_loss(self._weights, groups)
-        self._holders: dict[int, tuple[NDArray[np.int64], NDArray[np.int64]]] = {}
-        """By the size of a run: each rank's primary, and its standby."""
+        self._standbys = np.array(placement.standbys)
+        stands_by = np.isin(np.arange(count), self._standbys)
+        self._may_stand_by = stands_by | (self._weights >= 1)
+        groups = _survivable_groups(placement)
+        self._shares = np.where(
+            self._may_stand_by,
+            shares_after_loss(self._weights * self._may_stand_by, groups),
+            shares_after_loss(self._weights, groups),
+        )
+        self._primaries: dict[int, NDArray[np.int64]] = {}
+        """By the size of a run: each rank's primary."""
         self.limits = [member.memory_limit_bytes or 0 for member in placement.members]
-        self.data, self.tasks, self.results, self.common = np.array([*map(memory.divide, self.limits)]).T
-        self.working = (self._weights > 0) | self._stands_by
-        self.most_share = float(self._shares[1].max())
+        self.data, self.tasks, self.results, self.common = shares_of(self.limits).T
+        self.working = (self._weights > 0) | stands_by
+        self.most_share = 2 * float(self._shares.max())
         """No worker holds more than this share of anything that is spread over all of them."""
         self.loss = worst_loss(groups)
         """What the worst single loss takes away, in a word."""
@@ -44,20 +58,18 @@ class Loads:
         if not sizes.any():
             return self.everywhere(0)
         count = len(self.limits)
-        if len(sizes) not in self._holders:
-            primaries = np.resize(self._placement.primaries_in_turn(len(sizes)), len(sizes))
-            self._holders[len(sizes)] = primaries, np.array(self._placement.standbys)[primaries]
-        primaries, standbys = self._holders[len(sizes)]
-        now = np.bincount(primaries, sizes, count) + (copies - 1) * np.bincount(standbys, sizes, count)
-        held = np.where(self._stands_by, copies, 1)
-        shares = np.where(held > 1, self._shares[1], self._shares[0])
+        if len(sizes) not in self._primaries:
+            self._primaries[len(sizes)] = np.resize(self._placement.primaries_in_turn(len(sizes)), len(sizes))
+        first_copies = np.bincount(self._primaries[len(sizes)], sizes, count)
+        now = first_copies + (copies - 1) * np.bincount(self._standbys, first_copies, count)
+        held = np.where(self._may_stand_by, copies, 1)
         # Ranks come whole, so a worker may end up with one more than its share.
-        after_loss = (sizes.sum() * shares + held * sizes.max()) * (self._weights > 0)
+        after_loss = held * (sizes.sum() * self._shares + sizes.max()) * (self._weights > 0)
         load: Load = np.ceil(np.minimum(sizes.sum(), [now, np.maximum(now, after_loss)])).astype(np.int64)
         return load
 
     def at_coordinators(self, size_bytes: int) -> Load:
-        return self.everywhere(size_bytes) * (self._stands_by | (self._weights >= 1))
+        return self.everywhere(size_bytes) * self._may_stand_by
 
     def fit(self, load: Load, room: Load, row: int = AFTER_LOSS) -> bool:
         """Whether each worker that has any work has room for its load."""
@@ -75,17 +87,30 @@ class LeastLoads(Loads):
         return self.everywhere(min(sizes.sum(), copies * sizes.max()))
 
 
-def shares_after_loss(weights: Bytes, groups: Sequence[FailureGroup]) -> tuple[Bytes, Bytes]:
-    """By worker: the most that it holds of all ranks' bytes after one loss, in one copy and in two."""
-    totals: dict[FailureGroup, float] = defaultdict(float)
-    for group, weight in zip(groups, weights.tolist(), strict=True):
-        totals[group] += weight
-    heaviest = sorted(totals, key=totals.__getitem__, reverse=True)[:3]
-    others = np.array([[*(totals[group] for group in heaviest if group != own), 0, 0][:2] for own in groups])
-    survivors = np.maximum(weights.sum() - np.maximum(others[:, 0], weights.max()), weights.max())
-    # Second copies go to another group, so all but the heaviest that is left hold everything between them.
-    beside_heaviest = np.maximum(weights.sum() - others.sum(axis=1), weights.max())
-    return weights / survivors, weights * np.maximum(2 / survivors, 1 / beside_heaviest)
+def shares_of(limits: Sequence[int]) -> NDArray[np.int64]:
+    """`memory.divide` of each worker's limit. Most workers have the same."""
+    distinct, places = np.unique(limits, return_inverse=True)
+    return np.array([*map(memory.divide, distinct.tolist())])[places]
+
+
+def _survivable_groups(placement: Placement) -> list[FailureGroup]:
+    """No memory is reserved for the loss of a rack or a machine that holds both copies of something."""
+    machines = [FailureGroup("machine", member.machine) for member in placement.members]
+    for groups in failure_groups(placement.members), machines:
+        if not with_both_copies(groups, placement.standbys):
+            return groups
+    return [FailureGroup("machine", member.id) for member in placement.members]
+
+
+def shares_after_loss(weights: Bytes, groups: Sequence[FailureGroup]) -> Bytes:
+    """By worker: the largest share of the ranks that it has after the loss of another group or worker."""
+    numbers = {group: number for number, group in enumerate(groups)}
+    own_group = np.array([numbers[group] for group in groups])
+    totals = np.bincount(own_group, weights, minlength=2)
+    *_, second, heaviest = np.sort(totals)
+    lost = np.maximum(np.where(own_group == totals.argmax(), second, heaviest), weights.max())
+    shares: Bytes = weights / np.maximum(weights.sum() - lost, weights.max() or 1)
+    return shares
 
 
 def results_beyond(result_shares: Bytes, by_pipeline: Collection[int], most_share: float) -> Bytes:

@@ -14,17 +14,24 @@ from msgspec.structs import replace
 
 from tailrace.protocol.control import clocks, memory
 from tailrace.protocol.control.by_partition import Amounts
-from tailrace.protocol.control.jobs import COORDINATOR, AnalysisSpec
+from tailrace.protocol.control.jobs import COORDINATOR, FOREVER, AnalysisSpec
 from tailrace.protocol.control.placement import Placement
 from tailrace.protocol.wire.documents import (
     COPY_BYTES_PER_S,
     LISTED_PER_S,
     MOST_STEPS,
     PARTS_PER_S,
-    buffer_slots,
 )
 from tailrace.scheduler.placement import weights
-from tailrace.scheduler.placement.demand import RESERVED_STEPS, Bytes, Demand, Need, document_bytes, lags_of
+from tailrace.scheduler.placement.demand import (
+    RESERVED_STEPS,
+    Bytes,
+    Demand,
+    Need,
+    coordinated_bytes,
+    document_bytes,
+    lags_of,
+)
 from tailrace.scheduler.placement.loads import AFTER_LOSS, NOW, LeastLoads, Load, Loads, results_beyond
 
 MAX_CREDITS = MOST_STEPS
@@ -68,8 +75,7 @@ class Reservations:
             self.fixed[job] += sum(self._stored(claim.spec, self.at_once[claim.pipeline]) for claim in claims)
             scratch = np.max([self._of_partitions(claim.spec.scratch_bytes, 1) for claim in claims], axis=0)
             self.tasks = self.tasks + scratch + sum(self._in_executor(claim.spec) for claim in claims)
-        # Both coordinators of a pipeline keep its latest result, and the next one arrives beside that.
-        declared = {claim.pipeline: 2 * claim.spec.result_bytes for claim in demand.claims}
+        declared = {claim.pipeline: coordinated_bytes(claim.spec) for claim in demand.claims}
         found = declared | {n: max(size, declared.get(n, 0)) for n, size in demand.result_bytes.items()}
         self.results = loads.everywhere(results_beyond(loads.results, declared.values(), loads.most_share))
         self.capacity: Load = (
@@ -139,7 +145,10 @@ class Reservations:
 
         With more memory an analysis runs more steps at once, and so reserves more. So the limit is tried out.
         """
-        needs = map(memory.limit_for, (self.reserved + self.results)[AFTER_LOSS], self.tasks[AFTER_LOSS])
+        results = np.where(self.results > 0, self.results + self.loads.results, 0)
+        needs = map(
+            memory.limit_for, *(load[AFTER_LOSS].tolist() for load in (self.reserved, self.tasks, results))
+        )
         workers = zip(needs, self.loads.limits, self.loads.working, strict=True)
         unmet = [need for need, limit, is_working in workers if is_working and need >= limit]
         if not unmet:
@@ -239,13 +248,19 @@ class Budget:
         higher = {claim.priority: self.slots for claim in claims if claim.priority > lowest}
         return dataclasses.replace(self, slots=slots, own_slots=higher | self.own_slots)
 
+    @property
+    def unreserved_bytes(self) -> int:
+        """As in `RunState`."""
+        if (reservations := self.reservations) is None:
+            return FOREVER
+        floating = np.maximum(0, reservations.lendable - reservations.reserved)[NOW]
+        return int((floating + reservations.loads.tasks)[reservations.loads.working].min())
+
 
 def plan(placement: Placement, demand: Demand) -> Budget:
     """Works out what the jobs reserve on the workers, and how many steps the ranks' buffers hold."""
-    reservations, buffer_bytes = Reservations(placement, demand), demand.run.buffer_bytes
-    slots_by_rank = [*map(buffer_slots, map(int, demand.whole), buffer_bytes)]
-    slots = min(slots_by_rank)
-    beyond_ranks = _why_beyond_ranks(demand, slots, slots_by_rank.index(slots))
+    reservations, (slots, tightest_rank) = Reservations(placement, demand), demand.fewest_slots(demand.whole)
+    beyond_ranks = _why_beyond_ranks(demand, slots, tightest_rank)
     shortfall = reservations.shortfall()
     if not shortfall and weights.crowds_out_second_copies(placement, demand):
         shortfall = (
@@ -311,7 +326,7 @@ def _shared_slots(slots: int, demand: Demand) -> tuple[int, dict[int, int]]:
     most = MOST_STEPS // 2 if bulky and summarised and max(summarised) > min(bulky) else MOST_STEPS
     slots, own_slots = min(most, slots), {}
     for priority in sorted(priorities)[1:]:
-        own = min(most, *map(buffer_slots, map(int, demand.piece_from(priority)), demand.run.buffer_bytes))
+        own = min(most, demand.fewest_slots(demand.piece_from(priority))[0])
         if own > slots:
             own_slots[priority] = own
     return slots, own_slots

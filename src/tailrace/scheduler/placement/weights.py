@@ -7,7 +7,7 @@ import numpy as np
 from tailrace.protocol.control import memory
 from tailrace.protocol.control.failure_groups import failure_groups
 from tailrace.protocol.control.placement import Member, Placement
-from tailrace.scheduler.placement.demand import Demand, document_bytes
+from tailrace.scheduler.placement.demand import Demand, coordinated_bytes, document_bytes
 from tailrace.scheduler.placement.loads import results_beyond, shares_after_loss
 
 AMPLE_CREDITS = 8
@@ -54,8 +54,8 @@ def _weights(shares: Sequence[memory.Shares], demand: Demand) -> list[float]:
 def _divisible_shares(members: Sequence[Member], demand: Demand) -> list[memory.Shares]:
     """By worker: its shares, less the data that it would hold however few ranks it had."""
     shares = [memory.divide(member.memory_limit_bytes) for member in members]
-    _, after_loss = shares_after_loss(np.ones(len(members)), failure_groups(members))
-    results = [2 * claim.spec.result_bytes for claim in demand.claims]
+    after_loss = 2 * shares_after_loss(np.ones(len(members)), failure_groups(members))
+    results = [coordinated_bytes(claim.spec) for claim in demand.claims]
     taken = results_beyond(np.array([share.result_bytes for share in shares]), results, after_loss.max())
     taken += sum(document_bytes(claim.spec) for claim in demand.claims)
     return [

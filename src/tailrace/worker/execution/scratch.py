@@ -3,6 +3,10 @@
 No plan knows what an analyst's function allocates, so each executor measures its own peak. One that needs
 more than an equal part of the executors' share asks before each batch. Executors whose peaks would not fit
 together therefore take turns, in place of being killed.
+
+A step also takes memory between its batches, while its values travel or wait for others. So it has a claim
+until it is committed, and later steps wait for earlier claims. Every worker puts the steps in the same order,
+so two analyses never wait for each other.
 """
 
 from collections.abc import Callable, Mapping
@@ -14,10 +18,20 @@ from tailrace.worker.execution.executors import Executor
 
 FIRST_STEP_PARTS = 16
 """A first step is taken to need this many equal parts, so hundreds of them still run in a few turns."""
+CLAIMED_PEAKS = 2
+"""The store holds a copy of each value that enters or leaves an executor."""
+
+
+class Turn(NamedTuple):
+    """One step of one pipeline. These compare in the order in which they run."""
+
+    step: int
+    pipeline: int
+    priority: int
 
 
 class Request(NamedTuple):
-    priority: int
+    turn: Turn
     size_bytes: int | None
     """None for an executor's first step, whose peak is not known."""
 
@@ -26,15 +40,18 @@ class Scratch:
     def __init__(self, executors: Mapping[Link, Executor]) -> None:
         self._executors = executors
         self._waiting: dict[Link, Request] = {}
+        self._waited_ticks: dict[Link, int] = {}
         self._loans: dict[Link, Request] = {}
         self._held_bytes: dict[Link, int] = {}
         """The memory of each executor, as last measured while it had no loan."""
+        self._claimed_bytes: dict[Link, int] = {}
 
     def ask(self, link: Link, request: Request) -> None:
-        self._waiting[link] = request
+        self._waiting[link], self._waited_ticks[link] = request, 0
 
-    def end_loan(self, link: Link) -> None:
+    def end_loan(self, link: Link, next_bytes: int = 0) -> None:
         self._loans.pop(link, None)
+        self._claimed_bytes[link] = CLAIMED_PEAKS * next_bytes
         self.note_held(link, self._executors[link].own_bytes())
 
     def note_held(self, link: Link, size_bytes: int) -> None:
@@ -46,9 +63,11 @@ class Scratch:
 
         A first step's loan is only a guess, so it shrinks to what a long task is seen to take.
         """
-        for table in (self._waiting, self._loans, self._held_bytes):
+        for table in (self._waiting, self._waited_ticks, self._loans, self._held_bytes, self._claimed_bytes):
             for link in table.keys() - self._executors.keys():
                 del table[link]
+        for link in self._waiting:
+            self._waited_ticks[link] += 1
         for link, loan in list(self._loans.items()):
             executor = self._executors[link]
             if executor.stuck_s() >= TIMEOUTS.stuck * TICK_S:
@@ -57,19 +76,50 @@ class Scratch:
                 grown_bytes = executor.own_bytes() - self._held_bytes[link]
                 self._loans[link] = loan._replace(size_bytes=max(1, grown_bytes))
 
-    def lend(self, measure_room_bytes: Callable[[], int], allowed_bytes: int) -> list[Link]:
-        """Returns the executors that may now run, by priority and then in the order in which they asked.
+    def lend(
+        self,
+        measure_room_bytes: Callable[[], int],
+        allowed_bytes: int,
+        turns: Callable[[], Mapping[Link, Turn]],
+        unreserved_bytes: int,
+    ) -> list[Link]:
+        """Returns the executors that may now run, by priority and then by turn.
 
-        None waits for a lower priority, and one that would be alone runs whatever it needs.
+        `turns` gives the step that each is to commit next.
+
+        None waits for a lower priority, and one that would be alone runs whatever it needs. The rest must
+        also fit in `unreserved_bytes`, which is the room of the tightest worker that their values may go to.
         """
         if not (self._waiting and self._executors):
             return []
-        free_bytes, granted = measure_room_bytes() - sum(self._held_bytes.values()), []
+        free_bytes, granted = min(unreserved_bytes, measure_room_bytes() - sum(self._held_bytes.values())), []
         guess_bytes = min(allowed_bytes, FIRST_STEP_PARTS * allowed_bytes // len(self._executors))
-        for link, request in sorted(self._waiting.items(), key=lambda item: -item[1].priority):
-            ahead = [loan for loan in self._loans.values() if loan.priority >= request.priority]
-            if ahead and sum(loan.size_bytes or guess_bytes for loan in (*ahead, request)) > free_bytes:
+        known_turns = turns() if any(self._claimed_bytes.values()) else {}
+        for link, request in sorted(
+            self._waiting.items(), key=lambda item: (-item[1].turn.priority, item[1].turn)
+        ):
+            needed_bytes = request.size_bytes or guess_bytes
+            loans = {
+                other: loan.size_bytes or guess_bytes
+                for other, loan in self._loans.items()
+                if loan.turn.priority >= request.turn.priority
+            }
+            if loans and needed_bytes + sum(loans.values()) > free_bytes:
                 break
+            claims = self._claims_before(link, known_turns)
+            claimed_bytes = CLAIMED_PEAKS * needed_bytes + sum((loans | claims).values())
+            if claims and claimed_bytes > free_bytes:
+                if self._waited_ticks[link] >= TIMEOUTS.stuck:
+                    # The first of those steps hangs on another worker. It claims again once it runs here.
+                    self._claimed_bytes[min(claims, key=known_turns.__getitem__)] = 0
+                    self._waited_ticks = dict.fromkeys(self._waiting, 0)
+                continue
             self._loans[link] = self._waiting.pop(link)
             granted.append(link)
         return granted
+
+    def _claims_before(self, link: Link, turns: Mapping[Link, Turn]) -> dict[Link, int]:
+        if (own := turns.get(link)) is None:
+            return {}
+        earlier = (other for other, turn in turns.items() if turn < own and turn.priority >= own.priority)
+        return {other: size_bytes for other in earlier if (size_bytes := self._claimed_bytes.get(other))}

@@ -140,7 +140,8 @@ class Coordinator:
         if not asked:
             self._write(replace(watermark, step=end), "skipped")
         elif asked[0] in cursor.leased:
-            return self._settle(asked[0], cursor)
+            is_own = not self._view.may_be_taken_over(self._pipeline.id, asked[0])
+            return is_own and self._settle(asked[0], cursor)
         elif asked[0] < (known := min(schedule.reached, run_state.decided_for(self._pipeline))):
             stop = min(known, end, *cursor.uncommitted(watermark))
             if asked[0] < schedule.unknown_before:

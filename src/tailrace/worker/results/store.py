@@ -34,6 +34,8 @@ LEFT_TO_OTHERS = 1 / 8
 
 So the one with the largest results waits first, and small ones go on for long.
 """
+UNDECLARED_SHARE = 1 / 4
+"""The latest results that no plan knew the size of may take this much of a worker's memory limit."""
 REPORTED_BYTES = 4 << 20
 """The scheduler hears of the results' memory in whole units of this size, since each change is a new plan."""
 
@@ -157,6 +159,7 @@ class ResultStore:
             for pipeline in sorted(grown):
                 self._tidy(self._view.pipelines[pipeline])
             self._make_room()
+            self._thin_out_latest()
 
     def _visible_from(self, pipeline: Pipeline, step: int) -> Iterator[tuple[m.Record, Payload]]:
         log = self._logs[pipeline.id]
@@ -248,6 +251,23 @@ class ResultStore:
             else:
                 pinned_bytes += self._pinned_bytes(largest)
                 del sizes[largest]
+
+    def _thin_out_latest(self) -> None:
+        """Drops even the latest results, oldest first, if those of no declared size take too much."""
+        view, undeclared = self._view, []
+        for pipeline, log in self._logs.items():
+            declared_bytes = (
+                view.analyses[pipeline].spec.result_bytes if pipeline in view.analyses else FOREVER
+            )
+            if log.watermark and log.latest_bytes > declared_bytes + REPORTED_BYTES:
+                undeclared.append((log.watermark.step, pipeline, log))
+        room_bytes = UNDECLARED_SHARE * (view.workers[view.me].memory_limit_bytes or FOREVER)
+        for _, pipeline, log in sorted(undeclared)[:-1]:
+            if sum(other.latest_bytes for *_, other in undeclared) <= room_bytes:
+                return
+            committed = self._committed(view.pipelines[pipeline])
+            while log.drop_oldest(min(committed, log.recorded) if pipeline in self.followed else committed):
+                pass
 
     def _step_to_keep(self, pipeline: Pipeline) -> int:
         """Running jobs, and the one that stopped last, keep their latest result whatever its size."""
