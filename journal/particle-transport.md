@@ -46,6 +46,9 @@ It worked from end to end (`d582cd02`), and broke the promises in four ways.
 3. **A hung analysis of a low priority was never suspended.** Its ranks just stopped voting for it, so its window never filled, and its waiting tiles held `close` up. A hung pipeline whose tiles wait is now suspended, and those steps fail for it.
 4. **A low priority's waiting steps took all of a rank's slots,** and the higher one skipped. Those slots no longer count against a higher priority's vote. If the bytes then do not fit, `put` gives the waiting steps up.
 
+An independent tester found a fifth. Four ranks of 20 MB overflowed one worker's room beside three idle workers, and 98 steps in a row failed.
+Refused tiles took no time and counted no bytes, so nothing called for a move. They now count with the size that they would have had, and a refusal is a reason to place the ranks again.
+
 ## The put
 
 `python -m benchmarks.micro.particles` copies 4 of 8 columns of 1.5 million rows, which is 48 MB. These are median CPU times in ms, on a machine that others were loading.

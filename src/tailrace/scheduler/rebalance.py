@@ -36,6 +36,8 @@ FASTER = 1.4
 """A worker's speed is raised only if it grows by at least this factor, or returns to 1."""
 RECOVERED = 0.9
 """A speed that has risen to this counts as 1."""
+ROOMIER = 0.8
+"""Once particles have lacked room, ranks move if that leaves the fullest worker this share of its bytes."""
 SETTLING_TICKS = 10
 """The workers' figures for one step arrive over this long, and one move should serve them all."""
 FIRST_TERM_TICKS, TERM_GROWTH, LONGEST_TERM_TICKS = 300, 3, 18_000
@@ -111,8 +113,10 @@ class Balance:
             self._is_measured = links.workers - links.unmeasured == len(placement.members)
             self._registry.admission.reasons.bottlenecks = bottlenecks.describe(timings, placement, run)
             full = [stage.longest for stage in timings.stages.values() if stage.longest]
-            share = self._hot_ranks.fair_share(timings, placement) if full and self._is_measured else 1.0
+            is_strained = self._is_measured and (full or timings.has_lacked_room)
+            share = self._hot_ranks.fair_share(timings, placement) if is_strained else 1.0
             self._is_uneven = any(is_worth_a_move(timing, share) for timing in full)
+            self._is_uneven |= timings.has_lacked_room and share <= ROOMIER
 
     @property
     def is_behind(self) -> bool:

@@ -54,7 +54,8 @@ class StepTimer:
             self._link.tick(reached - self._opened[1], WINDOW_S)
         timings = {LINK: self._link_timing, **self._task_timings(view)}
         stages = {stage: StageSummary.of(timing) for stage, timing in timings.items()}
-        return TimingSummary(stages, self._load.size_bytes, self._load)
+        has_lacked_room = any(driver.has_lacked_room for driver in self._pipelines.drivers.values())
+        return TimingSummary(stages, self._load.size_bytes, self._load, has_lacked_room)
 
     def _begin_epoch(self, view: View) -> None:
         """Discards the earlier windows, which were measured with other ranks."""

@@ -7,7 +7,7 @@ import pytest
 
 import tailrace
 from tests.cluster.playing import published, values
-from tests.system import PATIENCE_S, wait_to_join
+from tests.system import PATIENCE_S, eventually, wait_to_join
 
 ELECTRONS = tailrace.Particles({"x": "f8", "u": "f4", "id": "u8"})
 
@@ -100,3 +100,23 @@ def test_steps_that_each_fill_the_buffer_wait_for_one_another(cluster, client):
             put(bridges, [100_000], step)
             assert bridges[0].statistics().buffer_bytes <= 1_000_000
     assert values(published(job)["last"]) == [99_999 + step for step in range(12)]
+
+
+def test_hot_ranks_that_overflow_one_worker_are_spread():
+    """A worker has room for two of the four hot ranks, which at first share one."""
+    with (
+        tailrace.LocalCluster(workers=2, memory_limit="500MB") as cluster,
+        tailrace.Client(cluster.address) as client,
+        ranks(cluster.address, 8) as bridges,
+    ):
+        results = client.submit({"last": client.array("e")["x"].max()}).results("last", timeout=PATIENCE_S)
+        hot, cold = table(2_500_000), table(100)
+
+        def step():
+            assert all(bridge.wait_for_analysis(PATIENCE_S) for bridge in bridges)
+            for bridge in bridges:
+                bridge.put({"e": hot if bridge.rank < 4 else cold, "phi": np.ones(1)})
+            return next(results)
+
+        assert "--memory-limit" in step().reason
+        eventually(lambda: step().value == 2_499_999, "the hot ranks to be spread")

@@ -104,7 +104,9 @@ class TaskDriver:
         self._state_partitions = [partition for partition in own if partition in partitions]
         self._starts_from = view.pipelines.get(self.state_pipeline, pipeline).resume
         self.tile_bytes: dict[tuple[int, int], int] = {}
-        """By rank and tile: the size of the latest that the executor was given."""
+        """By rank and tile: the size of the latest that the executor was given, or should have been."""
+        self.has_lacked_room = False
+        """Whether a step of this epoch has failed because the worker had no room for its particles."""
         self._finished: set[int] = set()
         self._values: dict[int, list[Payload]] = {}
         self._load()
@@ -156,7 +158,8 @@ class TaskDriver:
                     self.link, tasks.Arrived(key.step, key.partition, copy.parts), item.payload
                 )
             elif pipeline in key.readers and self._uses(key.step):
-                self.tile_bytes[key.partition, copy.tile] = len(item.payload)
+                self.tile_bytes[key.partition, copy.tile] = len(item.payload) + copy.withdrawn_bytes
+                self.has_lacked_room |= copy.withdrawn_bytes > 0
                 tiles = copy.counts[key.readers.index(pipeline)]
                 arrived = tasks.Arrived(key.step, key.partition, copy.parts, copy.tile, tiles)
                 self._machine.send(self.link, arrived, item.payload)
