@@ -30,7 +30,8 @@ def lend(scratch, turns=None, unreserved_bytes=ROOM_BYTES):
 
 
 def ask(scratch, link, size_bytes, priority=0, step=0):
-    scratch.end_loan(link)
+    if step:
+        scratch.end_loan(link)
     scratch.ask(link, Request(Turn(step, link, priority), size_bytes))
     return lend(scratch)
 

@@ -54,7 +54,7 @@ class Reservations:
         loads = self.loads
         self.nothing = loads.everywhere(0)
         self._prices: dict[tuple[Demand, frozenset[int]], Load] = {}
-        self._partition_loads: dict[tuple[int, int], Load] = {}
+        self._partition_loads: dict[tuple[Amounts, int], Load] = {}
         """Both remember what takes a pass over all ranks."""
         self.steps = {name: loads.of_ranks(sizes) for name, sizes in demand.kept_by_recipes.items()}
         """By job name: the room for steps. A job shares it with the one that it takes over from."""
@@ -167,7 +167,7 @@ class Reservations:
         return "More workers would not be enough. Raise their --memory-limit, or read less."
 
     def _of_partitions(self, by_partition: Amounts, copies: int) -> Load:
-        if (key := (id(by_partition), copies)) not in self._partition_loads:
+        if (key := (by_partition, copies)) not in self._partition_loads:
             at_coordinators = self.loads.at_coordinators(by_partition.get(COORDINATOR, 0))
             self._partition_loads[key] = (
                 self.loads.of_ranks(self.demand.by_rank(by_partition), copies) + at_coordinators

@@ -48,6 +48,7 @@ class Scratch:
 
     def ask(self, link: Link, request: Request) -> None:
         self._waiting[link], self._waited_ticks[link] = request, 0
+        self.note_held(link, self._executors[link].own_bytes())
 
     def end_loan(self, link: Link, next_bytes: int = 0) -> None:
         self._loans.pop(link, None)
