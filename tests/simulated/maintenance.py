@@ -13,6 +13,7 @@ from tailrace.client.status.survey import state_of
 from tailrace.protocol.control import memory
 from tailrace.protocol.state_machine import TICK_S
 from tailrace.protocol.timeouts import TIMEOUTS
+from tailrace.protocol.wire.messages import Probe
 from tests.checker.judge import USED, Violation, judge
 from tests.checker.records import Excuses, Record
 from tests.simulated import users
@@ -73,7 +74,9 @@ class _UnequalCluster(Cluster):
         if set(nodes) != {node for node in self.live_workers() if not node.machine.leaving}:
             return False
         run_state = nodes[placement.root].machine.view.run_state
-        return state_of(placement, [node.machine._stats() for node in nodes], run_state) != "recovering"
+        return (
+            state_of(placement, [node.machine._stats(Probe()) for node in nodes], run_state) != "recovering"
+        )
 
 
 class _Maintenance:

@@ -4,6 +4,8 @@ Each outage counts as a single fault, since at most one machine's workers fail. 
 over.
 """
 
+from tailrace.protocol.state_machine import TICK_S
+from tailrace.protocol.timeouts import TIMEOUTS
 from tests.simulated.world import KEEPALIVE_S, both_ways
 
 APART_S = 6
@@ -14,6 +16,8 @@ class Outages:
     def __init__(self, cluster, simulation):
         self.cluster, self.world, self.rng = cluster, cluster.world, cluster.world.rng
         self.ranks = simulation.nodes
+        self.had_late_returns = False
+        """Whether several workers may have stayed away for so long that the cluster went on without them."""
 
     def draw(self):
         of_machine = [self.lose_its_machine, self.kill_its_machine_behind_a_cut]
@@ -76,10 +80,11 @@ class Outages:
             cluster.add_worker()
 
     def _one_by_one(self, workers, bring_back):
-        apart_s = self.rng.choice([0.5, APART_S])
+        apart_s, began = self.rng.choice([0.5, APART_S]), self.world.now
         for node in self.rng.sample(workers, len(workers)):
             bring_back(node)
             self.world.run(self.rng.choice([0, 1]) * self.rng.uniform(0, apart_s))
+        self.had_late_returns |= self.world.now - began > TIMEOUTS.rejoin * TICK_S
 
 
 def kill_behind_a_cut(world, lost, cut_s):

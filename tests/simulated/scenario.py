@@ -384,7 +384,7 @@ class _Scenario:
         # A lost step was admitted, so a lag counts it, even if no rank lived to hear that.
         lost = {got.step for reader in readers for got in reader.reading.results if got.status == "lost"}
         excuses = Excuses(lost=self.storm, failed=frozenset(self.names if self.storm else ()))
-        if self.storm or self.had_long_partition:
+        if self.storm or self.had_long_partition or self.outages.had_late_returns:
             waiting = (r for r in record.readings for got in r.results if WAITED in (got.reason or ""))
             excuses = replace(excuses, suspended=frozenset(reading.analysis for reading in waiting))
         # Nobody is left who knows such a step's verdict, or its rank left it for a run on new workers.

@@ -111,7 +111,7 @@ class Scheduler(Machine):
         elif self.absences.owns(link):
             self.absences.answered(link, message)
         elif isinstance(message, m.Reach) and (worker := self.membership.find(message.member)):
-            worker.note(message, self.ticks)
+            self.membership.note(worker, message, self.ticks)
         elif worker := self.membership.workers.get(link):
             self._from_worker(worker, message, payload)
         else:
@@ -335,11 +335,17 @@ class Scheduler(Machine):
             moving
             or self.registry.may_separate_copies()
             or (phase.regroup_at is not None and self.ticks >= phase.regroup_at)
-            or self.membership.would_change(self.placement, self.absences.holders(self.placement), self.ticks)
+            or self._may_recall_a_worker()
             or self.membership.detours.has_ended(self.ticks)
         )
         at_boundary = self._boundaries.is_good_time(self.ticks)
         return planned and (at_boundary or bool(self._awaited()) or (moving and self.balance.is_behind))
+
+    def _may_recall_a_worker(self) -> bool:
+        placement = self.placement
+        return bool(placement.benched) and self.membership.would_change(
+            placement, self.absences.holders(placement), self.ticks
+        )
 
     def _run(self, phase: Running, now: float) -> None:
         """Applies the progress reports and the analysts' requests, and sends a run state if one is due."""

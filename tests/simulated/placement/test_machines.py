@@ -5,6 +5,7 @@ from functools import partial
 import pytest
 
 from tailrace.client.status.survey import degradation_of, state_of
+from tailrace.protocol.wire.messages import Probe
 from tests.simulated.campaign import Campaign, Run
 from tests.simulated.jobs.test_neighbours import data_room
 from tests.simulated.scenario import MACHINE_BYTES, Cluster
@@ -17,7 +18,7 @@ def status(story):
     placement = story.scheduler.placement
     stores = [story.world.nodes[member.address].machine for member in placement.members]
     run_state = stores[placement.root].view.run_state
-    stats = [store._stats() for store in stores]
+    stats = [store._stats(Probe()) for store in stores]
     return state_of(placement, stats, run_state), degradation_of(placement, run_state)
 
 

@@ -3,6 +3,7 @@
 import pytest
 
 from tailrace.client.status.survey import _tells_all
+from tailrace.protocol.wire.messages import Probe
 from tailrace.worker.cluster.reachability import Reachability
 from tests.simulated.story import SIZE, Story
 from tests.simulated.world import World, both_ways
@@ -52,7 +53,7 @@ def test_the_status_asks_the_scheduler_what_an_incomplete_epoch_waits_for():
     story.cluster.add_worker()
     story.world.run(2)
     placement = story.scheduler.placement
-    stats = [story.world.nodes[member.address].machine._stats() for member in placement.members]
+    stats = [story.world.nodes[member.address].machine._stats(Probe()) for member in placement.members]
     assert not (placement.absent or stats[0].run_state.complete)
     assert not _tells_all(placement, stats)
 

@@ -5,6 +5,7 @@ import random
 import pytest
 
 from tailrace.protocol.wire import messages as m
+from tailrace.protocol.wire.messages import Probe
 from tests.simulated.scenario import LONG_S, Cluster
 from tests.simulated.story import RANK_TIMEOUT_S, SIZE, Story
 from tests.simulated.users import Operator, Simulation
@@ -78,7 +79,7 @@ def test_ranks_whose_machines_lost_power_hold_their_run_open_until_an_operator_g
         story.world.kill(node, silently=True)
     story.world.run(20 * LONG_S)
     assert not story.aborted
-    silent = {rank for node in story.cluster.workers for rank in node.machine._stats().silent_ranks}
+    silent = {rank for node in story.cluster.workers for rank in node.machine._stats(Probe()).silent_ranks}
     assert silent == set(range(SIZE))
     story.world.start("operator", Operator(story.world, m.GiveUp(None)))
     assert story.world.run(3, lambda: story.reader.done)

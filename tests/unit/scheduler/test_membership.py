@@ -106,9 +106,9 @@ def test_a_worker_that_is_lost_again_soon_is_held_down_for_twice_as_long():
 
 def test_a_worker_stays_benched_while_it_measures_its_cut_and_takes_nobody_along():
     membership = Sealed()
-    membership.find("b").note(m.Reach(silent=dict.fromkeys("ac", TIMEOUTS.suspect)), 0)
+    membership.note(membership.find("b"), m.Reach(silent=dict.fromkeys("ac", TIMEOUTS.suspect)), 0)
     assert (membership.serving(), membership.serving(TIMEOUTS.drain), membership.evictions) == ("ac", "ac", 1)
-    membership.find("b").note(m.Reach(), TIMEOUTS.drain)
+    membership.note(membership.find("b"), m.Reach(), TIMEOUTS.drain)
     assert membership.serving(TIMEOUTS.drain) == "abc"
 
 
@@ -123,8 +123,8 @@ def test_a_silent_worker_is_evicted_but_one_whose_link_closed_has_only_left():
 @pytest.mark.parametrize("round_trip_ticks", [0, 20])
 def test_a_silence_is_a_cut_after_the_timeout_and_three_round_trips_of_either_end(round_trip_ticks):
     membership, due = Sealed(), TIMEOUTS.suspect + 3 * round_trip_ticks
-    membership.find("a").note(m.Reach(silent={"b": TIMEOUTS.uneasy}), TIMEOUTS.uneasy)
-    membership.find("b").note(m.Reach(round_trip_ticks=round_trip_ticks), 0)
+    membership.note(membership.find("a"), m.Reach(silent={"b": TIMEOUTS.uneasy}), TIMEOUTS.uneasy)
+    membership.note(membership.find("b"), m.Reach(round_trip_ticks=round_trip_ticks), 0)
     assert [len(membership.overdue(membership.placement, ticks)) for ticks in (due - 1, due)] == [0, 2]
 
 

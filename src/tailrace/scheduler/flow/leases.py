@@ -139,7 +139,9 @@ def renew(
             is_suspended = cursor.suspended and (is_waiting or is_stuck)
             missed = [skip for skip in cursor.skips if skip.stop > watermark.step]
             if cursor.suspended and not (is_suspended or cursor.is_draining):
-                promised = Skip(schedule.reached, schedule.after_promised, skips.why_suspended(cursor))
+                reason = cursor.skips[-1].reason if cursor.skips else ""
+                reason = reason if reason.startswith(skips.AWAITING) else skips.why_suspended(cursor)
+                promised = Skip(schedule.reached, schedule.after_promised, reason)
                 missed = skips.with_skip(missed, promised)
             cursors[pipeline.id] = replace(
                 cursor,

@@ -15,6 +15,7 @@ from tailrace.scheduler.placement.memory_plan import Budget
 
 MOST_REASONS = 16
 SUSPENDED = "suspended: one of its tasks has gone on for so long that other analyses would have to skip"
+AWAITING = "suspended: it was waiting for "
 UNRECORDED = (
     "suspended: its results wait for the recorder. Run `tailrace submit --keep` again, or see to its disk."
 )
@@ -115,7 +116,7 @@ class Reasons:
 
     def _why(self, step: int, pipeline: int, priority: int, cursor: Cursor) -> str:
         if cursor.suspended:
-            return f"suspended: it was waiting for {self.awaited}" if self.awaited else why_suspended(cursor)
+            return AWAITING + self.awaited if self.awaited else why_suspended(cursor)
         if pipeline in self.crowded_out and not self._common:
             return CROWDED_OUT
         refused, reason = self._refusals.get(priority, (-1, ""))

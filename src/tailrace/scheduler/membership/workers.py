@@ -34,10 +34,6 @@ class Worker:
     reach_at: int = 0
     """The tick at which `reach` came. Its silences go on until the worker says that they have ended."""
 
-    def note(self, reach: Reach, ticks: int) -> None:
-        if reach.measured_at >= self.reach.measured_at:
-            self.reach, self.reach_at = reach, ticks
-
 
 class Membership:
     def __init__(self) -> None:
@@ -53,6 +49,8 @@ class Membership:
         self.news: list[str] = []
         """Decisions in words, for the shell to log and clear."""
         self._by_id: dict[str, Worker] = {}
+        self._troubled: dict[str, Worker] = {}
+        """Those that report a silence or a delay. A tick looks at no others, and so costs little."""
         self._outages: dict[str, Outage] = {}
 
     def add(self, worker: Worker) -> None:
@@ -61,7 +59,15 @@ class Membership:
 
     def remove(self, link: Link) -> Worker:
         self.unreported.discard(link)
-        return self._by_id.pop(self.workers.pop(link).member.id)
+        self._troubled.pop(name := self.workers.pop(link).member.id, None)
+        return self._by_id.pop(name)
+
+    def note(self, worker: Worker, reach: Reach, ticks: int) -> None:
+        if reach.measured_at >= worker.reach.measured_at:
+            worker.reach, worker.reach_at = reach, ticks
+            self._troubled.pop(worker.member.id, None)
+            if reach.silent or reach.round_trip_ticks or reach.install_ticks:
+                self._troubled[worker.member.id] = worker
 
     def find(self, member_id: str) -> Worker | None:
         return self._by_id.get(member_id)
@@ -79,7 +85,7 @@ class Membership:
             (
                 ROUND_TRIPS * reach.round_trip_ticks
                 + (reach.install_ticks if epoch_ticks < reach.install_ticks + TIMEOUTS.failover else 0)
-                for reach in (self._by_id[name].reach for name in names if name in self._by_id)
+                for reach in (self._troubled[name].reach for name in names if name in self._troubled)
             ),
             default=0,
         )
@@ -102,7 +108,7 @@ class Membership:
         serving = {member.id for member in placement.members}
         is_slow = self.is_network_slow(placement) and not any(name for name, _ in self.broken)
         cuts = set(self.broken)
-        for name, worker in self._by_id.items():
+        for name, worker in self._troubled.items():
             for peer, silent_ticks in worker.reach.silent.items():
                 late_ticks = (
                     silent_ticks + ticks - worker.reach_at - self.allowance_ticks((name, peer), ticks)
@@ -117,12 +123,14 @@ class Membership:
 
     def overdue(self, placement: Placement, ticks: int) -> list[Member]:
         """The serving workers that have been out of touch with each other for too long."""
+        if not self._troubled:
+            return []
         serving = {member.id: member for member in placement.members}
         cuts = (cut for cut in self.cuts(placement, ticks, TIMEOUTS.suspect) if serving.keys() >= set(cut))
         return [serving[name] for name in set[str]().union(*cuts)]
 
     def would_change(self, placement: Placement, holders: Collection[Pair], ticks: int) -> bool:
-        """Whether a new epoch would bench other workers of this placement."""
+        """Whether a new epoch would take a worker off the bench, or put another there in its place."""
         placed = {member.id for member in placement.members + placement.benched}
         benched = self.benched(
             placed, self.cuts(placement, ticks, TIMEOUTS.suspect), holders, placement, ticks

@@ -60,7 +60,7 @@ class Sealing:
 
     def hear(self, worker: Worker, report: Report) -> None:
         worker.report, self._reported_at = report, self._machine.ticks
-        worker.note(report.reach, self._machine.ticks)
+        self._membership.note(worker, report.reach, self._machine.ticks)
         self._membership.unreported.discard(worker.link)
         self._absences.found(worker.member.id)
 
