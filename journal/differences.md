@@ -45,6 +45,7 @@ These figures are from profiles, which slow Python down, and are for one failove
 | Spreading the same tables over the workers 1,022 times | 0.4 | Each plan does so once for a table, and not at all for an empty one. |
 | Handing 65,536 ranks to the workers that they already have | 0.055 | NumPy does it in 0.018, with the same result. |
 
+In two runs on a busy machine, a failover then cost the scheduler and a worker 0.89 and 0.95 s together, and a new scheduler took 3.3 and 3.4 s, against a goal of 2.
 What is left has no single cause. A failover makes three plans of memory, a submit four, and a dozen functions walk all workers once.
 All of that lies in one turn of the event loop, so the goal of 0.2 s for a block is missed at this size. Meeting it needs a plan that is kept from one epoch to the next.
 

@@ -13,7 +13,7 @@ Every worker told the coordinator of each partition's saved state, and was told 
 | The relay tree's shape, turned so that the coordinator is its root | Not built. Coordinators have neighbouring places, so the same workers would be inner nodes of all 40 trees, with other children in each. |
 | **Each hop sets one hexadecimal digit of the place to the coordinator's** (a0e761cd) | Chosen. All trees share 45 links a worker. Up to 16 workers nothing changes. |
 
-With 256 workers the coordinator now has 32 links to other workers, and with 1,024 it has 39. A worker sends one `Saved` for its subtree, and the first `Ended` of each kind.
+With 256 workers the coordinator now has 32 links to other workers, with 1,024 it has 36, and with 4,096 it has 47. A worker sends one `Saved` for its subtree, and the first `Ended` of each kind.
 The price is up to two more hops each way in every step with state. We did not time that on a network.
 
 A result that is gathered from all ranks, such as a thinned field, still made a star. So small values for the coordinator take the tree too (d426c9aa).
