@@ -81,6 +81,7 @@ def test_states_and_recordings_go_on_in_a_new_cluster_with_other_ranks_and_colum
         assert ids[found].tolist() == step["id"][np.argsort(-step["u"])[:10]].tolist()
     code, output, _ = commands.run("plan", file, "--keep", kept, "--ranks", "2x4", "--workers", 2)
     assert code == 0 and "u > 0.0" in output and output.count("goes on") == 3, output
+    assert "1,024 particles" in output
 
 
 def test_a_plan_shows_the_columns_and_rows_that_would_be_sent(tmp_path):

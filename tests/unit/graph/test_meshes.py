@@ -67,6 +67,21 @@ def test_bincount_has_the_length_of_fixed_labels_and_needs_one_for_others(sim):
         np.bincount(x > 1)
 
 
+def test_a_static_array_sorts_a_field_into_bins(sim):
+    x, labels, known = sim["temperature"], sim["triangles"][:3000, 0] % 7, TRIANGLES[:3000, 0] % 7
+    sums = [np.bincount(known, step) for step in NODES]
+    means = np.bincount(labels, x, minlength=7) / np.bincount(labels, minlength=7)
+    assert_allclose(sim.values(means), sums / np.bincount(known))
+    assert_allclose(sim.values(np.histogram(labels, 7, weights=x)[0]), sums)
+    densities = [np.histogram2d(known, step, density=True)[0] for step in NODES]
+    assert_allclose(sim.values(np.histogram2d(labels, x, density=True)[0]), densities)
+
+
+def test_a_sparse_product_of_booleans_is_boolean(sim):
+    touches = matrix_with(40) > 0
+    assert_array_equal(sim.values(~(touches @ (sim["temperature"] > 1))), ~((NODES > 1) @ touches.T))
+
+
 def test_the_percentiles_of_a_field_are_exact_and_leave_it_where_it_is():
     field, levels = RNG.normal(size=(1, 1000, 1000)), [0, 1, 50, 99.99]
     sim = Simulation({"x": field}, (2, 2), order="F")

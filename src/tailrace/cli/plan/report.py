@@ -21,6 +21,7 @@ from tailrace.errors import JobRefused
 from tailrace.graph.compile.contract import HEADINGS, Reading, aligned, readings
 from tailrace.graph.compile.traffic import Reader, Traffic
 from tailrace.graph.templates.tasks import without_collecting
+from tailrace.protocol.arrays.particles import GRANTED_ROWS
 from tailrace.protocol.wire.campaign_messages import Propose
 from tailrace.protocol.wire.documents import Run
 from tailrace.recording.manifest import STATES
@@ -168,6 +169,10 @@ def _needs(plan: Plan, needs: Needs) -> list[str]:
             f"--memory-limit {limit}, with --workers {plan.workers} --machines {plan.machines}{racks}",
         ),
     ]
+    if any(reading.row_bytes for analysis in plan.analyses for reading in analysis.arrays.values()):
+        rows.insert(
+            0, ("If each rank sends", f"{GRANTED_ROWS:,} particles (a plan cannot know their number)")
+        )
     if plan.steps_of_room:
         rows.append(("The given limit holds", f"{plan.steps_of_room} steps, beside lags and states"))
     return aligned(rows)

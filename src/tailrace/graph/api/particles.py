@@ -249,7 +249,7 @@ def statistic_of(
     The `parameters` are small virtual arrays or NumPy arrays.
     """
     given = [x.expression if isinstance(x, VirtualArray) else Constant(x).view() for x in parameters]
-    if not all(isinstance(x, VirtualArray) and x.shape == variables[0].shape for x in variables):
+    if not all(isinstance(x, VirtualArray) and step_shape(x) == step_shape(variables[0]) for x in variables):
         raise ValueError(
             "these must be virtual arrays of one shape, or columns of the same particles, "
             f"but have the shapes {', '.join(str(np.shape(x)) for x in variables)}"
@@ -262,6 +262,11 @@ def statistic_of(
         field = Combined(statistic, answer, [x.expression for x in variables], given)
     timeline = common_timeline([x for x in (*variables, *parameters) if isinstance(x, VirtualArray)])
     return VirtualArray(field.view(), timeline)
+
+
+def step_shape(x: VirtualArray) -> tuple[Any, ...]:
+    """The shape without time, so that a static array, such as a mesh's labels, pairs with a field."""
+    return x.shape[not x.static :]
 
 
 def _require_same_rows(columns: Sequence[Column]) -> None:

@@ -10,7 +10,7 @@ from tailrace.executor.kernels.statistics import BinCount, Histogram
 from tailrace.graph.api import alignment
 from tailrace.graph.api.array import VirtualArray
 from tailrace.graph.api.groups import GROUP_DIM
-from tailrace.graph.api.particles import Column, statistic_of
+from tailrace.graph.api.particles import Column, statistic_of, step_shape
 from tailrace.graph.functions.columns import variables_of
 from tailrace.graph.ir import precision
 from tailrace.graph.ir.samples.combined import Answer
@@ -88,7 +88,7 @@ def weights_for(x: VirtualArray, weights: Any) -> list[VirtualArray]:
     spread = weights.with_wide_products() if isinstance(weights, VirtualArray) else weights
     if not (isinstance(x, Column) and isinstance(spread, Column)):
         spread = np.ones_like(x, bool) * spread
-    if spread.shape != x.shape:
+    if step_shape(spread) != step_shape(x):
         raise ValueError(f"weights of the shape {np.shape(weights)} do not fit the shape {x.shape}")
     return [spread]
 

@@ -41,4 +41,6 @@ def _along_last_axis(matrix: Any, x: Any) -> Any:
         used = Along(used, elementwise.same, [last]).view()
     factors: VirtualArray = x.derive(Picked(used, last, repeated).view())
     sums = (factors * entries.data).groupby(entries.row, matrix.shape[0]).sum()
+    if factors.dtype == matrix.dtype == bool:
+        sums = sums.astype(bool)
     return sums.derive(sums.step, [*x.axes[:last], Axis()])
