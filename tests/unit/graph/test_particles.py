@@ -1,6 +1,7 @@
 """Analyses of particles against NumPy on each step's whole table, however the ranks share its rows."""
 
 import inspect
+import tracemalloc
 from functools import partial
 
 import numpy as np
@@ -13,7 +14,7 @@ from tailrace.campaign.identity.definitions import Definitions
 from tailrace.campaign.identity.digests import Digests
 from tailrace.client.tables import to_pandas, to_xarray
 from tailrace.dashboard.views.plots import draw
-from tailrace.executor.kernels.quantiles import METHODS
+from tailrace.executor.kernels.quantiles import METHODS, Quantiles, Splitters
 from tailrace.graph import compile_job
 from tailrace.graph.rules.calls import FUNCTIONS
 from tailrace.protocol.state.public_calls import observed_by
@@ -193,6 +194,26 @@ def test_top_sorts_ties_by_the_columns_and_puts_nan_last(ranks):
         }
         expected = sorted(step[step["alive"]], key=lambda row: (-max(row["u"], 0), row["id"]))[:30]
         assert list(second["id"]) == [row["id"] for row in expected]
+
+
+@pytest.mark.parametrize("k", [1, 7, 60, 250])
+def test_top_finds_the_rows_that_sorting_would_amid_ties_and_nan_in_every_column(k):
+    columns = np.random.default_rng(k).choice([np.nan, -np.inf, 0, 1, 1], (4, 300))
+    sim = Simulation({"e": [dict(zip("abcd", columns, strict=True))]}, (3,))
+    (top,) = sim.values(sim["e"][["b", "c", "d"]].top(k, by="a"))
+    first = np.lexsort([*columns[:0:-1], -columns[0]])[:k]
+    assert_array_equal(list(top.values()), columns[1:, first])
+
+
+def test_the_median_of_a_cold_plasma_takes_little_memory():
+    momenta, median = np.zeros(2_000_000), Quantiles((0.5,), "median", False, np.float64("nan"))
+    batches = [[batch] for batch in np.split(momenta, 40)]
+    edges = Splitters().finish(Splitters().start(batches))
+    totals = np.histogram(momenta, edges)[0].astype(float)
+    tracemalloc.start()
+    found, peak_bytes = median.start(batches, edges, totals), tracemalloc.get_traced_memory()[1]
+    tracemalloc.stop()
+    assert median.finish(found, edges, totals) == [0] and peak_bytes < momenta.nbytes / 2
 
 
 def test_rows_are_sorted_and_too_many_fail_their_step_alone():

@@ -82,7 +82,8 @@ class Quantiles(Statistic):
 
     def start(self, batches: Batches, *parameters: Array) -> Weighted:
         edges, totals = parameters
-        return _distinct(*self._within(batches, edges, np.unique(self._bins(totals))))
+        # A bin may hold one value countless times, so each batch is thinned out before the next is read.
+        return _distinct(*map(_distinct, self._within(batches, edges, np.unique(self._bins(totals)))))
 
     def merge(self, *partials: Weighted) -> Weighted:
         return _distinct(*partials)

@@ -76,6 +76,23 @@ def _order(table: Table) -> Array:
     return np.asarray(np.lexsort(table[::-1]))
 
 
+def _candidates(table: Table, count: int) -> Table:
+    """The rows that may be among the first `count` in that order, which it finds without sorting.
+
+    Each column decides among the rows that tie in those before it, as all of a cold plasma's do in their
+    momentum. NaN rules no row out.
+    """
+    kept, tied = [], np.arange(len(table[0]))
+    for column in table:
+        if len(tied) <= count:
+            break
+        values = column[tied]
+        limit = np.partition(values, count - 1)[count - 1]
+        kept.append(tied[~(values >= limit)])
+        tied, count = tied[values == limit], count - int(np.count_nonzero(values < limit))
+    return _taken(table, np.concatenate([*kept, tied]))
+
+
 @dataclass(frozen=True)
 class Top(Statistic):
     """The rows that are highest in the first variable. NaN comes last. The others are the named columns.
@@ -100,11 +117,11 @@ class Top(Statistic):
         return best[0]
 
     def merge(self, *partials: Table) -> Table:
-        table = _joined(partials)
-        return _taken(table, _order(table)[: self.count])
+        table = _candidates(_joined(partials), self.count)
+        return table if len(table[0]) <= self.count else _taken(table, _order(table)[: self.count])
 
     def finish(self, merged: Table, *parameters: Any) -> dict[str, Array]:
-        return RowTable(zip(self.names, merged[1:], strict=True), self.count)
+        return RowTable(zip(self.names, _taken(merged[1:], _order(merged)), strict=True), self.count)
 
 
 @dataclass(frozen=True)
