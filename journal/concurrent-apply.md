@@ -27,7 +27,7 @@ Eight workers and eight ranks, with a function that sleeps, on a busy machine. E
 | 32 MB, joined at the coordinator, 4 GB workers | 3 s | 6.7 | 8 | 4.5 |
 | The same, with 12 GB workers | 3 s | 6.7 | 8 | 6.9, as it caught up |
 
-A function that spins reached only 2.3, with a load of 80 on the machine's 32 cores. It has not been timed on a quiet one.
+On a quiet 32-core machine, a function that spins for 0.3 s went from 3.26 steps a second to 26.5, or 8.1 times. That is three runs of each in turn, all within 0.2%. With a load of 80 on those cores it reached only 2.3 calls at once.
 Eighty seeds of the simulator's faults kept every promise with two such calls in front of an exact running sum.
 
 ## Limits

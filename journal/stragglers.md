@@ -28,6 +28,9 @@ Six workers in network namespaces, 32 ranks of which four hold 86% of the data, 
 | Its link has a fifth of the need for 80 s | 2 of 18, and an eviction | 0 of 18 | 18 s |
 | Three single steps take 6.5 s | 0, and no move | 0, and no move | |
 
+The finished rule ran the first two rows three more times each on a quiet machine, and skipped nothing. With a load of 130 to 160, the spinning case skipped 3 in two runs during which the whole machine stood still for 18 s, and 21 when it did for 62 s.
+With steps of 1 s, each hang and each further try of that worker costs 9 or 10 steps.
+
 Before, four of those skips blamed ranks that "send too slowly". A window in which only summaries arrived had been scaled up to a whole step. Such a window now says nothing.
 
 ## Choices
