@@ -25,6 +25,8 @@ TOLERANCE = 1e-5
 """Of values whose natural size is 1. Counts, peaks and indices must be exact."""
 SKETCH_TOLERANCE = 0.025
 """Of each variance of the whole field's POD, which is a sketch from 256 MB on."""
+CARRIED_LAG_BYTES = 1 << 20
+"""A lag goes on through a restart if it holds up to this much, with the step's time."""
 POD_SIDE = 32
 """About this many rows of the POD's modes are published along each of the first two axes."""
 
@@ -216,6 +218,13 @@ class Checker:
         self._places = np.array([field.block(rank).start[:2] for rank in range(field.ranks)])
         self._used: list[int] = []
         self._sums: list[float] = []
+        self._lagged: list[int] = []
+        """The step that the next derivative starts from, if there is one."""
+
+    def restart(self) -> None:
+        """States go on through a restart, but a large lag warms up again."""
+        if self._field.step_bytes >= CARRIED_LAG_BYTES:
+            self._lagged = []
         self._total: Moments | None = None
 
     def check(self, step: int, accepted: bool, results: dict[str, Any]) -> None:
@@ -242,11 +251,12 @@ class Checker:
         now = Moments.merge([self._reference.moments[step % VARIANTS], stamped])
         self._total = Moments.merge([self._total, now]) if self._total else now
         growth = None
-        for previous in self._used[-1:]:
+        for previous in self._lagged:
             bulk = self._reference.change[step % VARIANTS, previous % VARIANTS]
             change = max(bulk, np.abs(stamps - self._stamps(previous)).max())
             growth = change / (time_of(step) - time_of(previous))
         self._used.append(step)
+        self._lagged = [step]
         self._sums.append(now.sums.sum())
         return {
             "growth": growth,

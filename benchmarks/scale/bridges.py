@@ -107,6 +107,7 @@ def measure(options: argparse.Namespace, stack: ExitStack) -> dict[str, Any]:
         play("worker's crash", cluster.workers[-1].kill)
         play("scheduler's crash", cluster.scheduler.kill)
         simulation.leave()
+        analyst.checker.restart()
         start("restart", 3 * options.steps)
         play("after it")
     return figures | {"answers": analyst.answers()}
