@@ -61,3 +61,12 @@ Some 400 of those descriptors are ranks that took their turn, since 256 bridges 
 - While a state was being resumed, it looked up the primary of every partition in the run on each event. That was another 15%.
 
 All three are mended. Their gains were not timed one by one.
+
+## Ten jobs on 16,384 bridges
+
+Three runs of `benchmarks.scale.bridges` went through both crashes and the restart with no step skipped, at a step every 10 s. [The figures](../benchmarks/README.md#thousands-of-bridges)
+miss two goals. The first step was admitted 11 to 16 s after the last rank's start, and not within 10. That start takes 340 to 500 CPU seconds, about half on the ranks and half on the workers,
+so one machine's cores are the limit. And the scheduler took up to 3.5 s over an answer. A profile at 2,048 ranks points at `Campaigns.serve`, which starts several jobs in one turn.
+
+Those runs also reported wrong answers, and both kinds were mistakes in the benchmark's reference. It took `time_average` for a plain mean, and expected a derivative's lag of 8 MB to outlast the restart.
+We had missed them in smaller runs by reading only the timings.
