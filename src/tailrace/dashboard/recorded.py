@@ -147,7 +147,8 @@ class Recording:
     def _open(self) -> None:
         """The panels go on if rows have only been added. After a restart they begin again."""
         written_ns, about = self._written_ns(), manifest.read(self._directory)
-        datasets, paths = read_datasets(self._directory, superseded=True), stores.by_analysis(self._directory)
+        datasets = read_datasets(self._directory, gaps_as_nan=False)
+        paths = stores.by_analysis(self._directory)
         results = {name: RecordedResults(data, schemas.read(paths[name])) for name, data in datasets.items()}
         job = about.job or self._directory.resolve().name
         captures = {name: _saved_captures(self._directory, name) for name in results}

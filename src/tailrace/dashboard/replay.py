@@ -142,13 +142,10 @@ def _cells(variable: "xr.Variable") -> list[Any]:
     within_cell = tuple(range(1, column.ndim))
     if column.dtype.kind in "TO" and not within_cell:
         return [text or None for text in column]
-    if "_FillValue" not in variable.encoding or variable.encoding["dtype"].kind not in "iu":
+    if "_FillValue" not in variable.attrs or column.dtype.kind not in "iu":
         return list(column)
-    # xarray gives integers as floats, so that a missing one can be NaN.
-    integers = np.nan_to_num(column).astype(variable.encoding["dtype"])
-    return [
-        None if gap else cell for cell, gap in zip(integers, np.isnan(column).any(within_cell), strict=True)
-    ]
+    gaps = (column == variable.attrs["_FillValue"]).any(within_cell)
+    return [None if gap else cell for cell, gap in zip(column, gaps, strict=True)]
 
 
 def _is_number_or_curve(variable: "xr.Variable") -> bool:

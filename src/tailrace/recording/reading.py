@@ -26,7 +26,7 @@ def open_results(directory: str | os.PathLike[str], superseded: bool = False) ->
     """
     from tailrace.recording import gaps, widths  # They import xarray.
 
-    datasets = read_datasets(directory := Path(directory).expanduser(), superseded=True)
+    datasets = read_datasets(directory := Path(directory).expanduser(), gaps_as_nan=True)
     paths = stores.by_analysis(directory)
     for analysis, stored in datasets.items():
         stored.update(_exact_values(stored, paths[analysis]))
@@ -65,17 +65,15 @@ def _exact_values(data: "xr.Dataset", path: Path) -> dict[str, "xr.Variable"]:
     return exact
 
 
-def read_datasets(directory: Path, superseded: bool = False) -> dict[str, "xr.Dataset"]:
-    """As `open_results`, but silent about changed definitions, for a reader that comes again and again."""
+def read_datasets(directory: Path, *, gaps_as_nan: bool) -> dict[str, "xr.Dataset"]:
+    """All stored rows. `gaps_as_nan` makes floats of the integers, which otherwise have a `_FillValue`."""
     manifest.read(directory)
     datasets = {}
     for analysis, path in stores.by_analysis(directory).items():
         try:
-            data = _open_store(path)
+            datasets[analysis] = _open_store(path, gaps_as_nan)
         except (ValueError, RuntimeError) as error:  # The second is what Zarr's decompressor raises.
             logger.warning("%s is damaged, and is left out: %s", path, error)
-            continue
-        datasets[analysis] = data if superseded else _surviving(data)
     return datasets
 
 
@@ -83,7 +81,7 @@ def _surviving(data: "xr.Dataset") -> "xr.Dataset":
     return data.isel({ROW: ~data[SUPERSEDED].values}).drop_vars(SUPERSEDED).swap_dims({ROW: "step"})
 
 
-def _open_store(path: Path) -> "xr.Dataset":
+def _open_store(path: Path, gaps_as_nan: bool) -> "xr.Dataset":
     """The store's rows, in the latest format and under the names that the analyst gave."""
     import xarray as xr
     import zarr
@@ -91,7 +89,12 @@ def _open_store(path: Path) -> "xr.Dataset":
     # A bare path with `::` would be taken for a URL. xarray takes a store, though its types do not say so.
     store: Any = zarr.storage.LocalStore(path, read_only=True)
     data = xr.open_dataset(
-        store, engine="zarr", consolidated=True, decode_times=False, decode_timedelta=False
+        store,
+        engine="zarr",
+        consolidated=True,
+        decode_times=False,
+        decode_timedelta=False,
+        mask_and_scale=gaps_as_nan,
     )
     variables: dict[str, xr.Variable] = {}
     coords: dict[str, xr.Variable] = {}

@@ -178,6 +178,11 @@ def test_a_recorded_value_may_be_empty_or_lack_members_and_an_alert_may_be_none(
             assert recording.sheet(f"recorded {name}", Viewpoint(step)).summary == summary(value)
 
 
+def test_a_recorded_id_keeps_all_its_digits(tmp_path):
+    record_job(tmp_path, Job("first", {"id": ok([np.int64(2**62 + 99)])}))
+    assert Recording(tmp_path).sheet("recorded id", Viewpoint()).summary == str(2**62 + 99)
+
+
 def test_a_long_recording_is_read_in_batches_and_a_value_may_change_its_shape(tmp_path):
     values = [np.full(2 + (step >= 1500), float(step)) for step in range(2500)]
     record_job(tmp_path, Job("first", {"curve": ok(values)}, batch=4096))
