@@ -217,6 +217,7 @@ class Checker:
         self._field, self._reference = field, reference
         self._places = np.array([field.block(rank).start[:2] for rank in range(field.ranks)])
         self._used: list[int] = []
+        self._total: Moments | None = None
         self._sums: list[float] = []
         self._lagged: list[int] = []
         """The step that the next derivative starts from, if there is one."""
@@ -225,7 +226,6 @@ class Checker:
         """States go on through a restart, but a large lag warms up again."""
         if self._field.step_bytes >= CARRIED_LAG_BYTES:
             self._lagged = []
-        self._total: Moments | None = None
 
     def check(self, step: int, accepted: bool, results: dict[str, Any]) -> None:
         """Takes the ranks' verdict, and each analysis' result. Any but the main job's is the maximum."""
