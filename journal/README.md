@@ -5,6 +5,18 @@ are those that a decision rested on, often from a busy machine. Today's are in [
 
 | Entry | Question |
 |---|---|
+| [bundle.md](bundle.md) | A bundle for the start of C and Fortran ranks |
+| [concurrent-apply.md](concurrent-apply.md) | Running a slow `apply` on several workers |
+| [differences.md](differences.md) | Placements as differences |
+| [fan-in.md](fan-in.md) | Fan-in: coordinators, the status, and resuming |
+| [joining.md](joining.md) | Ranks join through workers, and arrays share one decomposition |
+| [lost-packets.md](lost-packets.md) | The cost of a lost packet |
+| [particle-language.md](particle-language.md) | Particles in the language |
+| [particle-transport.md](particle-transport.md) | Particles from the rank to the executor |
+| [programs-as-templates.md](programs-as-templates.md) | Programs as templates |
+| [silent-holders.md](silent-holders.md) | Going on while both holders are silent |
+| [stragglers.md](stragglers.md) | One rule for slow and hung workers |
+| [who-serves.md](who-serves.md) | Who serves, and how long a silence may last |
 | [unattended-checks.md](unattended-checks.md) | Do the promises hold with nobody there? |
 | [cost-of-redesigns.md](cost-of-redesigns.md) | What did checksums, reservations, final offers and stand-ins cost? |
 | [damage.md](damage.md) | Damaged bytes |
