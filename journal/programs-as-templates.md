@@ -44,22 +44,30 @@ Up to 1,024 cells, or two for each block, the grid of all edges stays, since it 
 
 ## Results
 
-These are CPU seconds on a 32-core virtual machine whose load from other work was between 15 and 140. The same compile took 0.52 s at a load of 32 and 1.75 s
-at 120, so only figures from one row compare well. No quiet machine was at hand. The old figures for 65,536 ranks are earlier measurements of 0.6.0.
-`python -m benchmarks.scale --parts events --ranks 65536` measures the first three rows.
+The first table has three runs on an idle 32-core AMD EPYC virtual machine. `python -m benchmarks.scale --parts events --ranks 65536` measures its first three rows.
+The old figures for 65,536 ranks are earlier measurements of 0.6.0. The last two rows are from `benchmarks.live --pin --shape S`, run in turn with the commit before templates.
+
+| | Before | Templates | Goal |
+|---|---|---|---|
+| Compiling the main job for 65,536 ranks, CPU s | 45 | 0.72 to 0.81 | 1 |
+| Ten such jobs | 412 | 7.0 to 7.8 | 5, missed |
+| What a worker keeps of one, MB | 231 | 1.63 | 2 |
+| `tailrace plan` for 65,536 ranks, s | 57 | 8.2 to 8.7 | Seconds |
+| The workers' CPU for a step of 64 ranks, ms | 199 to 211 | 190 to 206 | No more |
+| The median delay of that step's results, ms | 40.6 to 41.4 | 36.8 to 40.1 | No more |
+
+What is left is spread out: a third goes into writing the pages, and a sixth each into lowering and the contract.
+
+The other figures are CPU seconds on a busy machine, where the same compile took from 0.52 to 1.75 s, so they are rough.
 
 | On uneven blocks | 0.6.0 | Templates |
 |---|---|---|
-| The main job, 65,536 ranks | 40 to 45 | 0.52 to 1.75 |
-| Ten such jobs | 412 | 10 to 15, at a load of over 100 |
-| What a worker keeps of one, MB | 231 | 1.63 |
 | The main job, 1,024 ranks | 0.91 | 0.24 |
 | The main job, 64 ranks | 0.19 | 0.22 |
 | A time average, 65,536 ranks | 31 | 0.6 to 1.1 |
 | A Laplacian of six rolls, 65,536 ranks | 54 | 3.4 |
 | A spectrum across ranks, 65,536 ranks | 139 on even blocks, with 11.6 GB | 5.2, with 1.2 GB |
 | An analyst's Dask code, 1,024 ranks | 0.55 | 0.56 |
-| `tailrace plan`, 65,536 ranks, by the clock | 57 | 22, at a load of 120 |
 
 | With templates | Lined up | Staggered |
 |---|---|---|
@@ -69,7 +77,7 @@ at 120, so only figures from one row compare well. No quiet machine was at hand.
 | The main job, 65,536 ranks | 0.94 | 2.7 |
 | A mean over two of three axes, 65,536 ranks | 0.16 | 1.8 |
 
-Steps could not be timed well under that load, so we counted the runners' function calls for eight analyses on 64 ranks. A stencil makes 0.5% more than before, six make
+We also counted the runners' function calls for eight analyses on 64 ranks. A stencil makes 0.5% more than before, six make
 up to 6% fewer, and the exact PCA makes 40% fewer.
 
 Fifteen analyses, from a mean to the full POD and a Dask scan, ran on 256 ranks and 16 runners in 0.6.0 and in this design. All results were the same to the bit.
