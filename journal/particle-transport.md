@@ -49,6 +49,9 @@ It worked from end to end (`d582cd02`), and broke the promises in four ways.
 An independent tester found a fifth. Four ranks of 20 MB overflowed one worker's room beside three idle workers, and 98 steps in a row failed.
 Refused tiles took no time and counted no bytes, so nothing called for a move. They now count with the size that they would have had, and a refusal is a reason to place the ranks again.
 
+The same tester found a sixth. A low priority's oversized step filled the room before an alert's tiles of that step had come, and 19 of the alert's 20 steps failed.
+Everything but the steps that the top priority is working on now shares half of the room.
+
 ## The put
 
 `python -m benchmarks.micro.particles` copies 4 of 8 columns of 1.5 million rows, which is 48 MB. These are median CPU times in ms, on a machine that others were loading.
@@ -90,4 +93,4 @@ The likely cause is that this virtual machine's host must supply the memory firs
 
 - Jobs that drain from an earlier run hold their particles without that reservation, unless a job of the new run reads particles too.
 - After a loss, workers take the copies that they must, even beyond their room for particles.
-- If the next steps of several jobs together need over half of the room, one may fail although waiting would have helped. A tile waits only for earlier steps, which is what rules out a deadlock between workers.
+- If the next steps of one priority together need over half of their room, one may fail although waiting would have helped. A tile waits only for earlier steps, which is what rules out a deadlock between workers.

@@ -2,6 +2,7 @@
 
 from unittest import mock
 
+import numpy as np
 import pytest
 
 from tailrace.protocol.control import memory
@@ -100,3 +101,17 @@ def test_lags_and_new_jobs_go_on_once_the_particles_leave_a_rank_few_slots():
     story.world.run(15)
     for reader in story.reader, late:
         assert sum(got.status == "ok" and got.step >= since for got in reader.reading.results) > 20
+
+
+def test_a_lower_priority_that_overflows_the_room_leaves_half_to_a_higher_one():
+    """Each worker has two ranks, whose "w" alone would just fill its room. Few rows pass the filter."""
+    rows = ROOM_STEPS * particles.MOST_ROWS // 2
+    columns = {"w": np.ones(rows, "i8"), "v": np.ones(rows, "i8"), "u": 10 - np.arange(rows, dtype="f4")}
+    columns = {name: values[:-6] for name, values in columns.items()}
+    with mock.patch.object(particles, "by_rank", lambda size, *_: [columns] * size):
+        story = Story(analysis="fast")
+        story.world.pipeline_task_s[100] = 0.05  # Some of its tiles then come before their turn.
+        low = story.submit(200, "total", priority=-1)
+        story.world.run(10)
+    assert statuses(story.reader) == {"ok"}
+    assert statuses(low) - {"skipped"} == {"failed"}

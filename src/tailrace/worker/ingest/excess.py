@@ -1,7 +1,8 @@
 """The tiles with more particles than their offer grants. They wait on their ranks until there is room here.
 
 The room is a fixed share of the worker's memory, which is set aside while any job reads particles.
-A step that some pipeline needs next may use all of it. Later steps get only half, so they never block that.
+The step that the top priority needs next may use all of it, and that of a lower one half. Later steps get
+half as much again, so nothing blocks what is more urgent.
 If only some of a tile's readers have room, it is split. A slow reader would otherwise keep every step here
 that a quick one has fetched.
 
@@ -28,20 +29,38 @@ class _Waiting(NamedTuple):
 class _Room:
     """How the room is taken up, during one round of answers."""
 
-    def __init__(self, size_bytes: int) -> None:
-        self.size_bytes, self.taken_bytes = size_bytes, 0
+    def __init__(self, size_bytes: int, view: View) -> None:
+        self.size_bytes, self.taken_bytes, self._view = size_bytes, 0, view
         self._by_readers = Counter[tuple[int, ...]]()
+        self._lesser_bytes = 0
+        """All but the tiles that the top priority is working on, and that no lower one would keep."""
+        priorities = {
+            pipeline: analysis.priority
+            for pipeline, analysis in view.analyses.items()
+            if analysis.spec.reads_particles and (cursor := view.cursor(pipeline)) and not cursor.suspended
+        }
+        highest = max(priorities.values(), default=0)
+        self._top = {pipeline for pipeline, priority in priorities.items() if priority == highest}
 
     def take(self, key: m.Key, size_bytes: int) -> None:
+        view = self._view
         self.taken_bytes += size_bytes
         self._by_readers[key.readers] += size_bytes
+        working = [reader for reader in key.readers if _is_next(view.cursor(reader), key.step)]
+        if not (
+            working and self._top.issuperset(key.readers) and view.run_state.is_needed(key.step, working)
+        ):
+            self._lesser_bytes += size_bytes
+
+    def share_of(self, reader: int) -> int:
+        return self.size_bytes if reader in self._top else self.size_bytes // 2
 
     def fits(self, size_bytes: int, reader: int, *, is_next: bool) -> bool:
-        """A backlog leaves as much of its half free as it has taken, for the backlogs of other pipelines."""
-        own_bytes = sum(taken for readers, taken in self._by_readers.items() if reader in readers)
-        return self.taken_bytes + size_bytes <= (
-            self.size_bytes if is_next else self.size_bytes // 2 - own_bytes
-        )
+        limit_bytes = self.share_of(reader)
+        if not is_next:  # A backlog leaves as much of its half free as it has taken, for other backlogs.
+            own_bytes = sum(taken for readers, taken in self._by_readers.items() if reader in readers)
+            limit_bytes = limit_bytes // 2 - own_bytes
+        return size_bytes <= min(limit_bytes - self._lesser_bytes, self.size_bytes - self.taken_bytes)
 
 
 class Excess:
@@ -77,7 +96,7 @@ class Excess:
         view = self._view
         if view.is_sealed or not self._waiting:
             return
-        room = _Room(self._room_bytes())
+        room = _Room(self._room_bytes(), view)
         for key, size_bytes in self._held.items():
             room.take(key, size_bytes)
         for key in sorted(self._waiting, key=lambda key: (-view.priority_of(key), key.step)):
@@ -100,12 +119,13 @@ class Excess:
             return m.Want([key])
         if served:
             return m.Split(key, served)
-        if size_bytes <= room.size_bytes and self._may_get_room(key.step, readers, urgent):
+        room_bytes = max(map(room.share_of, readers))
+        if size_bytes <= room_bytes and self._may_get_room(key.step, readers, urgent):
             return None
         return m.NoRoom(
             key,
             f"rank {key.partition} has {size_bytes:,} bytes of particles to read on this step, but worker "
-            f"{view.workers[view.me].name} has room for {room.size_bytes:,} and holds {room.taken_bytes:,}. "
+            f"{view.workers[view.me].name} has room for {room_bytes:,} and holds {room.taken_bytes:,}. "
             "Add workers, raise their --memory-limit, or read less.",
         )
 
