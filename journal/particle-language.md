@@ -71,3 +71,16 @@ So it looks at its caller's name, for this one case. A test notices if SciPy ren
 
 `python -m benchmarks.particles.wakefield` runs FBPIC 0.27.1 on 3 MPI ranks with `examples/analyses/beam.py`. It kills one of 3 workers at step 30, and restarts FBPIC from its checkpoint at step 40.
 All 77 steps of the two runs, with 0 to 250,000 particles, matched NumPy on FBPIC's own files to 1e-9: the spectrum, its time average across the restart, the phase space, the emittance and the ten fastest particles.
+
+## Values that tie
+
+The benchmark's columns were random, but a cold plasma has one momentum, and many codes sort their particles. `top` then sorted every row, and a percentile collected the whole column.
+Now `top` partitions by one column after another, and a percentile keeps only each batch's distinct values. These are the kernels alone, on 3 million rows of float64 and a busy machine, the least of 3.
+
+| Case | Before | Now |
+|---|---|---|
+| `top` 10, random | 2.5 ns a row | 2.8 |
+| `top` 10, ascending | 444 | 96 |
+| `top` 10, all equal | 333 | 106 |
+| `top` 100,000, random | 487 | 83 |
+| The last pass of two percentiles, all equal | 48, and 219 MB | 30, and 5 MB |
