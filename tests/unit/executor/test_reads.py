@@ -30,7 +30,7 @@ print(json.dumps(found))
 """
 COMPARED = {
     "np.loadtxt('gain')": ["file gain"],
-    "open(os.path.abspath('gain'))": ["file START/./gain"],
+    "open(os.path.abspath('gain'))": ["file START/./gain", "variable PWD"],
     "np.memmap('gain', mode='r+')": ["file gain"],
     "open('missing')": ["file missing"],
     "open(b'\\xb5')": ["file \udcb5"],
@@ -63,6 +63,7 @@ COMPARED = {
         "link START/./link",
         "presence START/./gain",
         "presence START/./link",
+        "variable PWD",
     ],
     "open(os.environ['TMPDIR'] + '/gain')": ["file $TMPDIR/gain"],
     "metadata.entry_points()": [],
