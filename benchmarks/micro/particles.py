@@ -18,7 +18,7 @@ from tailrace.bridge.particles.limits import PutLimits
 from tailrace.bridge.particles.memory import ParticleMemory
 from tailrace.protocol.arrays.particles import ColumnRead, Comparison
 from tailrace.protocol.control.jobs import Read, Steps
-from tailrace.protocol.wire.tiles import Term
+from tailrace.protocol.wire.tiles import Clause
 
 NAMES = ["x", "y", "z", "w", "ux", "uy", "uz", "energy"]
 READ = NAMES[:4]
@@ -40,14 +40,14 @@ def timed(work, steps, before=lambda: None):
 def put_ms(given, steps, passing=None, is_jump=False):
     where = () if passing is None else (Comparison.of("energy", "less", np.float64(passing)),)
     reads = [Read("e", ((0, 1, 1),), column=ColumnRead(name, "float64", where)) for name in READ]
-    cut = RankContract([Term(1, -1, Steps(), reads)], DECLARED).largest.particles
+    cut = RankContract([Clause(1, -1, Steps(), reads)], DECLARED).largest.particles
     arguments, memory = PutArguments(DECLARED, 0), ParticleMemory(None)
     limits = PutLimits(0, 10.0, None, Outbox(print), print)
 
     def prepare():
         memory.follow_steps()
-        if memory.needs_spare(slots=4) and not is_jump:
-            memory.add_spare()
+        if memory.needs_buffer(slots=4) and not is_jump:
+            memory.add_buffer()
 
     return timed(lambda: cut.copy(arguments.check({"e": given}, 0, ()), limits, memory), steps, prepare)
 

@@ -109,8 +109,10 @@ class Rank(Machine):
         """Whether an offer of the next step may be lying unread, because some pipeline still lacks it."""
         if self.session is None or (held := self.session.buffers.reserved.get(self.position)) is None:
             return True
-        terms = self.session.buffers.terms
-        return any(term.pipeline not in held.readers and self.position in term.steps for term in terms)
+        clauses = self.session.buffers.clauses
+        return any(
+            clause.pipeline not in held.readers and self.position in clause.steps for clause in clauses
+        )
 
     def may_rest(self, heard_on: Link | None = None) -> bool:
         """Whether the shell may stop its clock, because only the primary's next heartbeat is awaited.
@@ -148,8 +150,8 @@ class Rank(Machine):
             wanted = name in reservation.cut.arrays
         else:
             wanted = not session.schedule.is_past(step) and any(
-                step in term.steps and any(read.array == name for read in term.reads)
-                for term in session.buffers.terms
+                step in clause.steps and any(read.array == name for read in clause.reads)
+                for clause in session.buffers.clauses
             )
         if not wanted:
             self.promise.unwanted.add(name)

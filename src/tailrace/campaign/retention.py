@@ -7,7 +7,7 @@ from typing import TypeAlias
 
 from msgspec.structs import replace
 
-from tailrace.protocol.state import parents, snapshots, spares
+from tailrace.protocol.state import parents, side_states, snapshots
 from tailrace.protocol.state.snapshots import KEPT_CHECKPOINTS, History, Snapshot
 
 DEFAULT_CHECKPOINTS = 100
@@ -21,13 +21,13 @@ def to_keep(history: History, lines: Set[int], room_bytes: int | None) -> list[S
     """Thins the states out until they fit the room. `lines` are those of the states that are being saved.
 
     A run that follows no other may have a wrong first step, so the states from before it neither count nor
-    go. Nor do the `spares`. Of the states that were rolled back, only those of `lines` go, and none goes
+    go. Nor do the `side_states`. Of the states that were rolled back, only those of `lines` go, and none goes
     until the times of the run that rolled back are known.
     The last states of an analysis that was changed or removed neither count nor go.
     """
     states = _with_shared_checkpoints(history.snapshots)
-    spared = set(spares.wanted(History(history.segments, states)))
-    useful = spared.union(_without_passed_ends(states))
+    protected = set(side_states.wanted(History(history.segments, states)))
+    useful = protected.union(_without_passed_ends(states))
     states = [state for state in states if state in useful]
     stops = snapshots.surviving(history.segments)
     runs = [segment.run for segment in history.segments]
@@ -41,11 +41,11 @@ def to_keep(history: History, lines: Set[int], room_bytes: int | None) -> list[S
         if latest.awaits_time:  # It is not yet known which states it supersedes.
             return history.snapshots
         if not latest.clock.times and all(each.run != latest.run for each in states):
-            spared.update(each for each in states if each.run in stops and not survives(each))
+            protected.update(each for each in states if each.run in stops and not survives(each))
     fixed = _latest(filter(survives, states))
-    spared.update(each for each in fixed if each.line not in lines)
+    protected.update(each for each in fixed if each.line not in lines)
     places: dict[_Place, list[Snapshot]] = defaultdict(list)
-    for state in sorted((each for each in states if each not in spared), key=lambda each: each.step):
+    for state in sorted((each for each in states if each not in protected), key=lambda each: each.step):
         if survives(state) or (state.line in lines and state.run not in earlier) or state.run in undone:
             places[state.step, state.run].append(state)
     # A restart needs the other analyses' states beside a slow one's latest.
@@ -56,11 +56,15 @@ def to_keep(history: History, lines: Set[int], room_bytes: int | None) -> list[S
     ahead = [place for place, own in places.items() if any(map(survives, own))]
     awaited = {p for front in fronts.values() for p in [p for p in ahead if p[0] > front][:1]}
     gone: set[Snapshot] = set()
-    while not _fits(places, room_bytes) and (spare := [p for p in places if not fixed.issuperset(places[p])]):
-        superseded = [place for place in spare if not any(map(survives, places[place]))]
-        if 3 * len(spare) > 2 * len(places):  # In a tighter room the older checkpoints need that place more.
-            spare = [place for place in spare if place not in awaited] or spare
-        place = superseded[0] if superseded else _least_missed(spare, places)
+    while not _fits(places, room_bytes) and (
+        removable := [p for p in places if not fixed.issuperset(places[p])]
+    ):
+        superseded = [place for place in removable if not any(map(survives, places[place]))]
+        if 3 * len(removable) > 2 * len(
+            places
+        ):  # In a tighter room the older checkpoints need that place more.
+            removable = [place for place in removable if place not in awaited] or removable
+        place = superseded[0] if superseded else _least_missed(removable, places)
         gone |= set(places[place]) - fixed
         places[place] = [each for each in places[place] if each in fixed]
         if not places[place]:
@@ -116,7 +120,7 @@ def _fits(places: dict[_Place, list[Snapshot]], room_bytes: int | None) -> bool:
     return size_bytes <= room_bytes
 
 
-def _least_missed(spare: list[_Place], places: dict[_Place, list[Snapshot]]) -> _Place:
+def _least_missed(removable: list[_Place], places: dict[_Place, list[Snapshot]]) -> _Place:
     """The place whose loss leaves the shortest stretch of steps without a state. The oldest goes last.
 
     That is judged for each analysis, since one may lack states where the others have them.
@@ -129,4 +133,4 @@ def _least_missed(spare: list[_Place], places: dict[_Place, list[Snapshot]]) -> 
     for own in by_line.values():
         for before, place, after in zip(own, own[1:], own[2:], strict=False):
             gaps[place] = max(gaps.get(place, 0), after[0] - before[0])
-    return min((place for place in spare if place in gaps), key=gaps.__getitem__, default=spare[0])
+    return min((place for place in removable if place in gaps), key=gaps.__getitem__, default=removable[0])

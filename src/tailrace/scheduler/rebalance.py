@@ -2,7 +2,7 @@
 
 A worker's *speed* is the time that its peers would take for its bytes, over the time that it takes. One that
 hangs has none. It is a *straggler* if a share of the ranks to match that speed would clearly help, at any
-stage of a step. It then gets that share for a term, which is longer after each relapse.
+stage of a step. It then gets that share for a *probation*, which is longer after each relapse.
 
 The work itself may be what is slow. So each move is a *trial* of that stage. If the trouble goes with the
 work to another machine, the stage is excused for taking that long, and moves nothing more.
@@ -40,8 +40,8 @@ ROOMIER = 0.8
 """Once particles have lacked room, ranks move if that leaves the fullest worker this share of its bytes."""
 SETTLING_TICKS = 10
 """The workers' figures for one step arrive over this long, and one move should serve them all."""
-FIRST_TERM_TICKS, TERM_GROWTH, LONGEST_TERM_TICKS = 300, 3, 18_000
-"""Terms and excuses are also forgotten after the longest term."""
+FIRST_PROBATION_TICKS, PROBATION_GROWTH, LONGEST_PROBATION_TICKS = 300, 3, 18_000
+"""Probations and excuses are also forgotten after the longest probation."""
 
 
 class _Change(NamedTuple):
@@ -50,7 +50,7 @@ class _Change(NamedTuple):
     moves_work: bool = False
 
 
-class _Term(NamedTuple):
+class _Probation(NamedTuple):
     ends_at: int
     length_ticks: int
 
@@ -101,7 +101,7 @@ class Balance:
         self._planned_for: tuple[dict[int, float], int] = {}, 0
         """The speeds that were called for, and the jobs' revision, when `_change` was planned."""
         self._change = _Change({})
-        self._terms: dict[str, _Term] = {}
+        self._probations: dict[str, _Probation] = {}
         """By the worker's id."""
         self._trials: dict[int, _Trial] = {}
         """By stage."""
@@ -144,14 +144,18 @@ class Balance:
     def apply(self, before: Placement, reports: Iterable[Report], ticks: int) -> Placement:
         """Ends an epoch. Returns its placement with the speeds that the next one is to follow."""
         self._hot_ranks.take_reports(reports, before)
-        terms, speeds = self._terms.items(), self._change.speeds
-        self._terms = {name: term for name, term in terms if ticks - term.ends_at < LONGEST_TERM_TICKS}
+        probations, speeds = self._probations.items(), self._change.speeds
+        self._probations = {
+            name: probation
+            for name, probation in probations
+            if ticks - probation.ends_at < LONGEST_PROBATION_TICKS
+        }
         for stage, timing, _ in list(self._stragglers(before)):
             if timing.worker in speeds:
                 trial = self._trials.setdefault(stage, _Trial())
                 trial.suspects.add(_place_of(timing.worker, before))
                 trial.noted_at = ticks
-                self._impose_term(before.members[timing.worker].id, ticks)
+                self._impose_probation(before.members[timing.worker].id, ticks)
         for worker, speed in speeds.items():
             cause = "is slow or hangs" if speed < before.speeds[worker] else "is tried again"
             self.news.append(f"worker {before.members[worker].name} {cause}, and gets {speed:.0%} of a share")
@@ -183,7 +187,7 @@ class Balance:
             if stage and self._is_measured and not (stage.unmeasured or number in troubled):
                 trial.suspects.clear()
             is_under_way = trial.suspects and (stage or not self._timings.stages)
-            if not is_under_way and ticks - trial.noted_at > LONGEST_TERM_TICKS:
+            if not is_under_way and ticks - trial.noted_at > LONGEST_PROBATION_TICKS:
                 del self._trials[number]
 
     def _hanging_everywhere(self) -> set[int]:
@@ -193,11 +197,11 @@ class Balance:
         }
 
     def _recovered(self, placement: Placement, ticks: int) -> dict[int, float]:
-        """The higher speeds of the workers whose terms are over. One that no timing speaks against has 1."""
+        """The higher speeds of workers whose probation is over. One that no timing speaks against has 1."""
         speeds = {
             worker: 1.0
             for worker, (member, speed) in enumerate(zip(placement.members, placement.speeds, strict=True))
-            if speed < 1 and ticks >= self._terms.get(member.id, _Term(0, 0)).ends_at
+            if speed < 1 and ticks >= self._probations.get(member.id, _Probation(0, 0)).ends_at
         }
         for stage in self._timings.stages.values():
             for timing in (timing for timing in stage.slowest if timing.worker in speeds):
@@ -206,11 +210,11 @@ class Balance:
             return {}
         return {w: speed for w, speed in speeds.items() if speed >= min(1.0, FASTER * placement.speeds[w])}
 
-    def _impose_term(self, worker: str, ticks: int) -> None:
-        last = self._terms.get(worker, _Term(ticks + 1, FIRST_TERM_TICKS))
-        length_ticks = last.length_ticks * (TERM_GROWTH if ticks >= last.ends_at else 1)
-        length_ticks = min(length_ticks, LONGEST_TERM_TICKS)
-        self._terms[worker] = _Term(ticks + length_ticks, length_ticks)
+    def _impose_probation(self, worker: str, ticks: int) -> None:
+        last = self._probations.get(worker, _Probation(ticks + 1, FIRST_PROBATION_TICKS))
+        length_ticks = last.length_ticks * (PROBATION_GROWTH if ticks >= last.ends_at else 1)
+        length_ticks = min(length_ticks, LONGEST_PROBATION_TICKS)
+        self._probations[worker] = _Probation(ticks + length_ticks, length_ticks)
 
     def _affordable(self, placement: Placement, speeds: dict[int, float]) -> _Change:
         """Returns as much of the changes as the other workers have memory for.

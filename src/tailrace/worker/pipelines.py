@@ -84,7 +84,7 @@ class Pipelines:
         # A relieved worker keeps its executors, in case they were only slow to import or to compile.
         if not (has_work or (driver and view.serving and view.speed < 1)):
             return
-        if driver is None or (driver.stuck and has_work and not driver.has_work):  # It has hung all its term.
+        if driver is None or (driver.stuck and has_work and not driver.has_work):  # It has hung all along.
             driver = kind(self._services, view, analysis)
         elif afresh:
             before.pop(key).install(view, analysis)

@@ -165,8 +165,8 @@ class Store(Machine):
         if link == self._scheduler_link.link:
             self._scheduler_link.closed()
             self._downloads.abandon()
-        elif link == self._scheduler_link.spare:
-            self._scheduler_link.spare = None
+        elif link == self._scheduler_link.reach_link:
+            self._scheduler_link.reach_link = None
         elif self._ranks.owns(link):
             self._ranks.closed(link, ending)
         elif link in self._lobby.links:
@@ -453,7 +453,7 @@ class Store(Machine):
         self._timestamps.clear(new_run=placement.run != before.placement.run)
         self._peers.install(view)
         is_root = view.me == placement.root and placement.schedulers
-        self._scheduler_link.dial_spare(placement.schedulers[0] if is_root else None)
+        self._scheduler_link.dial_reach_link(placement.schedulers[0] if is_root else None)
         self.departure.install()
         self._relay = Relay(self, self._peers, view) if view.serving else None
         self._replicas.install(view, fencing.rule(before, view))

@@ -97,7 +97,7 @@ def test_nothing_moves_for_small_differences_or_for_ranks_that_send_slowly(run):
 
 
 def test_a_worker_that_is_slow_only_under_load_is_tried_ever_more_rarely(run, monkeypatch):
-    monkeypatch.setattr(rebalance, "FIRST_TERM_TICKS", 50)
+    monkeypatch.setattr(rebalance, "FIRST_PROBATION_TICKS", 50)
     for _ in range(40):
         run.links["worker1"] = ORDINARY / 4 if run.ranks_of("worker1") > 2 else ORDINARY
         run.world.run(1)
@@ -119,7 +119,7 @@ def test_a_small_difference_moves_ranks_only_if_the_worker_would_fall_behind(run
     assert run.world.run(5, lambda: run.ranks_of("worker0") < 4)
 
 
-def test_a_worker_that_hangs_gives_up_its_ranks_and_its_pipelines_for_a_term(run):
+def test_a_worker_that_hangs_gives_up_its_ranks_and_its_pipelines_for_a_probation(run):
     def coordinator():
         placement = run.scheduler.placement
         return placement.members[placement.pipelines()[100].coordinators[0]].id
@@ -214,7 +214,7 @@ def violations(seeds):
     """The seeded faults again, while ranks move every few seconds."""
     with (
         mock.patch.object(scenario.Cluster, "__init__", _restless),
-        mock.patch.multiple(rebalance, FIRST_TERM_TICKS=20, LONGEST_TERM_TICKS=100),
+        mock.patch.multiple(rebalance, FIRST_PROBATION_TICKS=20, LONGEST_PROBATION_TICKS=100),
     ):
         return {seed: found for seed in seeds if (found := scenario.run(seed))}
 

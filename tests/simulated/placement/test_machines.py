@@ -64,7 +64,7 @@ def test_workers_that_the_second_copies_need_return_soon_after_each_of_many_paus
     assert story.finish() == []
 
 
-def test_a_long_term_on_the_bench_ends_once_the_second_copies_need_that_worker():
+def test_a_long_time_on_the_bench_ends_once_the_second_copies_need_that_worker():
     story = Story(workers=3, machines=3)
     world, (_, lost, paused) = story.world, story.cluster.workers
     for _ in range(3):
@@ -81,7 +81,7 @@ def test_a_long_term_on_the_bench_ends_once_the_second_copies_need_that_worker()
     assert story.finish() == []
 
 
-def test_a_term_on_the_bench_is_short_if_the_other_machine_is_too_small_for_the_copies():
+def test_a_time_on_the_bench_is_short_if_the_other_machine_is_too_small_for_the_copies():
     story = Story(workers=2, machines=1)
     story.cluster.add_worker(130 << 20, "small")
     story.cluster.add_worker(machine="paused")

@@ -10,7 +10,7 @@ from tailrace.bridge.arrays.buffers import Buffers, Promise
 from tailrace.bridge.arrays.statics import Statics
 from tailrace.protocol.arrays.declaration import Block
 from tailrace.protocol.control.jobs import Read, Steps
-from tailrace.protocol.wire.tiles import Term
+from tailrace.protocol.wire.tiles import Clause
 
 LENGTH = 8 << 20
 
@@ -34,8 +34,8 @@ def test_a_child_does_not_share_the_room_for_static_arrays(count):
 def test_a_child_shares_only_the_lent_part_of_a_piece_and_only_while_it_is_in_use():
     blocks = {name: Block((n,), (0,), (n,), "uint8") for name, n in {"x": LENGTH + 100, "y": 5000}.items()}
     buffers = Buffers(blocks, None)
-    buffers.terms = [Term(1, -1, Steps(), [Read(name, block.box) for name, block in blocks.items()])]
-    readers = frozenset(term.pipeline for term in buffers.terms)
+    buffers.clauses = [Clause(1, -1, Steps(), [Read(name, block.box) for name, block in blocks.items()])]
+    readers = frozenset(clause.pipeline for clause in buffers.clauses)
     while buffers.renew(0, Promise()) is None or not buffers.reserve(0, readers):
         task, buffers.deferred_task = buffers.deferred_task, None
         task()

@@ -16,7 +16,7 @@ from tailrace.protocol.arrays.particles import ColumnRead, Comparison
 from tailrace.protocol.control.jobs import Read, Steps
 from tailrace.protocol.wire import messages as m
 from tailrace.protocol.wire.pushdown import MOST_FILTERS
-from tailrace.protocol.wire.tiles import Term
+from tailrace.protocol.wire.tiles import Clause
 from tailrace.simd import _native
 from tests.unit.bridge import test_rank
 
@@ -44,11 +44,11 @@ class Step:
     """One put of rank 3. Each list of columns is a pipeline's, and earlier ones have higher priorities."""
 
     def __init__(self, given, *pipelines, limits=None):
-        terms = [
-            Term(n, -1, Steps(), [Read("e", ((3, 4, 1),), column=read) for read in reads], -n)
+        clauses = [
+            Clause(n, -1, Steps(), [Read("e", ((3, 4, 1),), column=read) for read in reads], -n)
             for n, reads in enumerate(pipelines)
         ]
-        cut, memory = RankContract(terms, DECLARED).largest.particles, ParticleMemory(None)
+        cut, memory = RankContract(clauses, DECLARED).largest.particles, ParticleMemory(None)
         memory.pool.resize(1 << 20)
         memory.pool.add(np.full(1 << 20, 0xFF, np.uint8))
         arrays = PutArguments(DECLARED, 0).check({"e": given}, 0, ())
@@ -143,7 +143,7 @@ def test_a_put_waits_for_the_earlier_steps_that_are_in_its_way(is_freed):
 def test_an_excess_is_only_offered_and_a_put_that_holds_the_gil_waits_for_the_answer(monkeypatch):
     """Such a put lets the background thread run while the rank `is_connecting`."""
     monkeypatch.setitem(test_rank.BLOCKS, "e", Particles(DTYPES).cell(1, 2))
-    driven = test_rank.Driven([Term(1, -1, Steps(), [Read("e", ((1, 2, 1),), column=column("x"))])])
+    driven = test_rank.Driven([Clause(1, -1, Steps(), [Read("e", ((1, 2, 1),), column=column("x"))])])
     driven.hear("old", test_rank.admitted(0))
     rank, columns = driven.rank, table(5000)
     _, reservation = rank.begin()
@@ -163,8 +163,8 @@ def test_the_spare_buffer_grows_ahead_of_the_steps_and_shrinks_after_them():
 
     def is_pooled(size_bytes):
         memory.follow_steps()
-        if memory.needs_spare(slots=4):
-            memory.add_spare()
+        if memory.needs_buffer(slots=4):
+            memory.add_buffer()
         idle, buffer = len(memory.pool.idle), memory.take(size_bytes)
         assert len(buffer) == size_bytes
         return len(memory.pool.idle) < idle

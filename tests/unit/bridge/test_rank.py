@@ -26,13 +26,13 @@ from tailrace.protocol.control.run_state import Offer, Schedule
 from tailrace.protocol.state_machine import TICK_S, DeferredTask, Dial, Ending, Hangup, Send, Use
 from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire import messages as m
-from tailrace.protocol.wire.tiles import Term
+from tailrace.protocol.wire.tiles import Clause
 
 BLOCKS = {"x": Block((8,), (4,), (4,), "float32"), "mesh": Block((8,), (4,), (4,), "float32", static=True)}
-WHOLE = Term(1, -1, Steps(), [Read("x", ((4, 8, 1),))])
-CORNER = Term(2, -2, Steps(), [Read("x", ((4, 5, 1),))], priority=1)
-MESH = Term(1, -1, Steps(), [Read("mesh", ((4, 8, 1),))])
-PEAK = Term(3, -3, Steps(), [Read("x", ((4, 8, 1),), summary=SummarySpec(LEVELS.pack(-1, 1)))])
+WHOLE = Clause(1, -1, Steps(), [Read("x", ((4, 8, 1),))])
+CORNER = Clause(2, -2, Steps(), [Read("x", ((4, 5, 1),))], priority=1)
+MESH = Clause(1, -1, Steps(), [Read("mesh", ((4, 8, 1),))])
+PEAK = Clause(3, -3, Steps(), [Read("x", ((4, 8, 1),), summary=SummarySpec(LEVELS.pack(-1, 1)))])
 VALUES = np.arange(4, dtype="float32")
 LONG = 1 << 23
 EVERY_PIPELINE = frozenset([1, 2, 3])
@@ -49,16 +49,16 @@ def admitted(*steps, **changes):
 
 
 class Driven:
-    """Rank 1 of 2, with the primary "old", the standby "spare", and yes votes on the offers."""
+    """Rank 1 of 2, with the primary "old", the standby "standby", and yes votes on the offers."""
 
-    def __init__(self, terms=(WHOLE,), offers=(0,), buffer_bytes=None):
+    def __init__(self, clauses=(WHOLE,), offers=(0,), buffer_bytes=None):
         self.rank = Rank(m.Join("one", "", 1, 2, assembly.pack(BLOCKS), buffer_bytes, 0.2), BLOCKS)
         self.rank.lookup.learn(["lobby"])
         self.links, self.actions, self.epoch, self.serial = {}, [], 1, 0
         self.flush()
-        self.hear("lobby", m.Directions("run", 1, ["old", "spare"]))
+        self.hear("lobby", m.Directions("run", 1, ["old", "standby"]))
         self.flush()
-        self.hear("old", m.Assignment(1, 1, list(terms)), Schedule(offers=list(offers)))
+        self.hear("old", m.Assignment(1, 1, list(clauses)), Schedule(offers=list(offers)))
         self.flush()
 
     def hear(self, address, *messages):
@@ -71,8 +71,8 @@ class Driven:
             self.rank.deliver(self.links[address], message, b"")
 
     def to_all(self, step):
-        terms = self.rank.session.buffers.terms
-        return Offer(step, step, tuple(term.pipeline for term in terms if step in term.steps))
+        clauses = self.rank.session.buffers.clauses
+        return Offer(step, step, tuple(clause.pipeline for clause in clauses if step in clause.steps))
 
     def flush(self, kind=m.Copy, deferred_tasks=True):
         actions = latest = self.rank.flush(self.rank.ticks * TICK_S)
@@ -97,11 +97,11 @@ class Driven:
         )
         return receipt
 
-    def fail_over(self, terms=(WHOLE,)):
+    def fail_over(self, clauses=(WHOLE,)):
         self.epoch += 1
-        self.hear("spare", m.Route(self.epoch, ["new", "spare"]))
+        self.hear("standby", m.Route(self.epoch, ["new", "standby"]))
         self.flush()
-        self.hear("new", m.Route(self.epoch, ["new", "spare"]), m.Assignment(self.epoch, 1, list(terms)))
+        self.hear("new", m.Route(self.epoch, ["new", "standby"]), m.Assignment(self.epoch, 1, list(clauses)))
 
     def tick(self, ticks):
         for _ in range(ticks):
@@ -121,7 +121,7 @@ def test_a_step_admitted_during_its_copy_is_sent_at_once(driven):
 
 
 def test_a_step_can_go_ahead_of_the_report_and_is_not_sent_again_with_it():
-    driven = Driven(terms=(WHOLE, PEAK))
+    driven = Driven(clauses=(WHOLE, PEAK))
     driven.hear("old", admitted(0))
     driven.put()
     assert driven.rank.session.send_ahead(0)
@@ -134,7 +134,7 @@ def test_a_step_can_go_ahead_of_the_report_and_is_not_sent_again_with_it():
 
 @pytest.mark.parametrize("hindrance", ["no verdict", "awaited", "failover"])
 def test_a_step_that_needs_more_than_sending_does_not_go_ahead_of_the_report(hindrance):
-    driven = Driven(terms=(WHOLE, PEAK))
+    driven = Driven(clauses=(WHOLE, PEAK))
     if hindrance != "no verdict":
         driven.hear("old", admitted(0))
     driven.put()
@@ -147,7 +147,7 @@ def test_a_step_that_needs_more_than_sending_does_not_go_ahead_of_the_report(hin
 
 @pytest.mark.parametrize(("priority", "has_summary"), [(0, False), (1, True)])
 def test_the_first_lent_step_is_cut_like_the_later_ones(priority, has_summary):
-    driven = Driven(terms=(WHOLE, replace(PEAK, priority=priority)))
+    driven = Driven(clauses=(WHOLE, replace(PEAK, priority=priority)))
     driven.hear("old", admitted(0))
     np.frombuffer(driven.rank.lend("x"), "float32", 4)[:] = VALUES
     driven.put()
@@ -160,7 +160,7 @@ def test_the_first_lent_step_is_cut_like_the_later_ones(priority, has_summary):
 def test_buffers_that_share_huge_pages_are_apart_and_within_the_budget(slots):
     length = (1 << 18) + 3
     buffers = Buffers({"x": Block((length,), (0,), (length,), "float32")}, slots * 4 * length)
-    buffers.terms = [Term(1, -1, Steps(), [Read("x", ((0, length, 1),))])]
+    buffers.clauses = [Clause(1, -1, Steps(), [Read("x", ((0, length, 1),))])]
     for step in range(slots):
         while buffers.renew(0, Promise()) is None or not buffers.reserve(step, EVERY_PIPELINE):
             task, buffers.deferred_task = buffers.deferred_task, None
@@ -206,7 +206,7 @@ def test_a_step_that_is_waited_for_is_accepted_only_with_the_earlier_pieces_on_t
 
 
 def test_a_step_that_sends_only_its_time_label_is_not_accepted_before_the_earlier_labels_are_safe():
-    driven = Driven(terms=[replace(WHOLE, steps=Steps(stride=2))], offers=[0, 1])
+    driven = Driven(clauses=[replace(WHOLE, steps=Steps(stride=2))], offers=[0, 1])
     driven.rank.join.rank = 0
     driven.hear("old", admitted(0, 1))
     driven.put()
@@ -267,8 +267,8 @@ def test_a_rank_never_closes_an_open_control_link(driven):
 
 def test_a_rank_complains_to_its_standby_and_asks_the_scheduler_only_if_that_is_silent_too(driven):
     driven.tick(TIMEOUTS.suspect + TIMEOUTS.beat)
-    assert {sent.link for sent in driven.flush(m.Complaint)} == {driven.links["spare"]}
-    driven.hear("spare", m.Beat())
+    assert {sent.link for sent in driven.flush(m.Complaint)} == {driven.links["standby"]}
+    driven.hear("standby", m.Beat())
     driven.tick(TIMEOUTS.failover - 1)
     assert driven.sent(m.Join) == []
     driven.tick(1)
@@ -289,7 +289,7 @@ def test_a_rank_rests_only_while_heartbeats_leave_it_nothing_else_to_do(driven, 
 
 
 def test_a_rank_vouches_for_an_epoch_only_once_it_has_its_contract(driven):
-    driven.hear("spare", m.Route(2, ["old", "spare"]))
+    driven.hear("standby", m.Route(2, ["old", "standby"]))
     driven.put()
     assert [each.epoch for each in driven.sent(m.RankStatus)] == [1]
     driven.hear("old", m.Assignment(2, 1, [WHOLE]))
@@ -396,9 +396,9 @@ def test_a_static_array_is_not_sent_until_the_workers_have_room_for_a_step_of_it
 
 def test_a_rank_holds_one_jobs_static_piece_at_a_time_and_cuts_it_again_when_asked(monkeypatch):
     monkeypatch.setattr(run_session, "STATIC_BYTES", 1, raising=False)
-    terms = [Term(n, -n, Steps(), [Read("mesh", ((4, 5 + n, 1),))]) for n in (1, 2, 3)]
+    clauses = [Clause(n, -n, Steps(), [Read("mesh", ((4, 5 + n, 1),))]) for n in (1, 2, 3)]
     keys = [m.Key(m.Kind.PIECE, -n, 1) for n in (1, 2, 3)]
-    driven = Driven(terms)
+    driven = Driven(clauses)
     driven.rank.statics.keep({"mesh": VALUES})
 
     def deliver(primary):
@@ -414,7 +414,7 @@ def test_a_rank_holds_one_jobs_static_piece_at_a_time_and_cuts_it_again_when_ask
     deliver("old")
     driven.hear("old", m.Replicated(keys[:2]))
     driven.flush()
-    driven.fail_over(terms)
+    driven.fail_over(clauses)
     (offer,) = driven.sent(m.Have | m.Copy)
     assert set(offer.keys) == set(keys)
     driven.hear("new bulk", m.Want(keys))
@@ -431,8 +431,8 @@ def watch_buffers(monkeypatch):
         return buffer
 
     def read(*stops):
-        buffers.terms = [
-            Term(n, -n, Steps(), [Read("x", ((0, stop, 1),))]) for n, stop in enumerate(stops, 1)
+        buffers.clauses = [
+            Clause(n, -n, Steps(), [Read("x", ((0, stop, 1),))]) for n, stop in enumerate(stops, 1)
         ]
         for step in range(4):
             while buffers.renew(0, Promise()) is None or not buffers.reserve(step, EVERY_PIPELINE):
@@ -448,8 +448,8 @@ def watch_buffers(monkeypatch):
 def test_the_most_urgent_static_piece_goes_first_and_serves_every_job_that_reads_the_same(monkeypatch):
     monkeypatch.setattr(run_session, "STATIC_BYTES", 1)
     half = [Read("mesh", ((4, 6, 1),))]
-    terms = [replace(MESH, pipeline=n, static_step=-n) for n in (1, 2, 3)]
-    driven = Driven([*terms, Term(4, -4, Steps(), half), Term(5, -5, Steps(), half, priority=1)])
+    clauses = [replace(MESH, pipeline=n, static_step=-n) for n in (1, 2, 3)]
+    driven = Driven([*clauses, Clause(4, -4, Steps(), half), Clause(5, -5, Steps(), half, priority=1)])
     driven.rank.statics.keep({"mesh": VALUES})
     for steps, values in ({-4, -5}, VALUES[:2]), ({-1, -2, -3}, VALUES):
         sent = driven.flush()
@@ -477,7 +477,7 @@ def test_a_large_jobs_buffers_are_allocated_while_the_steps_promised_without_it_
         while True:
             if buffers.renew(steps.start, Promise()) is not None:
                 all(
-                    buffers.reserve(step, frozenset(term.pipeline for term in buffers.terms))
+                    buffers.reserve(step, frozenset(clause.pipeline for clause in buffers.clauses))
                     for step in steps
                     if step not in buffers.reserved
                 )
@@ -487,11 +487,11 @@ def test_a_large_jobs_buffers_are_allocated_while_the_steps_promised_without_it_
             buffers.deferred_task = None
             task()
 
-    probe = Term(1, -1, Steps(), [Read("x", ((0, 2, 1),))], priority=1)
-    buffers.terms = [probe]
+    probe = Clause(1, -1, Steps(), [Read("x", ((0, 2, 1),))], priority=1)
+    buffers.clauses = [probe]
     settle(range(8))
     counts.clear()
-    buffers.terms = [probe, Term(2, -2, Steps(8), [Read("x", ((0, LONG, 1),))])]
+    buffers.clauses = [probe, Clause(2, -2, Steps(8), [Read("x", ((0, LONG, 1),))])]
     settle(range(8))
     assert len(counts) == 4
     buffers.reserved.clear()
@@ -504,7 +504,7 @@ def test_a_forked_child_shares_only_the_buffers_that_were_lent():
     length = 1 << 21
     blocks = {"x": Block((length,), (0,), (length,), "float32")}
     buffers = Buffers(blocks, None)
-    buffers.terms = [Term(1, -1, Steps(), [Read("x", ((0, length, 1),))])]
+    buffers.clauses = [Clause(1, -1, Steps(), [Read("x", ((0, length, 1),))])]
     for step in range(2):
         while buffers.renew(0, Promise()) is None or not buffers.reserve(step, EVERY_PIPELINE):
             task, buffers.deferred_task = buffers.deferred_task, None
@@ -624,7 +624,7 @@ def test_a_step_that_was_voted_for_is_reported_at_once():
 def test_a_turn_waits_for_a_handshake_that_was_given_up_but_not_again_for_a_silent_standby(ending, waits):
     driven = Driven()
     rank = driven.rank
-    rank.lose(driven.links["spare"], Ending.CLOSED)
+    rank.lose(driven.links["standby"], Ending.CLOSED)
     assert rank.is_reaching_holders
     (dial,) = (action for action in rank.flush(0.0) if isinstance(action, Dial))
     rank.lose(dial.link, ending)
@@ -634,7 +634,7 @@ def test_a_turn_waits_for_a_handshake_that_was_given_up_but_not_again_for_a_sile
 
 def dial_slowly(driven):
     """Returns a new primary's link, whose handshake has outlasted the rank's wait."""
-    driven.hear("spare", m.Route(2, ["new", "spare"]))
+    driven.hear("standby", m.Route(2, ["new", "standby"]))
     (dial,) = (action for action in driven.rank.flush(0.0) if isinstance(action, Dial))
     driven.tick(TIMEOUTS.retry)
     assert not driven.rank.is_reaching_holders
@@ -686,7 +686,7 @@ def test_a_turn_waits_for_the_assignment_of_a_primary_that_needs_no_dial(driven)
     for _ in range(TIMEOUTS.retry):
         rank.tick(frozenset())
     assert not rank.is_reaching_holders
-    driven.hear("spare", m.Route(2, ["spare", "old"]))
+    driven.hear("standby", m.Route(2, ["standby", "old"]))
     assert rank.is_reaching_holders
     for _ in range(TIMEOUTS.retry):
         rank.tick(frozenset())
@@ -696,13 +696,13 @@ def test_a_turn_waits_for_the_assignment_of_a_primary_that_needs_no_dial(driven)
 @pytest.mark.parametrize("is_alive", [False, True])
 def test_a_turn_waits_after_a_ping_until_the_route_comes_or_the_worker_turns_out_dead(driven, is_alive):
     rank = driven.rank
-    driven.hear("spare", m.Ping())
+    driven.hear("standby", m.Ping())
     assert driven.sent(m.Ping) == [m.Ping()]
     assert rank.is_reaching_holders
     if is_alive:
-        driven.hear("spare", m.Route(2, ["old", "spare"]))
+        driven.hear("standby", m.Route(2, ["old", "standby"]))
     else:
-        rank.lose(driven.links["spare"], Ending.CLOSED)
+        rank.lose(driven.links["standby"], Ending.CLOSED)
         (dial,) = (action for action in rank.flush(0.0) if isinstance(action, Dial))
         rank.lose(dial.link, Ending.REFUSED)
     assert not rank.is_reaching_holders

@@ -15,7 +15,7 @@ from tailrace.protocol.arrays import boxes
 from tailrace.protocol.arrays.declaration import Block
 from tailrace.protocol.control.jobs import Read, Steps
 from tailrace.protocol.wire import documents, tiles
-from tailrace.protocol.wire.tiles import Term
+from tailrace.protocol.wire.tiles import Clause
 
 SIDE = 12
 BLOCKS = {name: Block((SIDE, SIDE), (0, 0), (SIDE, SIDE), "uint8") for name in "xy"}
@@ -35,15 +35,15 @@ def contracts(draw):
         st.builds(Read, st.sampled_from("xy"), st.tuples(axes(), axes())) | st.just(WHOLE), max_size=3
     )
     return [
-        term(
+        clause(
             pipeline, documents.union(draw(reads)), draw(st.integers(-1, 1)), draw(st.sampled_from([0, 1, 5]))
         )
         for pipeline in range(1, 1 + draw(st.integers(0, 5)))
     ]
 
 
-def term(pipeline, reads, priority=0, depth=0):
-    return Term(pipeline, -pipeline, Steps(), reads, priority, depth)
+def clause(pipeline, reads, priority=0, depth=0):
+    return Clause(pipeline, -pipeline, Steps(), reads, priority, depth)
 
 
 def elements(reads):
@@ -52,13 +52,13 @@ def elements(reads):
 
 
 @given(contracts())
-def test_each_pipeline_gets_all_that_it_reads_once_and_no_tile_that_it_does_not_need(terms):
-    assert_each_gets_its_own_once(terms)
+def test_each_pipeline_gets_all_that_it_reads_once_and_no_tile_that_it_does_not_need(clauses):
+    assert_each_gets_its_own_once(clauses)
 
 
-def assert_each_gets_its_own_once(terms):
-    divided = tiles.divide(terms, BLOCKS)
-    for each in terms:
+def assert_each_gets_its_own_once(clauses):
+    divided = tiles.divide(clauses, BLOCKS)
+    for each in clauses:
         wanted = set(elements(each.reads))
         given = [elements(tile.reads) for tile in divided if each.pipeline in tile.readers]
         together = [element for tile in given for element in tile]
@@ -68,8 +68,8 @@ def assert_each_gets_its_own_once(terms):
 
 
 @given(contracts())
-def test_tiles_hold_only_what_their_readers_read_and_the_most_urgent_go_first(terms):
-    divided, by_pipeline = tiles.divide(terms, BLOCKS), {each.pipeline: each for each in terms}
+def test_tiles_hold_only_what_their_readers_read_and_the_most_urgent_go_first(clauses):
+    divided, by_pipeline = tiles.divide(clauses, BLOCKS), {each.pipeline: each for each in clauses}
     for tile in divided:
         wanted = elements([read for pipeline in tile.readers for read in by_pipeline[pipeline].reads])
         assert set(elements(tile.reads)) <= set(wanted)
@@ -79,21 +79,21 @@ def test_tiles_hold_only_what_their_readers_read_and_the_most_urgent_go_first(te
 
 
 @given(contracts())
-def test_only_a_pipeline_that_reads_a_small_share_costs_second_copies(terms):
-    sizes = [len(elements(each.reads)) for each in terms]
+def test_only_a_pipeline_that_reads_a_small_share_costs_second_copies(clauses):
+    sizes = [len(elements(each.reads)) for each in clauses]
     second_copies = sum(
         size
-        for each, size in zip(terms, sizes, strict=True)
+        for each, size in zip(clauses, sizes, strict=True)
         if size <= tiles.own_copy_share(each.depth) * max(sizes)
     )
-    distinct = {element for each in terms for element in elements(each.reads)}
-    sent = sum(len(elements(tile.reads)) for tile in tiles.divide(terms, BLOCKS))
+    distinct = {element for each in clauses for element in elements(each.reads)}
+    sent = sum(len(elements(tile.reads)) for tile in tiles.divide(clauses, BLOCKS))
     assert len(distinct) <= sent <= len(distinct) + second_copies
 
 
 def test_a_long_lag_of_a_corner_does_not_keep_the_whole_block_alive():
     corner = Read("x", ((0, 3, 1), (0, 3, 1)))
-    divided = tiles.divide([term(1, [WHOLE]), term(2, [corner], depth=40)], BLOCKS)
+    divided = tiles.divide([clause(1, [WHOLE]), clause(2, [corner], depth=40)], BLOCKS)
     assert {tile.readers: tile.reads for tile in divided} == {(1,): [WHOLE], (2,): [corner]}
 
 
@@ -123,7 +123,7 @@ CROSSING = {
 
 @pytest.mark.parametrize("name", CROSSING)
 def test_jobs_together_cost_a_rank_little_more_than_each_alone(name, monkeypatch):
-    terms = [term(n, reads, priority=-n) for n, reads in enumerate(CROSSING[name], 1)]
+    clauses = [clause(n, reads, priority=-n) for n, reads in enumerate(CROSSING[name], 1)]
     calls, intersect = count(), boxes.intersect
 
     def counted(a, b):
@@ -131,7 +131,7 @@ def test_jobs_together_cost_a_rank_little_more_than_each_alone(name, monkeypatch
         return intersect(a, b)
 
     monkeypatch.setattr(boxes, "intersect", counted)
-    cut = RankContract(terms, LARGE).largest
+    cut = RankContract(clauses, LARGE).largest
     sent = cut.copy({"x": np.zeros((4000, 4000), "uint8")}, memoryview(bytearray(cut.size_bytes)), 0, 0)
     assert sum(len(copy.parts) for copy, _ in sent) <= sum(map(len, CROSSING[name])) + 1024
 
@@ -141,7 +141,7 @@ def test_sharing_compares_each_read_with_only_a_few_others(reads, monkeypatch):
     """The scheduler shares out the piece of every rank that has probes of its own."""
     calls, intersect = count(), boxes.intersect
     monkeypatch.setattr(boxes, "intersect", lambda a, b: (next(calls), intersect(a, b))[1])
-    divided = tiles.divide([term(1, reads[0], priority=1), term(2, reads[1])], LARGE)
+    divided = tiles.divide([clause(1, reads[0], priority=1), clause(2, reads[1])], LARGE)
     static = tiles.static_tile(reads)
     assert next(calls) < 10 * sum(map(len, reads))
     distinct = tiles.read_bytes(documents.union([*reads[0], *reads[1]]), LARGE)
@@ -157,7 +157,7 @@ def test_an_index_finds_exactly_the_boxes_that_meet_another(some, box):
 def test_a_static_array_that_is_read_by_crossing_lines_keeps_its_boxes_and_its_values():
     rows, columns = lines(0, 200), lines(1, 200)
     blocks = {"x": Block((4000, 4000), (0, 0), (4000, 4000), "uint8", static=True)}
-    cut = RankContract([Term(1, -1, Steps(), rows), Term(2, -1, Steps(), columns)], blocks).static[-1]
+    cut = RankContract([Clause(1, -1, Steps(), rows), Clause(2, -1, Steps(), columns)], blocks).static[-1]
     mesh = np.random.default_rng(0).integers(256, size=(4000, 4000), dtype="uint8")
     ((copy, payload),) = cut.copy({"x": mesh}, memoryview(bytearray(cut.size_bytes)), -1, 0)
     assert len(copy.parts) == 400
@@ -169,17 +169,17 @@ def test_a_static_array_that_is_read_by_crossing_lines_keeps_its_boxes_and_its_v
 
 
 @given(contracts(), st.integers(0, 4), st.integers(0, 4))
-def test_a_pipeline_that_is_crowded_out_of_sharing_still_gets_each_element_once(terms, reads, fragments):
+def test_a_pipeline_that_is_crowded_out_of_sharing_still_gets_each_element_once(clauses, reads, fragments):
     with patch.multiple(tiles, MOST_SHARED_READS=reads, MOST_FRAGMENTS=fragments):
-        assert_each_gets_its_own_once(terms)
+        assert_each_gets_its_own_once(clauses)
 
 
 def test_nbytes_counts_a_lagging_pipelines_own_copy():
     half = Read("x", ((0, SIDE // 2, 1), (0, SIDE, 1)))
-    cut = RankContract([term(1, [WHOLE]), term(2, [half], depth=3)], BLOCKS).largest
+    cut = RankContract([clause(1, [WHOLE]), clause(2, [half], depth=3)], BLOCKS).largest
     assert cut.nbytes == cut.bulk_bytes == 1.5 * cut.distinct_bytes
 
 
 def test_pipelines_that_read_the_same_boxes_share_them_however_many_there_are():
     rows = lines(0, 999)
-    assert tiles.divide([term(1, rows), term(2, rows)], LARGE) == [((1, 2), rows)]
+    assert tiles.divide([clause(1, rows), clause(2, rows)], LARGE) == [((1, 2), rows)]

@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from tailrace.protocol.state import lineage, snapshots, spares
+from tailrace.protocol.state import lineage, side_states, snapshots
 from tailrace.protocol.state.snapshots import Clock, History, Moment, Segment, Snapshot
 
 
@@ -210,22 +210,23 @@ def test_the_directory_keeps_every_run_and_a_cluster_the_recent_ones():
 def test_a_run_that_counted_from_0_drops_no_true_state_from_memory():
     states = [checkpoint("a", 10), checkpoint("b", 10)]
     history = History([Segment("a", 0, 12), Segment("b", 0, 12)], states)
-    assert set(spares.worth_keeping(history, "x", 2)) == set(states)
+    assert set(side_states.worth_keeping(history, "x", 2)) == set(states)
 
 
 def test_a_run_that_has_no_job_yet_drops_no_state_from_memory():
     """Whom it follows is decided again once the directory has been read."""
     states = [checkpoint("a", step) for step in (10, 20)]
     history = restarted(History([Segment("a", 0, 25)], states), 20)
-    assert set(spares.worth_keeping(history, "x", 2)) == set(states)
+    assert set(side_states.worth_keeping(history, "x", 2)) == set(states)
     assert (
-        spares.worth_keeping(restarted(History([Segment("a", 0, 25)], states), 10), "x", 1)[-1] == states[-1]
+        side_states.worth_keeping(restarted(History([Segment("a", 0, 25)], states), 10), "x", 1)[-1]
+        == states[-1]
     )
 
 
 def test_memory_keeps_the_last_checkpoints_of_three_other_simulations():
     states = [checkpoint(run, step) for run in "abde" for step in (10, 20)]
-    kept = spares.worth_keeping(History([Segment(run, 0, 20) for run in "abde"], states), "x", 2)
+    kept = side_states.worth_keeping(History([Segment(run, 0, 20) for run in "abde"], states), "x", 2)
     assert set(kept) == {checkpoint("e", 10), *(checkpoint(run, 20) for run in "abde")}
 
 
@@ -236,7 +237,7 @@ def test_a_restart_follows_neither_of_two_runs_that_gave_no_times_and_keeps_the_
     *_, orphan = lineage.decided(history, Moment(10, 10)).segments
     assert (orphan.follows, orphan.is_orphan) == ("", True)
     history = History([*runs, replace(orphan, unserved=False)], history.snapshots)
-    assert {checkpoint("a", 10), checkpoint("b", 10)} <= set(spares.worth_keeping(history, "x", 2))
+    assert {checkpoint("a", 10), checkpoint("b", 10)} <= set(side_states.worth_keeping(history, "x", 2))
 
 
 def test_runs_that_only_the_directory_has_stay_the_latest():

@@ -23,7 +23,7 @@ from tailrace.protocol.arrays.assembly import assemble
 from tailrace.protocol.arrays.summaries import LEVELS, SUMMARISED, SUMMARY, SummarySpec
 from tailrace.protocol.control.jobs import Timestamp
 from tailrace.protocol.wire import documents, pushdown, tasks
-from tailrace.protocol.wire.tiles import Term
+from tailrace.protocol.wire.tiles import Clause
 from tailrace.scheduler.placement.demand import Claim, Demand
 from tailrace.simd import _native
 from tests.unit.harness import _Run
@@ -78,8 +78,8 @@ class Ranks:
         self.x = source("", self.layouts["x"])
 
     def cut(self, specs, rank, lent=frozenset(), priorities=None):
-        terms = [
-            Term(
+        clauses = [
+            Clause(
                 pipeline,
                 -1,
                 spec.steps,
@@ -91,7 +91,9 @@ class Ranks:
             for pipeline, spec in enumerate(specs)
             if rank in spec.reads
         ]
-        return RankContract(terms, self.declared[rank]).cut_for({term.pipeline for term in terms}, lent)
+        return RankContract(clauses, self.declared[rank]).cut_for(
+            {clause.pipeline for clause in clauses}, lent
+        )
 
     def results(self, specs, fields, layout, lent=frozenset(), environment=nullcontext):
         runs = [_Run(spec, [0, 1, 1, 0], list(range(len(fields))), None) for spec in specs]

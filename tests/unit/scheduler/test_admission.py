@@ -24,7 +24,7 @@ class AmpleLedger:
     def books(self, run_state):
         return self
 
-    def lend(self, step, pipelines, spare=0):
+    def lend(self, step, pipelines, extra_steps=0):
         return True
 
 

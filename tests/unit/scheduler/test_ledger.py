@@ -128,7 +128,7 @@ class Model:
         return not self.cursors[pipeline].suspended
 
     def put(self):
-        books, terms = self.ledger.books(self.run_state), []
+        books, clauses = self.ledger.books(self.run_state), []
         asking = [
             self.claims[n]
             for n in self.cursors
@@ -138,13 +138,13 @@ class Model:
             level = {claim.pipeline for claim in asking if claim.priority == priority}
             for takers in (level - books.crowded_out, level & books.crowded_out):
                 if books.lend(self.step, takers):
-                    terms += [self.claims[pipeline] for pipeline in sorted(takers)]
+                    clauses += [self.claims[pipeline] for pipeline in sorted(takers)]
                 else:
                     assert not all(map(self.keeps_up, takers)), "an analysis that keeps up was refused a step"
-        for claim in terms:
+        for claim in clauses:
             cursor = self.cursors[claim.pipeline]
             self.cursors[claim.pipeline] = replace(cursor, leased=[*cursor.leased, self.step])
-        self.tiles[self.step] = [(rank, tile) for rank in range(RANKS) for tile in cut(terms, rank)]
+        self.tiles[self.step] = [(rank, tile) for rank in range(RANKS) for tile in cut(clauses, rank)]
         self.step += 1
 
     def keeps_up(self, pipeline):
@@ -184,14 +184,14 @@ class Model:
 
 
 def cut(claims, rank):
-    terms = [
-        tiles.Term(
+    clauses = [
+        tiles.Clause(
             claim.pipeline, 0, claim.spec.steps, claim.spec.reads[rank], claim.priority, claim.spec.depth
         )
         for claim in claims
         if rank in claim.spec.reads
     ]
-    return tiles.divide(terms, RUN.layouts)
+    return tiles.divide(clauses, RUN.layouts)
 
 
 @pytest.mark.parametrize("seed", range(40))

@@ -155,7 +155,7 @@ def test_an_amendment_changes_the_contract_and_leaves_the_other_job_alone(store)
     store.amend(*store.placement.jobs, job(2, priority=3, revision=2))
     assignment = store.take("rank0", m.Assignment)[-1]
     assert assignment.revision == 2
-    assert [(term.pipeline, term.priority) for term in assignment.terms] == [(1, 0), (2, 3)]
+    assert [(clause.pipeline, clause.priority) for clause in assignment.clauses] == [(1, 0), (2, 3)]
     assert len(store.fed(tasks.Load)) == 1
     store.amend(store.placement.jobs[0], job(2, state="cancelling", revision=3))
     assert store.hung_up(EXECUTOR)

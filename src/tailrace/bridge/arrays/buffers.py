@@ -23,7 +23,7 @@ from tailrace.protocol.arrays.declaration import Declaration
 from tailrace.protocol.control.progress_report import NO_REVISION
 from tailrace.protocol.wire.documents import LEAST_SLOTS, buffer_slots
 from tailrace.protocol.wire.messages import TileCopy
-from tailrace.protocol.wire.tiles import Term
+from tailrace.protocol.wire.tiles import Clause
 
 SLACK_SHARE = 0.05
 """Buffers may be too large by this share, so that they are not all replaced when a small job ends."""
@@ -80,11 +80,11 @@ class Promise:
 
 class Buffers:
     def __init__(self, blocks: Declaration, budget_bytes: int | None) -> None:
-        self.terms: list[Term] = []
-        """The latest terms that the rank has received. A deferred task works `contract` out from them."""
-        self.contract = RankContract(self.terms, blocks)
+        self.clauses: list[Clause] = []
+        """The latest clauses that the rank has received. A deferred task works `contract` out from them."""
+        self.contract = RankContract(self.clauses, blocks)
         self.revision = NO_REVISION
-        """The latest revision of the placement whose terms `contract` has."""
+        """The latest revision of the placement whose clauses `contract` has."""
         self.pool = Pool(0, pages.touched)
         self.particles = ParticleMemory(budget_bytes)
         self.reserved: dict[int, Reservation] = {}
@@ -99,8 +99,8 @@ class Buffers:
 
     @property
     def is_current(self) -> bool:
-        """Whether the contract is that of the latest terms."""
-        return self.contract.terms is self.terms
+        """Whether the contract is that of the latest clauses."""
+        return self.contract.clauses is self.clauses
 
     @property
     def slots(self) -> int:
@@ -172,9 +172,9 @@ class Buffers:
         return cut is None or cut.takes_slot
 
     def renew(self, position: int, promise: Promise) -> int | None:
-        """Brings the reservations up to the latest terms, so that nothing is cut for a job that has gone.
+        """Brings the reservations up to the latest clauses, so that nothing is cut for a job that has gone.
 
-        Returns the first step that can follow the new terms, or None while a deferred task is still needed.
+        Returns the first step that can follow the new clauses, or None while a deferred task is still needed.
         """
         if not self.is_current:
             self.deferred_task = self._work_out
@@ -194,8 +194,8 @@ class Buffers:
         """Allocates the buffers that every run needs now, since that would slow its first steps down."""
         if self._is_understocked():
             self.deferred_task = self.deferred_task or self._grow
-        elif self.particles.needs_spare(self.slots):
-            self.deferred_task = self.deferred_task or self.particles.add_spare
+        elif self.particles.needs_buffer(self.slots):
+            self.deferred_task = self.deferred_task or self.particles.add_buffer
 
     def _is_understocked(self) -> bool:
         return self.pool.size_bytes > 0 and self._stocked < min(LEAST_SLOTS, self.slots)
@@ -218,7 +218,7 @@ class Buffers:
                 self.pool.add(buffer)
 
     def _work_out(self) -> None:
-        self.contract = RankContract(self.terms, self._blocks)
+        self.contract = RankContract(self.clauses, self._blocks)
         self._outdated = list(self.reserved)
         largest = self.contract.largest
         if not largest.particles:

@@ -17,7 +17,7 @@ from tailrace.protocol.arrays.summaries import native_reduction
 from tailrace.protocol.control.jobs import Part, Read
 from tailrace.protocol.wire import documents, pushdown, tiles
 from tailrace.protocol.wire.messages import Key, Kind, TileCopy
-from tailrace.protocol.wire.tiles import ALIGN_BYTES, Term, Tile
+from tailrace.protocol.wire.tiles import ALIGN_BYTES, Clause, Tile
 from tailrace.simd import _native
 
 Arrays: TypeAlias = Mapping[BlockKey, NDArray[Any]]
@@ -56,11 +56,11 @@ class Cut:
         every_tile: Sequence[Tile],
         declared: Declaration,
         lists: index_lists.Table,
-        terms: Sequence[Term] = (),
+        clauses: Sequence[Clause] = (),
     ) -> None:
         self.arrays = {read.array for tile in every_tile for read in tile.reads}
         numbered = {number: tile for number, tile in enumerate(every_tile) if not tile.has_particles}
-        self.particles = ParticleCut(every_tile, terms) if len(numbered) < len(every_tile) else None
+        self.particles = ParticleCut(every_tile, clauses) if len(numbered) < len(every_tile) else None
         """The tiles whose sizes differ from step to step. All that follows is about the others."""
         blocks, divided = first_blocks(declared), list(numbered.values())
         reads = [read for tile in divided for read in tile.reads]
@@ -173,22 +173,24 @@ def _may_wait(block: Block, name: str, divided: Sequence[Tile]) -> bool:
 class RankContract:
     """One rank's share of all the running jobs."""
 
-    def __init__(self, terms: list[Term], declared: Declaration) -> None:
-        self.terms = terms
+    def __init__(self, clauses: list[Clause], declared: Declaration) -> None:
+        self.clauses = clauses
         self._declared = declared
-        self._lists = {digest: packed for term in terms for digest, packed in term.index_lists.items()}
+        self._lists = {digest: packed for clause in clauses for digest, packed in clause.index_lists.items()}
         self._blocks = blocks = first_blocks(declared)
         self._held = {
             name: pushdown.Holding(block.dtype, [each.box for each in as_list(declared[name])], block.columns)
             for name, block in blocks.items()
         }
-        self._summarised = frozenset(read.array for term in terms for read in term.reads if read.summary)
+        self._summarised = frozenset(
+            read.array for clause in clauses for read in clause.reads if read.summary
+        )
         self._cuts: dict[tuple[tuple[bool, ...], frozenset[str]], Cut] = {}
-        self.largest = self._cut((True,) * len(terms), frozenset())
+        self.largest = self._cut((True,) * len(clauses), frozenset())
         static: dict[int, list[list[Read]]] = {}
-        for term in sorted(terms, key=lambda term: -term.priority):
-            if reads := [read for read in term.reads if blocks[read.array].static]:
-                static.setdefault(term.static_step, []).append(reads)
+        for clause in sorted(clauses, key=lambda clause: -clause.priority):
+            if reads := [read for read in clause.reads if blocks[read.array].static]:
+                static.setdefault(clause.static_step, []).append(reads)
         wanted = {step: tuple(tiles.static_tile(each).reads) for step, each in static.items()}
         cuts = {reads: Cut([Tile((), list(reads))], declared, self._lists) for reads in set(wanted.values())}
         self.static = {step: cuts[reads] for step, reads in wanted.items()}
@@ -203,20 +205,20 @@ class RankContract:
         return self._cuts.get((self._asking(readers), lent & self._summarised))
 
     def _asking(self, readers: Set[int]) -> tuple[bool, ...]:
-        return tuple(term.pipeline in readers for term in self.terms)
+        return tuple(clause.pipeline in readers for clause in self.clauses)
 
     def _cut(self, asking: tuple[bool, ...], lent: frozenset[str]) -> Cut:
         if (asking, lent) not in self._cuts:
-            terms = list(compress(self.terms, asking))
+            clauses = list(compress(self.clauses, asking))
             changing = {name for name, block in self._blocks.items() if not block.static}
             requests = [
                 pushdown.PipelineReads(
-                    term.pipeline, term.priority, [r for r in term.reads if r.array in changing]
+                    clause.pipeline, clause.priority, [r for r in clause.reads if r.array in changing]
                 )
-                for term in terms
+                for clause in clauses
             ]
             chosen = pushdown.choose(requests, self._held, lent)
-            terms = [replace(term, reads=chosen[term.pipeline]) for term in terms]
-            divided = tiles.divide(terms, self._blocks)
-            self._cuts[asking, lent] = Cut(divided, self._declared, self._lists, terms)
+            clauses = [replace(clause, reads=chosen[clause.pipeline]) for clause in clauses]
+            divided = tiles.divide(clauses, self._blocks)
+            self._cuts[asking, lent] = Cut(divided, self._declared, self._lists, clauses)
         return self._cuts[asking, lent]

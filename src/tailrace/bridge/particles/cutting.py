@@ -19,7 +19,7 @@ from tailrace.bridge.particles.memory import ParticleMemory
 from tailrace.protocol.arrays.particles import Filter, passing
 from tailrace.protocol.control.jobs import Part, Read
 from tailrace.protocol.wire.messages import Key, Kind, TileCopy
-from tailrace.protocol.wire.tiles import ALIGN_BYTES, Term, Tile
+from tailrace.protocol.wire.tiles import ALIGN_BYTES, Clause, Tile
 from tailrace.simd import _native
 
 Columns: TypeAlias = dict[str, NDArray[Any]]
@@ -49,7 +49,7 @@ class Copied(NamedTuple):
 class ParticleCut:
     """The tiles of a piece that hold particles."""
 
-    def __init__(self, divided: Sequence[Tile], terms: Sequence[Term]) -> None:
+    def __init__(self, divided: Sequence[Tile], clauses: Sequence[Clause]) -> None:
         counts = Counter(pipeline for tile in divided for pipeline in tile.readers)
         self._tiles = [
             (number, tile, [counts[pipeline] for pipeline in tile.readers])
@@ -60,11 +60,11 @@ class ParticleCut:
         """Those of all tiles, in the order in which they lie in a step's buffer."""
         self._requests: dict[frozenset[int], int] = {}
         """The numbers of each pipeline's columns, and its priority. The first gets time and memory first."""
-        for term in sorted(terms, key=lambda term: (-term.priority, _unfiltered_bytes(term.reads))):
-            own = _columns_in(term.reads)
+        for clause in sorted(clauses, key=lambda clause: (-clause.priority, _unfiltered_bytes(clause.reads))):
+            own = _columns_in(clause.reads)
             request = frozenset(number for number, column in enumerate(self._columns) if column in own)
             if request:
-                self._requests.setdefault(request, term.priority)
+                self._requests.setdefault(request, clause.priority)
 
     def copy(self, arrays: Mapping[Any, Any], limits: PutLimits, memory: ParticleMemory) -> Copied:
         """Copies one step. This is all that `put` waits for."""

@@ -38,10 +38,10 @@ class ParticleMemory:
     def forget_steps(self) -> None:
         self._recent_bytes.clear()
 
-    def needs_spare(self, slots: int) -> bool:
+    def needs_buffer(self, slots: int) -> bool:
         return self.pool.size_bytes > 0 and not self.pool.idle and len(self.pool) < slots
 
-    def add_spare(self) -> None:
+    def add_buffer(self) -> None:
         """Faults a buffer in. That is slow, so it runs as a deferred task."""
         if not self.pool.idle:  # A buffer may have come back meanwhile.
             self.pool.add(pages.touched(self.pool.size_bytes))

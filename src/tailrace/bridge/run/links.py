@@ -15,7 +15,7 @@ from tailrace.protocol.state_machine import Ending, Link, Machine, Message, Payl
 from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire import messages as m
 from tailrace.protocol.wire.messages.ranks import LANES
-from tailrace.protocol.wire.tiles import Term
+from tailrace.protocol.wire.tiles import Clause
 
 
 @dataclass(slots=True)
@@ -122,7 +122,7 @@ class Links:
         """Returns whether the assignment is that of the present primary."""
         if assignment.epoch != self.epoch or not self.is_primary(link):
             return False
-        self._lane_of = _lanes_by_pipeline(assignment.terms)
+        self._lane_of = _lanes_by_pipeline(assignment.clauses)
         if link != self.primary:  # Whatever stalled the old control link will have stalled the bulk link too.
             self._drop_bulk()
             self.primary, self._disconnected = link, False
@@ -284,11 +284,11 @@ class Links:
         self.bulk, self._bulk_is_open, self._lanes, self._open_lanes = None, False, [], {}
 
 
-def _lanes_by_pipeline(terms: Sequence[Term]) -> dict[int, int]:
+def _lanes_by_pipeline(clauses: Sequence[Clause]) -> dict[int, int]:
     """The highest priorities that read elements get a lane each, and the rest share lane 0."""
-    bulky = [term for term in terms if not all(read.summary for read in term.reads)]
-    highest = sorted({term.priority for term in bulky})[-LANES:]
-    return {term.pipeline: highest.index(term.priority) for term in bulky if term.priority in highest}
+    bulky = [clause for clause in clauses if not all(read.summary for read in clause.reads)]
+    highest = sorted({clause.priority for clause in bulky})[-LANES:]
+    return {clause.pipeline: highest.index(clause.priority) for clause in bulky if clause.priority in highest}
 
 
 def _is_urgent(message: Message) -> bool:

@@ -82,10 +82,10 @@ class RunSession:
         self.voter.forget_decided(schedule, position)
 
     def assign(self, assignment: m.Assignment) -> None:
-        if assignment.terms != self.buffers.terms:
-            self.buffers.terms = assignment.terms
-            self._outbox.priorities = {term.pipeline: term.priority for term in assignment.terms}
-            for step in self._static_copies.keys() - {term.static_step for term in assignment.terms}:
+        if assignment.clauses != self.buffers.clauses:
+            self.buffers.clauses = assignment.clauses
+            self._outbox.priorities = {clause.pipeline: clause.priority for clause in assignment.clauses}
+            for step in self._static_copies.keys() - {clause.static_step for clause in assignment.clauses}:
                 self._outbox.abandon([step])
                 del self._static_copies[step]
         if assignment.epoch != self.assignment.epoch:
@@ -117,7 +117,7 @@ class RunSession:
         if buffers.is_current:
             buffers.revision = self.assignment.revision
         buffers.particles.follow_steps()
-        spare = self.voter.vote([] if leaving else self.schedule.offers, solver.position, solver.promise)
+        room = self.voter.vote([] if leaving else self.schedule.offers, solver.position, solver.promise)
         since = buffers.renew(solver.position, solver.promise)
         if since is not None and self._adopted[0] != self.assignment.revision:
             self._adopted = (self.assignment.revision, since)
@@ -139,8 +139,8 @@ class RunSession:
             if not solver.awaits_commit or not set(outbox.pending()).isdisjoint(self.schedule.stalled):
                 outbox.hand_over()
         else:
-            self._make_room(outbox.held(), spare.steps)
-            self._make_room(outbox.in_slots(), spare.slots)
+            self._make_room(outbox.held(), room.steps)
+            self._make_room(outbox.in_slots(), room.slots)
 
     def send_ahead(self, step: int) -> bool:
         """Sends the step without the rank's report, and returns whether it did.
@@ -175,16 +175,16 @@ class RunSession:
         schedule = self.schedule
         return step in schedule.leased and step not in schedule.kept
 
-    def _make_room(self, held: list[int], spare: int) -> None:
+    def _make_room(self, held: list[int], room: int) -> None:
         """Has the workers replicate some steps with long leases, to free their buffers.
 
-        `spare` is the room that would be left after the open offers. Nothing is done if it is positive.
+        `room` is what would be left after the open offers. Nothing is done if it is positive.
         """
-        if spare <= 0:
+        if room <= 0:
             # The next offer will need room too, but the latest steps are likely to have expired by then.
-            candidates = held if spare else held[:-2]
+            candidates = held if room else held[:-2]
             self._outbox.replicate(
-                [step for step in candidates if self._may_hand_over(step)][: max(1, -spare)]
+                [step for step in candidates if self._may_hand_over(step)][: max(1, -room)]
             )
 
     def _report(self, solver: SolverState, clock_s: float) -> None:
@@ -253,7 +253,9 @@ class RunSession:
 
     def _note_static_due(self) -> None:
         readers = {pipeline for offer in self.schedule.offers for pipeline in offer.readers}
-        self._static_due.update(term.static_step for term in self.buffers.terms if term.pipeline in readers)
+        self._static_due.update(
+            clause.static_step for clause in self.buffers.clauses if clause.pipeline in readers
+        )
 
     def _is_static_wanted(self, step: int) -> bool:
         entry = self._outbox.entries.get(step)

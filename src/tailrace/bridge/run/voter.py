@@ -16,7 +16,7 @@ from tailrace.protocol.control.run_state import Offer, Schedule
 from tailrace.protocol.wire.documents import MOST_STEPS
 
 
-class Spare(NamedTuple):
+class Room(NamedTuple):
     """The room that a rank has left once it has voted for every open offer. It is negative if some lacks."""
 
     steps: int
@@ -34,7 +34,7 @@ class Voter:
     def has_promised(self, step: int) -> bool:
         return step in self._promised
 
-    def vote(self, offers: Sequence[Offer], position: int, promise: Promise) -> Spare:
+    def vote(self, offers: Sequence[Offer], position: int, promise: Promise) -> Room:
         """Votes yes on as many offers as there is room for, the nearest first."""
         buffers, waiting = self._buffers, set[int]()
         reserved_slots = sum(held.entry.takes_slot for held in buffers.reserved.values())
@@ -60,7 +60,7 @@ class Voter:
             else:
                 waiting.add(offer.step)
         self.is_busy = position in waiting and buffers.deferred_task is not None
-        return Spare(steps, slots)
+        return Room(steps, slots)
 
     def votes(self, offers: Sequence[Offer], position: int) -> tuple[frozenset[int], frozenset[int]]:
         """The ids that it says yes to, and those that it says no to."""

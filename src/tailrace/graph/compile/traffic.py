@@ -72,8 +72,10 @@ class Traffic:
         return int(self._kinds.scaled(sample, read, amount).sum())
 
     def _divide(self, readers: Sequence[Reader], sent: Mapping[int, list[Read]]) -> list[tiles.Tile]:
-        terms = [tiles.Term(n, 0, spec.steps, sent[n], priority, spec.depth) for n, priority, spec in readers]
-        return tiles.divide(terms, self.layouts)
+        clauses = [
+            tiles.Clause(n, 0, spec.steps, sent[n], priority, spec.depth) for n, priority, spec in readers
+        ]
+        return tiles.divide(clauses, self.layouts)
 
 
 def readers_of(specs: Sequence[AnalysisSpec], job: int = 0, priority: int = 0) -> list[Reader]:

@@ -76,7 +76,7 @@ class Offer(Struct, frozen=True, array_like=True, gc=False):
     readers: tuple[int, ...] = ()
     """The pipelines that get the step if the offer is admitted, beside those of the step's earlier offers."""
     revision: int = 0
-    """A contract of this revision or a later one has the readers' terms."""
+    """A contract of this revision or a later one has the readers' clauses."""
     gives_way: bool = False
     """Its pieces could fill buffers or links that a higher priority needs.
 

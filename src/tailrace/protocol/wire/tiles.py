@@ -33,7 +33,7 @@ MOST_FRAGMENTS = 1024
 """Sharing adds no more boxes than this to a piece. Each costs `put` about as much as copying 10 kB."""
 
 
-class Term(Struct, frozen=True, array_like=True):
+class Clause(Struct, frozen=True, array_like=True):
     """What one pipeline reads from one rank. Its reads of elements in one type do not overlap."""
 
     pipeline: int
@@ -43,7 +43,7 @@ class Term(Struct, frozen=True, array_like=True):
     priority: int = 0
     depth: int = 0
     index_lists: dict[str, bytes] = {}
-    """By digest: the lists that its reads name, except those that an earlier term has brought."""
+    """By digest: the lists that its reads name, except those that an earlier clause has brought."""
 
 
 class Tile(NamedTuple):
@@ -64,38 +64,39 @@ def read_bytes(reads: Sequence[Read], blocks: Mapping[str, Block | Layout]) -> i
     return sum(documents.sent_bytes(read, blocks[read.array].dtype) for read in reads)
 
 
-def divide(terms: Sequence[Term], blocks: Mapping[str, Block | Layout]) -> list[Tile]:
-    """The tiles of a step that these terms ask for, the most urgent first."""
+def divide(clauses: Sequence[Clause], blocks: Mapping[str, Block | Layout]) -> list[Tile]:
+    """The tiles of a step that these clauses ask for, the most urgent first."""
     summaries: dict[Read, list[int]] = {}
-    for term in terms:
-        for read in filter(lambda read: read.summary, term.reads):
-            summaries.setdefault(read, []).append(term.pipeline)
-    tiles = _share_out(terms, blocks, lambda read: not (read.summary or read.column))
+    for clause in clauses:
+        for read in filter(lambda read: read.summary, clause.reads):
+            summaries.setdefault(read, []).append(clause.pipeline)
+    tiles = _share_out(clauses, blocks, lambda read: not (read.summary or read.column))
     for read, pipelines in summaries.items():
         tiles.setdefault(tuple(sorted(pipelines)), []).append(read)
-    of_particles = _share_out(terms, blocks, lambda read: bool(read.column))
-    priority = {term.pipeline: term.priority for term in terms}
+    of_particles = _share_out(clauses, blocks, lambda read: bool(read.column))
+    priority = {clause.pipeline: clause.priority for clause in clauses}
     divided = starmap(Tile, [*tiles.items(), *of_particles.items()])
     return sorted(divided, key=lambda tile: -max(priority[pipeline] for pipeline in tile.readers))
 
 
 def _share_out(
-    terms: Sequence[Term], blocks: Mapping[str, Block | Layout], is_chosen: Callable[[Read], bool]
+    clauses: Sequence[Clause], blocks: Mapping[str, Block | Layout], is_chosen: Callable[[Read], bool]
 ) -> dict[tuple[int, ...], list[Read]]:
     """By their readers: the tiles of the chosen reads."""
-    terms = [replace(term, reads=[*filter(is_chosen, term.reads)]) for term in terms]
-    sizes = {term.pipeline: read_bytes(term.reads, blocks) for term in terms}
+    clauses = [replace(clause, reads=[*filter(is_chosen, clause.reads)]) for clause in clauses]
+    sizes = {clause.pipeline: read_bytes(clause.reads, blocks) for clause in clauses}
     rest = sorted(
-        (term for term in terms if term.reads), key=lambda term: (-term.priority, -sizes[term.pipeline])
+        (clause for clause in clauses if clause.reads),
+        key=lambda clause: (-clause.priority, -sizes[clause.pipeline]),
     )
     tiles: dict[tuple[int, ...], list[Read]] = {}
     sharing = _Sharing()
     while rest:
-        largest = max(sizes[term.pipeline] for term in rest)
+        largest = max(sizes[clause.pipeline] for clause in rest)
         apart = {t.pipeline for t in rest if sizes[t.pipeline] <= own_copy_share(t.depth) * largest}
-        for readers, reads in sharing.among([term for term in rest if term.pipeline not in apart]):
+        for readers, reads in sharing.among([clause for clause in rest if clause.pipeline not in apart]):
             tiles.setdefault(readers, []).extend(reads)
-        rest = [term for term in rest if term.pipeline in apart]
+        rest = [clause for clause in rest if clause.pipeline in apart]
     return tiles
 
 
@@ -150,11 +151,11 @@ class _Sharing:
         self._compared: Counter[str] = Counter()
         self._spare_boxes = MOST_FRAGMENTS
 
-    def among(self, terms: list[Term]) -> Iterator[Tile]:
-        """The tiles of these terms. An element goes into the tile of the first that reads it."""
+    def among(self, clauses: list[Clause]) -> Iterator[Tile]:
+        """The tiles of these clauses. An element goes into the tile of the first that reads it."""
         alike: dict[tuple[Read, ...], list[int]] = {}
-        for term in terms:
-            alike.setdefault(tuple(term.reads), []).append(term.pipeline)
+        for clause in clauses:
+            alike.setdefault(tuple(clause.reads), []).append(clause.pipeline)
         taken, shares = _Taken(), []
         for reads, pipelines in alike.items():
             if len(alike) == 1 or (fresh := self.without(reads, taken)) is None:

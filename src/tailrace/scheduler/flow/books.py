@@ -126,18 +126,18 @@ class Books:
             return frozenset()
         return {pipeline for pipeline, holder in self.holders.items() if holder.job.name in short}
 
-    def lend(self, step: int, pipelines: Collection[int], spare: int = 0) -> bool:
+    def lend(self, step: int, pipelines: Collection[int], extra_steps: int = 0) -> bool:
         """Books a step for these pipelines of one priority, if there is room for all of them.
 
-        There must be room for `spare` more such steps too, unless the pipelines have no step to work on.
+        There must be room for `extra_steps` more like it too, unless the pipelines have no step to work on.
         """
         if not self.holders.keys() >= {*pipelines}:
             return False
         has_work = any(self.holders[pipeline].open_steps for pipeline in pipelines)
-        trial = self._with([step, *range(FOREVER - spare * has_work, FOREVER)], pipelines)
+        trial = self._with([step, *range(FOREVER - extra_steps * has_work, FOREVER)], pipelines)
         if not (trial._is_ample() or trial._allows(pipelines, self)):
             return False
-        booked = self._with([step], pipelines) if spare else trial
+        booked = self._with([step], pipelines) if extra_steps else trial
         self.holders, self._known = booked.holders, booked._known
         return True
 

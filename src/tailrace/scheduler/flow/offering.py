@@ -130,13 +130,13 @@ class Round:
     def _find_room(self, level: Level, window: set[int], asking: list[Pipeline], step: int) -> list[int]:
         """Takes the step's room in the ledger. Returns its readers, or none if the level has no room."""
         # Room is kept back for the next step of each rarer stride, or skips could hit all of its steps.
-        spare = min(len(self._rarer(level.pipelines, than=asking)), level.limit - 1)
+        extra_steps = min(len(self._rarer(level.pipelines, than=asking)), level.limit - 1)
         if window and (stretch := self._stretch_to_begin(window, asking, step)):
             needed = max(stretch, min(RESTART_WINDOWS * stretch, int(RESTART_SHARE * level.limit)))
-            spare = max(spare, needed - 1)
+            extra_steps = max(extra_steps, needed - 1)
         readers = [pipeline.id for pipeline in asking]
-        fits = len(window) + (step not in window) + spare <= level.limit
-        return readers if fits and self.books.lend(step, readers, spare) else []
+        fits = len(window) + (step not in window) + extra_steps <= level.limit
+        return readers if fits and self.books.lend(step, readers, extra_steps) else []
 
     def _rarer(self, pipelines: list[Pipeline], than: list[Pipeline]) -> set[int]:
         """The longer strides among these pipelines, leaving out those that hold a coming step already."""

@@ -15,7 +15,7 @@ from tailrace.protocol.control.placement import (
     Pipeline,
     Watermark,
 )
-from tailrace.protocol.state import lineage, spares
+from tailrace.protocol.state import lineage, side_states
 from tailrace.protocol.state.snapshots import Clock, History, Snapshot
 from tailrace.scheduler.jobs import restore_sources
 from tailrace.scheduler.jobs.registry import JobRegistry
@@ -138,7 +138,7 @@ class Histories:
         for job in [] if whole.segments and whole.segments[-1].awaits_time else latest:
             pasts = {pipeline.name: pipeline.past for pipeline in job.pipelines if pipeline.past}
             worthy = [
-                s for n, past in pasts.items() for s in spares.worth_keeping(whole, n, past.checkpoints)
+                s for n, past in pasts.items() for s in side_states.worth_keeping(whole, n, past.checkpoints)
             ]
             kept = [each for each in dict.fromkeys(kept) if each in worthy]
         return History(whole.segments, kept)

@@ -245,8 +245,10 @@ def _effort(run: Run, claims: Sequence[Claim], rank: int) -> _Effort:
         return documents.bytes_by_form(reads, layouts, rank).items()
 
     sent = pushdown.planned([claim[:3] for claim in claims], layouts, rank)
-    terms = [tiles.Term(n, 0, spec.steps, sent[n], priority, spec.depth) for n, priority, spec, *_ in claims]
-    divided = tiles.divide(terms, layouts)
+    clauses = [
+        tiles.Clause(n, 0, spec.steps, sent[n], priority, spec.depth) for n, priority, spec, *_ in claims
+    ]
+    divided = tiles.divide(clauses, layouts)
     by_readers: dict[tuple[int, ...], list[tuple[Read, int]]] = defaultdict(list)
     for readers, reads in divided:  # The same readers may have a tile of elements, and one of particles.
         by_readers[readers] += exactly(reads)

@@ -8,7 +8,7 @@ from tailrace.protocol.wire.messages import Reach, Register, Report
 class SchedulerLink:
     def __init__(self, machine: Machine) -> None:
         self.link: Link | None = None
-        self.spare: Link | None = None
+        self.reach_link: Link | None = None
         """The root's second link, for `Reach` alone.
 
         Behind a deep queue, TCP sends nothing new on a link whose last message is still unacknowledged.
@@ -36,7 +36,7 @@ class SchedulerLink:
 
     def closed(self) -> None:
         self.link, self._answered, self._told = None, False, []
-        self.dial_spare(None)
+        self.dial_reach_link(None)
         self._dial_at = self._machine.ticks + TIMEOUTS.retry
 
     def note_missed(self, epoch: int) -> bool:
@@ -67,11 +67,11 @@ class SchedulerLink:
         if self.link is not None:
             self._machine.send(self.link, message, payload)
 
-    def dial_spare(self, address: str | None) -> None:
-        """Replaces the spare link, or without an address just drops it."""
-        if self.spare is not None:
-            self._machine.hangup(self.spare)
-        self.spare = self._machine.dial(address) if address else None
+    def dial_reach_link(self, address: str | None) -> None:
+        """Replaces `reach_link`, or without an address just drops it."""
+        if self.reach_link is not None:
+            self._machine.hangup(self.reach_link)
+        self.reach_link = self._machine.dial(address) if address else None
 
     def report(self, report: Report) -> None:
         self._reach = report.reach
@@ -79,7 +79,7 @@ class SchedulerLink:
 
     def tell_reach(self, reach: Reach) -> None:
         """Tells the scheduler if this is news. Who is heard matters only while somebody is not."""
-        if _gist(reach) != _gist(self._reach) and (link := self.spare or self.link) and self._answered:
+        if _gist(reach) != _gist(self._reach) and (link := self.reach_link or self.link) and self._answered:
             self._reach = reach
             self._machine.send(link, reach)
 

@@ -15,7 +15,7 @@ from tailrace.protocol.state_machine import TICK_S, Ending, Link, Machine, Messa
 from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire import documents
 from tailrace.protocol.wire import messages as m
-from tailrace.protocol.wire.tiles import Term
+from tailrace.protocol.wire.tiles import Clause
 from tailrace.worker.ingest.control_links import ControlLinks
 from tailrace.worker.ingest.excess import Excess
 from tailrace.worker.ingest.rank_session import RankSession, count_votes, is_news
@@ -338,16 +338,16 @@ class Ranks:
 
     def _assignment(self, rank: int) -> m.Assignment:
         view = self._view
-        terms: list[Term] = []
+        clauses: list[Clause] = []
         brought: set[str] = set()
         for pipeline, spec, static_step, _, priority in view.fed:
             if reads := spec.reads.get(rank):
                 lists = {each: spec.index_lists[each] for each in sorted(documents.lists_of(reads) - brought)}
                 brought.update(lists)
-                terms.append(
-                    Term(pipeline.id, static_step, pipeline.steps, reads, priority, pipeline.depth, lists)
+                clauses.append(
+                    Clause(pipeline.id, static_step, pipeline.steps, reads, priority, pipeline.depth, lists)
                 )
-        return m.Assignment(view.epoch, view.placement.revision, terms, self._is_run_small())
+        return m.Assignment(view.epoch, view.placement.revision, clauses, self._is_run_small())
 
     def _is_run_small(self) -> bool:
         """Whether a default `put` should wait for its verdict.

@@ -53,7 +53,7 @@ class Arena:
         """The stretches of the span that no buffer has, as sorted starts and ends."""
         self._pools: dict[int, Pool] = {}
         """By buffer size. The pool that was last taken from comes last."""
-        self._spare: dict[int, int] = {}
+        self._fewest_idle: dict[int, int] = {}
         """By buffer size, the lowest recent number of idle buffers. That many were never needed."""
         self._wanted: Counter[Pool] = Counter()
         self._step_bytes = 0
@@ -82,7 +82,7 @@ class Arena:
         pool = self._pool(size_bytes)
         self._pools[pool.size_bytes] = self._pools.pop(pool.size_bytes)
         taken = pool.take(size_bytes)
-        self._spare[pool.size_bytes] = min(self._spare.get(pool.size_bytes, 0), len(pool.idle))
+        self._fewest_idle[pool.size_bytes] = min(self._fewest_idle.get(pool.size_bytes, 0), len(pool.idle))
         return taken
 
     async def prepare(self, sizes: list[int], steps: int, budget_bytes: int) -> None:
@@ -107,8 +107,10 @@ class Arena:
         self._ticks += 1
         if self._ticks % IDLE_TICKS == 0:
             for size_bytes, pool in self._pools.items():
-                self._needless[pool] = min(self._spare.get(size_bytes, 0), len(pool) - self._wanted[pool])
-                self._spare[size_bytes] = len(pool.idle)
+                self._needless[pool] = min(
+                    self._fewest_idle.get(size_bytes, 0), len(pool) - self._wanted[pool]
+                )
+                self._fewest_idle[size_bytes] = len(pool.idle)
         self.release_idle(needless_only=self.resident_bytes <= budget_bytes)
 
     def release_idle(self, *, needless_only: bool = False) -> None:
@@ -140,7 +142,7 @@ class Arena:
         if (offset := self.offset(pool.idle.popleft().data)) != INLINE:
             self._map.madvise(mmap.MADV_REMOVE, offset, size_bytes)
             self._free(offset, size_bytes)
-        self._spare[size_bytes] = min(self._spare.get(size_bytes, 0), len(pool.idle))
+        self._fewest_idle[size_bytes] = min(self._fewest_idle.get(size_bytes, 0), len(pool.idle))
 
     def _pool(self, size_bytes: int) -> Pool:
         """Sizes are rounded up by a sixteenth at most, so that uneven pieces share buffers."""

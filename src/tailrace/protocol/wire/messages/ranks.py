@@ -15,7 +15,7 @@ from tailrace.protocol.wire.messages.bounds import (
 from tailrace.protocol.wire.messages.copies import (
     Key,
 )
-from tailrace.protocol.wire.tiles import Term
+from tailrace.protocol.wire.tiles import Clause
 
 LANES = 3
 """The most bulk links that a rank has. Those after the first carry only the tiles of higher priorities."""
@@ -59,7 +59,7 @@ class Assignment(Message):
 
     epoch: int
     revision: int
-    terms: list[Term]
+    clauses: list[Clause]
     small: bool = False
     """The run is so small that a default `put` may have its piece forwarded, and wait for that."""
     intake_s: float = 0.0

@@ -21,8 +21,8 @@ from tailrace.protocol.state.snapshots import (
 def worth_keeping(history: History, analysis: str, checkpoints: int) -> list[Snapshot]:
     """The states that stay in memory: those at the analysis' last checkpoints, and its latest.
 
-    With room for all checkpoints, as many spares stay. The states that were rolled back have what is left
-    of that room, until there may be another checkpoint in their place.
+    With room for all checkpoints, as many side states stay. The states that were rolled back have what is
+    left of that room, until there may be another checkpoint in their place.
     """
     segments = list(history.segments)
     while len(segments) > 1 and segments[-1].unserved:  # Such a run has made no state that needs the room.
@@ -35,13 +35,13 @@ def worth_keeping(history: History, analysis: str, checkpoints: int) -> list[Sna
         return kept
     marks = Clock().merge(Clock(tuple(state.step for state in alive if state.is_checkpoint)))
     rolled_back = furthest((s for s in others if not marks.may_have_checkpoint(s.step)), checkpoints)
-    spares = [state for state in (*wanted(history), *reversed(rolled_back)) if state not in kept]
-    ids = list(dict.fromkeys(state.id for state in spares))[: checkpoints + 1]
-    return [state for state in spares if state.id in ids] + kept
+    side_states = [state for state in (*wanted(history), *reversed(rolled_back)) if state not in kept]
+    ids = list(dict.fromkeys(state.id for state in side_states))[: checkpoints + 1]
+    return [state for state in side_states if state.id in ids] + kept
 
 
 def wanted(history: History) -> list[Snapshot]:
-    """The spares, those first that are likeliest to be asked for."""
+    """The side states, those first that are likeliest to be asked for."""
     # The analyst may yet adopt one of an orphan's candidates.
     stops = surviving(history.segments)
     orphans = [s.run for s in reversed(history.segments) if s.is_orphan and not (s.follows or s.is_dismissed)]
