@@ -12,7 +12,7 @@ The job's id was a digest of the recipe's id and the run's. Workers keep documen
 
 ## Fix
 
-The id is a digest of the recipe's id, the epoch and the revision, which no other compilation shares. A reader that was given the withdrawn job goes on to the new one of the same run (`client/recipe_job.py`).
+The id is a digest of the recipe's id, the epoch and the revision, which no other compilation shares. A reader that was given the withdrawn job goes on to the new one of the same run (`client/recipes/runs.py`).
 
 ## Test
 

@@ -12,7 +12,7 @@ The reader had one open run. It read every run but the latest to its end before 
 
 ## Fix
 
-Without `wait`, a run whose job still runs gives only what it has published, and stays open. A later call gets the rest, and a table puts those rows in their place. The reader has moved to `client/recipe_results.py`.
+Without `wait`, a run whose job still runs gives only what it has published, and stays open. A later call gets the rest, and a table puts those rows in their place. The reader has moved to `client/recipes/results.py`.
 
 ## Test
 

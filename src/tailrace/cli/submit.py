@@ -13,7 +13,7 @@ from tailrace.cli.recipe_file import RecipeFile
 from tailrace.cli.text import note, say, say_if_possible
 from tailrace.client import Client, saving
 from tailrace.client.client import wait_for_run
-from tailrace.client.recipe_job import RecipeJob, state_names
+from tailrace.client.recipes.job import RecipeJob, state_names
 from tailrace.dashboard.views.figures import latest_jobs
 from tailrace.errors import JobRefused
 from tailrace.net import loops

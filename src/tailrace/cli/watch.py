@@ -10,7 +10,7 @@ from tailrace.cli.on_alert import AlertCommand
 from tailrace.cli.text import note, say
 from tailrace.client import Client, Job, Result, deadlines
 from tailrace.client.client import open_job
-from tailrace.client.recipe_job import RecipeJob
+from tailrace.client.recipes.job import RecipeJob
 from tailrace.client.streams import merged, with_gaps
 from tailrace.dashboard.views.figures import latest_jobs
 from tailrace.dashboard.views.values import summary

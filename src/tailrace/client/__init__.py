@@ -2,6 +2,7 @@
 
 from tailrace.client.captures.handle import Capture
 from tailrace.client.client import Client
-from tailrace.client.job import Job, Result, Results
+from tailrace.client.job import Job, Results
+from tailrace.client.result import Result
 
 __all__ = ["Capture", "Client", "Job", "Result", "Results"]

@@ -14,7 +14,7 @@ from tailrace.client import deadlines, peeks, submission
 from tailrace.client.captures.handle import require_memory
 from tailrace.client.directory import Directory
 from tailrace.client.job import Job
-from tailrace.client.recipe_job import RecipeJob, propose
+from tailrace.client.recipes.job import RecipeJob, propose
 from tailrace.client.run_job import RunJob
 from tailrace.client.status.survey import Survey
 from tailrace.errors import ClusterError, JobRefused

@@ -3,16 +3,14 @@
 import dataclasses
 from collections import Counter
 from collections.abc import Container, Iterator, Mapping, Sequence
-from typing import TYPE_CHECKING, Any, NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
+from tailrace.client.result import Result
 from tailrace.protocol.arrays.labels import Coordinates, Labels
 from tailrace.protocol.arrays.row_tables import RowTable
-
-if TYPE_CHECKING:
-    from tailrace.client.job import Result
 
 ROW_LABELS = {
     "step": np.int64,
@@ -74,7 +72,7 @@ def unmasked(value: Any) -> Any:
     return np.where(np.ma.getmaskarray(value), np.nan, value.data)[()]
 
 
-def row_labels(rows: Sequence["Result"]) -> dict[str, NDArray[Any]]:
+def row_labels(rows: Sequence[Result]) -> dict[str, NDArray[Any]]:
     return {name: np.array([getattr(row, name) for row in rows], kind) for name, kind in ROW_LABELS.items()}
 
 

@@ -1,24 +1,24 @@
 """What analysts get from `submit`: a job, and the stream of each analysis' results.
 
-`run_job` implements them for a dict of analyses, and `recipe_job` for a recipe.
+`run_job` implements them for a dict of analyses, and `recipes` for a recipe.
 """
 
 import os
 from abc import ABC, abstractmethod
 from collections.abc import Iterator
 from contextlib import suppress
-from dataclasses import dataclass
 from itertools import islice
-from typing import TYPE_CHECKING, Any, Self
+from typing import TYPE_CHECKING, Self
 
 from tailrace.client import tables
 from tailrace.client.captures.handle import Capture
 from tailrace.client.directory import Directory
+from tailrace.client.result import Result
 from tailrace.errors import ClusterError
 from tailrace.net import loops
 from tailrace.protocol.arrays.labels import Labels
 from tailrace.protocol.control import endings
-from tailrace.protocol.control.jobs import JobSpec, ResultStatus
+from tailrace.protocol.control.jobs import JobSpec
 from tailrace.protocol.state.schemas import ResultSchema
 from tailrace.protocol.wire import messages as m
 
@@ -27,30 +27,6 @@ if TYPE_CHECKING:
     import xarray as xr
 
     from tailrace.graph import Contract
-
-
-@dataclass(frozen=True, slots=True)
-class Result:
-    step: int
-    time: float | None
-    """The simulation time that rank 0 gave the step. A skipped step sends nothing, so it has none."""
-    status: ResultStatus
-    value: Any = None
-    reason: str = ""
-    """Why the step was skipped, failed or lost. Or that the value's state began afresh or lacks steps."""
-    run: str = ""
-    """The id of the simulation's run that the step belongs to."""
-    since: int | None = None
-    """For the value of an analysis with state: the first step that it covers."""
-
-
-def _unpickle_result(result: Result, values: list[Any]) -> None:
-    """A result that was pickled by an earlier release lacks the last fields, which get their defaults."""
-    Result.__init__(result, *values)
-
-
-# The `dataclass` of an early Python 3.11 would overwrite a method of this name.
-Result.__setstate__ = _unpickle_result  # type: ignore[attr-defined]
 
 
 class Job(ABC):

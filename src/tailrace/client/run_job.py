@@ -11,8 +11,9 @@ from tailrace.client import deadlines
 from tailrace.client.captures.handle import Capture
 from tailrace.client.captures.remote import RemoteShards
 from tailrace.client.directory import Directory
-from tailrace.client.job import Job, Result, Results
+from tailrace.client.job import Job, Results
 from tailrace.client.poller import Poller
+from tailrace.client.result import Result
 from tailrace.errors import ClusterError, ResultsMissed
 from tailrace.net import loops
 from tailrace.net.waiting import logger

@@ -7,7 +7,7 @@ from queue import Empty, Full, Queue
 from threading import Event, Thread
 from typing import TypeVar
 
-from tailrace.client.job import Result
+from tailrace.client.result import Result
 from tailrace.errors import ResultsMissed
 
 K = TypeVar("K")

@@ -8,14 +8,13 @@ import numpy as np
 from numpy.typing import NDArray
 
 from tailrace.client.columns import EXACT_IN_FLOATS, ROW_LABELS, Axes, fields_of, row_labels, unmasked
+from tailrace.client.result import Result
 from tailrace.protocol.arrays.labels import Labels
 from tailrace.protocol.arrays.row_tables import RowTable
 
 if TYPE_CHECKING:
     import pandas as pd
     import xarray as xr
-
-    from tailrace.client.job import Result
 
 
 class _Column(NamedTuple):
@@ -70,7 +69,7 @@ def with_gaps(flags: NDArray[np.bool_], is_missing: NDArray[np.bool_]) -> Any:
     return choices[np.where(is_missing, 2, flags), ...].view(_Flags)
 
 
-def to_pandas(results: Iterable["Result"]) -> "pd.DataFrame":
+def to_pandas(results: Iterable[Result]) -> "pd.DataFrame":
     """A frame indexed by step, with a column for each field of the value. An array stays in one cell."""
     import pandas as pd
 
@@ -86,7 +85,7 @@ def to_pandas(results: Iterable["Result"]) -> "pd.DataFrame":
 
 
 def to_xarray(
-    results: Iterable["Result"],
+    results: Iterable[Result],
     labels: Mapping[str, Labels] | None = None,
     labels_by_run: Mapping[str, Mapping[str, Labels]] | None = None,
 ) -> "xr.Dataset":
@@ -116,7 +115,7 @@ def to_xarray(
 
 
 def _columns(
-    rows: list["Result"], labels_in: Callable[[str], Mapping[str, Labels]] | None
+    rows: list[Result], labels_in: Callable[[str], Mapping[str, Labels]] | None
 ) -> dict[str, _Column]:
     """Without `labels_in`, which gives a run's labels, each field has one column, and nothing is padded."""
     columns: dict[str, _Column] = {}
@@ -133,7 +132,7 @@ def _columns(
     return columns
 
 
-def _stack(name: str, column: _Column, rows: list["Result"]) -> NDArray[Any]:
+def _stack(name: str, column: _Column, rows: list[Result]) -> NDArray[Any]:
     steps_by_shape = {np.shape(cell): rows[position].step for position, cell in column.cells.items()}
     if len(steps_by_shape) > 1:
         (shape, step), (other_shape, other_step), *_ = steps_by_shape.items()

@@ -8,7 +8,7 @@ from collections.abc import Callable, Iterator
 from typing import NamedTuple
 
 from tailrace.client import Client, Job, Result
-from tailrace.client.recipe_job import RecipeJob
+from tailrace.client.recipes.job import RecipeJob
 from tailrace.dashboard.model.board import Board
 from tailrace.dashboard.model.panel import HeldCapture, Panel
 from tailrace.dashboard.views import plots

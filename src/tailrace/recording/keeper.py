@@ -16,7 +16,8 @@ from typing import NamedTuple
 from tailrace import storage
 from tailrace.campaign import files
 from tailrace.client import Job, saving
-from tailrace.client.recipe_job import POLL_S, RecipeJob
+from tailrace.client.recipes.job import RecipeJob
+from tailrace.client.recipes.runs import POLL_S
 from tailrace.errors import ClusterError
 from tailrace.net import loops
 from tailrace.protocol.control import endings

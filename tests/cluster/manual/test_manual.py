@@ -34,7 +34,7 @@ import pytest
 import xarray
 
 import tailrace
-from tailrace.client.recipe_job import RecipeJob
+from tailrace.client.recipes.job import RecipeJob
 from tailrace.client.run_job import RunJob
 from tailrace.client.tables import to_pandas
 from tailrace.executor import nested

@@ -4,7 +4,7 @@ from unittest import mock
 
 from msgspec.structs import replace
 
-from tailrace.client.recipe_job import _attempts_after
+from tailrace.client.recipes.runs import _attempts_after
 from tailrace.protocol.wire import fragments
 from tests.simulated.campaign import Campaign, Run
 

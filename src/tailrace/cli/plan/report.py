@@ -16,7 +16,7 @@ from tailrace.cli.plan.rehearsal import Cluster, CompiledRecipe, compile_recipe,
 from tailrace.cli.plan.sizing import least_limit
 from tailrace.cli.recipe_file import load_recipe
 from tailrace.cli.text import say
-from tailrace.client.recipe_job import state_names
+from tailrace.client.recipes.job import state_names
 from tailrace.errors import JobRefused
 from tailrace.graph.compile.contract import HEADINGS, Reading, aligned, readings
 from tailrace.graph.compile.traffic import Reader, Traffic

@@ -2,19 +2,17 @@
 
 from collections.abc import Iterator
 from dataclasses import dataclass
-from typing import TYPE_CHECKING
 
 from tailrace.client import deadlines
-from tailrace.client.job import Result, Results
+from tailrace.client.job import Results
+from tailrace.client.recipes.runs import RecipeRuns
+from tailrace.client.result import Result
 from tailrace.client.run_job import RunJob
 from tailrace.errors import ClusterError, JobRefused, ResultsMissed
 from tailrace.protocol.arrays.labels import Labels
 from tailrace.protocol.control.jobs import Steps
 from tailrace.protocol.control.placement import Attempt
 from tailrace.protocol.state import snapshots
-
-if TYPE_CHECKING:
-    from tailrace.client.recipe_job import RecipeJob
 
 
 @dataclass(eq=False)
@@ -29,9 +27,9 @@ class _OpenRun:
 class RecipeResults(Results):
     """Reads one run's results after another. It can also go on after a JobRefused, with the next run."""
 
-    _job: "RecipeJob"
+    _job: RecipeRuns
 
-    def __init__(self, job: "RecipeJob", analysis: str, start: int, timeout_s: float | None) -> None:
+    def __init__(self, job: RecipeRuns, analysis: str, start: int, timeout_s: float | None) -> None:
         super().__init__(job, analysis, timeout_s)
         self._start = start
         self._attempt: Attempt | None = None
