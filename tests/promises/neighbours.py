@@ -23,7 +23,7 @@ import numpy as np
 import tailrace
 from tests.checker import logs, report
 from tests.checker.analyst import total
-from tests.checker.field import THRESHOLD, Field
+from tests.checker.field import THRESHOLD, Field, time_of
 from tests.promises.harness.company import SMALL, Company, dawdling, gated
 from tests.promises.harness.faults import FAULTS
 from tests.promises.harness.processes import Python
@@ -170,7 +170,7 @@ def hangs_in_a_recipe(scene: Scene) -> str:
     address, zeros = scene.site.address, np.zeros(scene.field.shape, "float32")
     with tailrace.Bridge(address, rank=0, size=1, arrays={"phi": block}, first_step=first_step) as bridge:
         assert bridge.wait_for_analysis(PROMPT_S), "the next run is held up"
-        bridge.put({"phi": zeros})
+        bridge.put({"phi": zeros}, time=time_of(first_step))
         results = job.results("total", timeout=PROMPT_S)
         *_, before, after = itertools.islice(results, first_step - next(results).step)
         gate.unlink()
