@@ -134,6 +134,14 @@ def test_a_worker_that_hangs_gives_up_its_ranks_and_its_pipelines_for_a_probatio
     assert not run.finish()
 
 
+def test_workers_that_hang_together_all_give_up_their_ranks(run):
+    run.hangs = {"worker0", "worker1"}
+    run.world.run(10)
+    assert (run.ranks_of("worker0"), run.ranks_of("worker1"), run.moves) == (0, 0, 1)
+    assert not run.scheduler.registry.admission.hung
+    assert not run.finish()
+
+
 def test_a_hang_that_goes_with_the_work_is_put_down_to_the_analysis(run):
     run.hangs = {0}
     run.world.run(10)

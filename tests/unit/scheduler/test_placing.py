@@ -5,7 +5,7 @@ from collections import Counter
 
 import pytest
 
-from tailrace.protocol.control.placement import Member, Placement
+from tailrace.protocol.control.placement import NO_SPEED, Member, Placement
 from tailrace.scheduler.placement import assignment
 
 RANKS = 512
@@ -109,6 +109,12 @@ def test_bytes_follow_the_weights():
     owners = assignment.primaries(afresh(sizes, 4), sizes, weights)
     loads = [sum(size for size, owner in zip(sizes, owners, strict=True) if owner == w) for w in range(4)]
     assert loads == pytest.approx([weight * sum(sizes) / 2.5 for weight in weights], rel=0.1)
+
+
+@pytest.mark.parametrize("speed", [NO_SPEED, 0.25])
+def test_each_of_several_slow_workers_gives_up_its_only_rank(speed):
+    owners = assignment.primaries(range(6), [1000] * 6, [speed] * 3 + [1] * 3)
+    assert Counter(owners) == {3: 2, 4: 2, 5: 2}
 
 
 def test_ranks_avoid_the_workers_that_they_cannot_reach_and_no_others_are_sent_there():

@@ -276,18 +276,18 @@ def primaries(
     # A worker that some ranks cannot reach may be out of reach for others too, so it is not filled up again.
     givers, takers = works.copy(), works & ~_mask(set().union(*avoided.values()), len(works))
     while givers.any() and takers.any():
-        heavy, light = _least(-loads, givers), _least(loads, takers)
-        gap = float(loads[heavy] - loads[light])
-        if gap <= TOLERANCE * mean:
+        heavy = _least(-loads, givers)
+        if loads[heavy] - loads[takers].min() <= TOLERANCE * mean:
             break
+        # A slow worker without ranks has the least load but no room, so takers are compared with a rank more.
+        light = _least(loads + min(sizes[rank] for rank in held[heavy]) / divisors, takers)
+        gap = float(loads[heavy] - loads[light])
         if movable := [rank for rank in held[heavy] if sizes[rank] / weights[light] < gap]:
             centre = median(held[heavy])
             rank = min(movable, key=lambda r: (abs(2 * sizes[r] / weights[light] - gap), -abs(r - centre)))
             held[heavy].remove(rank)
             loads[heavy] -= sizes[rank] / weights[heavy]
             give(rank, light)
-        elif weights[light] < weights[heavy]:
-            takers[light] = False
         else:
             givers[heavy] = False
     return [*owners.tolist()]
