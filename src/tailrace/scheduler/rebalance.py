@@ -17,14 +17,12 @@ from msgspec.structs import replace
 from tailrace.protocol.control.placement import NO_SPEED, Placement
 from tailrace.protocol.control.step_timings import (
     FULL_SHARE,
-    HUNG_S,
     LINK,
     NOTICEABLE_S,
     StageSummary,
     Timing,
     TimingSummary,
 )
-from tailrace.protocol.state_machine import TICK_S
 from tailrace.protocol.wire.messages import Report
 from tailrace.scheduler.flow import bottlenecks
 from tailrace.scheduler.hot_ranks import HotRanks
@@ -63,16 +61,7 @@ class _Trial:
     """The places that the stage's work was moved off. It is empty again once all is well elsewhere."""
     excused_s: float = 0.0
     """How long the stage has been seen to take wherever it runs."""
-    began_at: int = 0
-    """The tick at which the work left the first of the suspects."""
     noted_at: int = 0
-    hung_step: int | None = None
-    """The step that was waited for, if the latest move was for a hang. Its result ends the trial."""
-
-    def has_followed(self, timing: Timing, place: str, ticks: int) -> bool:
-        """Whether a straggler's trouble may have come with the work. A hang from before the move has not."""
-        is_older = timing.is_hung and (ticks - self.began_at) * TICK_S < HUNG_S
-        return bool(self.suspects) and place not in self.suspects and not is_older
 
 
 def speed_of(timing: Timing, stage: StageSummary) -> float:
@@ -164,10 +153,7 @@ class Balance:
         for stage, timing, _ in list(self._stragglers(before)):
             if timing.worker in speeds:
                 trial = self._trials.setdefault(stage, _Trial())
-                if not trial.suspects:
-                    trial.began_at = ticks
                 trial.suspects.add(_place_of(timing.worker, before))
-                trial.hung_step = self._next_step(stage) if timing.is_hung else None
                 trial.noted_at = ticks
                 self._impose_probation(before.members[timing.worker].id, ticks)
         for worker, speed in speeds.items():
@@ -190,14 +176,11 @@ class Balance:
 
     def _judge_trials(self, placement: Placement, ticks: int) -> None:
         """Excuses the stages whose trouble has gone with their work, and ends the trials that are over."""
-        for number, begun in self._trials.items():
-            if begun.hung_step is not None and self._next_step(number) > begun.hung_step:
-                begun.suspects.clear()
         troubled = set()
         for number, timing, _ in list(self._stragglers(placement)):
             troubled.add(number)
             trial = self._trials.get(number)
-            if trial and trial.has_followed(timing, _place_of(timing.worker, placement), ticks):
+            if trial and trial.suspects and _place_of(timing.worker, placement) not in trial.suspects:
                 trial.excused_s, trial.noted_at = max(trial.excused_s, timing.own_s), ticks
         for number, trial in list(self._trials.items()):
             stage = self._timings.stages.get(number)
@@ -206,10 +189,6 @@ class Balance:
             is_under_way = trial.suspects and (stage or not self._timings.stages)
             if not is_under_way and ticks - trial.noted_at > LONGEST_PROBATION_TICKS:
                 del self._trials[number]
-
-    def _next_step(self, pipeline: int) -> int:
-        cursor = self._registry.admission.run_state.cursors.get(pipeline)
-        return cursor.watermark.step if cursor else 0
 
     def _hanging_everywhere(self) -> set[int]:
         hanging = {number for number, stage in self._timings.stages.items() if stage.hung}

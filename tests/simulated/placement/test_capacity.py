@@ -6,14 +6,7 @@ from unittest import mock
 
 import pytest
 
-from tailrace.protocol.control.step_timings import (
-    HUNG_S,
-    LINK,
-    NAMED_WORKERS,
-    StageSummary,
-    Timing,
-    TimingSummary,
-)
+from tailrace.protocol.control.step_timings import LINK, NAMED_WORKERS, StageSummary, Timing, TimingSummary
 from tailrace.scheduler import rebalance
 from tests.checker.judge import USED
 from tests.simulated import scenario, story, users
@@ -43,10 +36,6 @@ class Measured(story.Story):
         """By rank: the extra seconds that its tasks take."""
         self.hangs = set()
         """The workers and the ranks whose tasks are reported to hang."""
-        self.untimed = set()
-        """The workers that have yet to time their tasks, as is usual for some steps after a move."""
-        self._arrived_at = {}
-        """By worker: when it got a rank that hangs."""
         self.first_epoch = self.scheduler.epochs
         keep_measuring(self.world, self.cluster.live_workers, self._measure)
 
@@ -62,12 +51,6 @@ class Measured(story.Story):
         )
         if not view.ranks:
             return {LINK: link}
-        if node.name in self.untimed:
-            return {LINK: link, 100: None}
-        if self.hangs & {*view.ranks} and self.moves:  # A task that has moved starts again.
-            arrived_at = self._arrived_at.setdefault(node.name, self.world.now)
-            if self.world.now - arrived_at < HUNG_S:
-                return {LINK: link, 100: None}
         if self.hangs & {node.name, *view.ranks}:
             return {LINK: link, 100: Timing(view.me, size_bytes, PERIOD_S, 10, 10, is_hung=True)}
         tasks_s = size_bytes / self.cores.get(node.name, 2 * ORDINARY)
@@ -161,26 +144,10 @@ def test_workers_that_hang_together_all_give_up_their_ranks(run):
 
 def test_a_hang_that_goes_with_the_work_is_put_down_to_the_analysis(run):
     run.hangs = {0}
-    run.world.hung.add(100)
-    run.world.run(8 + HUNG_S)  # That is too soon for the executors to report it themselves.
+    run.world.run(10)
     assert (run.moves, run.scheduler.registry.admission.hung) == (1, {100})
     run.world.run(40)
     assert (run.moves, run.scheduler.placement.speeds) == (2, [1] * WORKERS)
-
-
-@pytest.mark.parametrize("has_finished", [False, True], ids=["hung-before-the-move", "hangs-at-a-later-step"])
-def test_a_second_worker_that_hangs_soon_after_is_relieved_too(run, has_finished):
-    run.hangs, run.untimed = {"worker0"}, {"worker3"}
-    run.world.hung.add(100)
-    assert run.world.run(10, lambda: run.ranks_of("worker0") == 0)
-    if has_finished:
-        run.world.hung.clear()
-        run.world.run(HUNG_S + 2)
-    run.hangs.add("worker1")
-    assert run.world.run(8, lambda: run.ranks_of("worker1") == 0)
-    run.world.hung.clear()
-    assert not run.scheduler.registry.admission.hung
-    assert not run.finish()
 
 
 def test_a_worker_that_gets_no_work_serves_once_the_others_have_left(run):
