@@ -34,7 +34,7 @@ class Regrouping:
             entry.epoch,
             members,
             reports,
-            membership.detours.apply(members[0], ticks),
+            membership.detours.apply(ticks),
             {member.id for member in absences.absent},
         )
         placement = replace(

@@ -75,6 +75,18 @@ def test_ranks_that_are_cut_off_from_a_machine_leave_all_of_its_workers_at_once(
     assert story.scheduler.membership.evictions == 0
 
 
+def test_ranks_leave_a_worker_that_they_cannot_reach_after_it_has_taken_a_lost_ones_place():
+    story = Story(workers=4)
+    lost, cut_off = (story.world.nodes[story.scheduler.placement.members[place].address] for place in (1, 3))
+    story.cluster.retire(lost)
+    assert story.world.run(10, lambda: story.scheduler.placement.members[1].id == cut_off.name)
+    story.world.run(2)
+    assert cut_off in map(story.primary, range(SIZE))
+    story.world.cuts |= set(product(story.simulation.nodes, [cut_off]))
+    seen = story.simulation.position
+    assert story.world.run(10, lambda: any(got.status == "ok" and got.step > seen for got in story.results))
+
+
 @pytest.mark.parametrize("epoch_s", [0.3, 0.7, 2])
 @pytest.mark.parametrize("cut_from", ["workers", "ranks"])
 def test_frequent_epochs_do_not_hide_a_cut(cut_from, epoch_s):

@@ -150,7 +150,7 @@ def test_the_lists_of_all_jobs_together_must_fit_in_a_ranks_contract(monkeypatch
     monkeypatch.setattr(validation, "MAX_LISTED", 2 * len(CELLS) - 2)
     ranks, registry = Ranks("float64", random.Random(0)), JobRegistry()
     registry.open(documents.Run("", ranks.layouts, [""] * 3, [None] * 3, 1.0))
-    placement = registry.place(Placement(run="earlier"), 1, ([member("a"), member("b")], []), {}, {})
+    placement = registry.place(Placement(run="earlier"), 1, ([member("a"), member("b")], []), {}, set())
 
     def submit(number, cells):
         job = compile_job(f"job {number}", {"y": ranks.x[..., cells]}, None)

@@ -45,7 +45,7 @@ class JobRegistry:
         """By rank: the measured bytes of a step that it is placed by. See `scheduler/hot_ranks.py`."""
         self.specs: dict[int, JobSpec] = {}
         """By job id, the specification of each running job that receives this run's steps."""
-        self.barred: Mapping[str, Set[int]] = {}
+        self.barred: dict[str, set[int]] = {}
         self._latest_demand: Demand | None = None
         self._safer: memory_plan.Reservations | None = None
         """Those of a placement that keeps the copies further apart than the present one, if there is one."""
@@ -250,13 +250,21 @@ class JobRegistry:
         epoch: int,
         workers: tuple[Sequence[Member], Sequence[Member]],
         reports: Mapping[str, Report],
-        barred: Mapping[str, Set[int]],
+        avoided: Set[tuple[str, str]],
         silent: Set[str] = frozenset(),
     ) -> Placement:
-        """The placement of a new epoch. `workers` has those that serve, and those on the bench."""
-        serving, self.barred = len(workers[0]), barred
+        """The placement of a new epoch. `workers` has those that serve, and those on the bench.
+
+        Each `avoided` path names a machine of ranks, and the id of a worker that they do not reach.
+        """
+        serving = len(workers[0])
         everyone = assignment.with_limits([*workers[0], *workers[1]])
-        placement = self._arrange(before, assignment.keeping_places(before, everyone[:serving]))
+        members = assignment.keeping_places(before, everyone[:serving])
+        places, self.barred = {member.id: place for place, member in enumerate(members)}, {}
+        for machine, worker in avoided:
+            if worker in places:
+                self.barred.setdefault(machine, set()).add(places[worker])
+        placement = self._arrange(before, members)
         placement = replace(placement, epoch=epoch, benched=everyone[serving:])
         run_state, verdicts_unknown = self.admission.run_state, self.admission.verdicts_unknown
         for job in list(self.jobs.values()):

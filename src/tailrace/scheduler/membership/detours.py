@@ -1,8 +1,6 @@
 """Ranks that cannot reach their primary get another. Their word alone never takes a worker out of service."""
 
-from collections.abc import Sequence
-
-from tailrace.protocol.control.placement import Member, Placement
+from tailrace.protocol.control.placement import Placement
 from tailrace.scheduler.membership.outages import Outage
 
 
@@ -30,16 +28,11 @@ class Detours:
     def has_ended(self, ticks: int) -> bool:
         return bool(self._applied - self._avoided(ticks))
 
-    def apply(self, members: Sequence[Member], ticks: int) -> dict[str, set[int]]:
-        """By the ranks' machine: the places of the workers that they must avoid in the next epoch."""
+    def apply(self, ticks: int) -> set[tuple[str, str]]:
+        """The paths that the next epoch must avoid. Each is the ranks' machine and a worker's id."""
         self._outages = {path: outage for path, outage in self._outages.items() if outage.is_recent(ticks)}
         self._applied = self._avoided(ticks)
-        places = {member.id: place for place, member in enumerate(members)}
-        barred: dict[str, set[int]] = {}
-        for machine, worker in self._applied:
-            if worker in places:
-                barred.setdefault(machine, set()).add(places[worker])
-        return barred
+        return self._applied
 
     def _avoided(self, ticks: int) -> set[tuple[str, str]]:
         return {path for path, outage in self._outages.items() if outage.holds(ticks)}
