@@ -13,7 +13,6 @@ from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import BinaryIO, Self, TypeVar
-from urllib.parse import unquote_to_bytes
 
 logger = logging.getLogger("tailrace")
 T = TypeVar("T")
@@ -238,17 +237,3 @@ class WriterLock:
 
     def __exit__(self, *exception: object) -> None:
         self.release()
-
-
-def text_of(path: Path) -> str:
-    """A path as messages and JSON carry it. They hold only UTF-8, so one with other bytes goes as a URI."""
-    try:
-        return str(path).encode().decode()
-    except UnicodeEncodeError:
-        return path.absolute().as_uri()
-
-
-def path_of(text: str) -> Path:
-    """The inverse of `text_of`."""
-    is_uri = text.startswith("file://")
-    return Path(os.fsdecode(unquote_to_bytes(text.removeprefix("file://"))) if is_uri else text)

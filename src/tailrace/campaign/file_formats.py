@@ -14,8 +14,8 @@ import msgspec
 from msgspec import Struct, field
 from msgspec.structs import replace
 
-from tailrace import storage
 from tailrace.campaign.partial.older_formats import with_kept_elements
+from tailrace.protocol import paths
 from tailrace.protocol.arrays import boxes
 from tailrace.protocol.control.jobs import StateMap, StateSlot, StateSlots
 from tailrace.protocol.state import formats, snapshots
@@ -215,7 +215,7 @@ def decode_history(text: bytes, path: Path, read_parts: Callable[[Path], Parts])
             remark=each.remark,
             times=Times(*each.times),
             held=False,
-            folder=storage.text_of(path.parent / Path(each.folder).name),
+            folder=paths.text_of(path.parent / Path(each.folder).name),
             size_bytes=each.size_bytes,
         )
         for each in manifest.history.snapshots
@@ -226,7 +226,7 @@ def decode_history(text: bytes, path: Path, read_parts: Callable[[Path], Parts])
 
     def read_map(folder: str) -> StateMap | None:
         with suppress(OSError, formats.DamagedError):  # Only its own analysis is to suffer, when it resumes.
-            return read_parts(storage.path_of(folder)).map
+            return read_parts(paths.path_of(folder)).map
         return None
 
     # Format 1 has no mark for padding, so any of its states may have some, unless it has never been resumed.

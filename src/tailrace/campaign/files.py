@@ -28,7 +28,7 @@ import tailrace
 from tailrace import storage
 from tailrace.campaign import excerpts, file_formats
 from tailrace.campaign.file_formats import Parts
-from tailrace.protocol import pythons
+from tailrace.protocol import paths, pythons
 from tailrace.protocol.control.jobs import StateMap, StateSlots
 from tailrace.protocol.restarts import adoption
 from tailrace.protocol.state import formats
@@ -85,7 +85,7 @@ def remove_unnamed_folders(lock: storage.WriterLock) -> None:
     """Removes replaced states and failed saves. Unless the manifest can be read, it removes nothing."""
     with suppress(OSError):
         folders = _folders(lock.directory)
-        named = {storage.path_of(each.folder).name for each in read_history(lock.directory).snapshots}
+        named = {paths.path_of(each.folder).name for each in read_history(lock.directory).snapshots}
         for name in folders - named:
             lock.remove(lock.directory / name)
 

@@ -17,6 +17,7 @@ from tailrace.client.recipes.job import RecipeJob, state_names
 from tailrace.dashboard.views.figures import latest_jobs
 from tailrace.errors import JobRefused
 from tailrace.net import loops
+from tailrace.protocol import paths
 from tailrace.protocol.control.placement import Campaign
 from tailrace.protocol.state import lineage
 from tailrace.protocol.state.snapshots import History
@@ -94,7 +95,7 @@ def submit_and_keep(client: Client, wanted: Submission, keep: Keep) -> None:
         earlier = _jobs_of_recording(client, before, states)
         for job in list(earlier):
             campaign = job.campaign()
-            was_restored = campaign.saved == storage.text_of(states) and job.has_older_copy(
+            was_restored = campaign.saved == paths.text_of(states) and job.has_older_copy(
                 [s.run for s in segments]
             )
             if was_restored or _has_gone_on_elsewhere(campaign, states, before):
@@ -132,7 +133,7 @@ def submit_and_keep(client: Client, wanted: Submission, keep: Keep) -> None:
         recorder.note(
             job=wanted.name,
             recipe=digest,
-            states=storage.text_of(states),
+            states=paths.text_of(states),
             job_id=job.id,
             replaced_id=earlier[0].id if earlier else 0,
         )
@@ -167,7 +168,7 @@ def _has_lost_recorder(directory: Path) -> bool:
 def _is_in_use(client: Client, directory: Path) -> bool:
     states = (directory.expanduser() / STATES).resolve()
     campaigns = [job.campaign() for job in client.jobs() if isinstance(job, RecipeJob)]
-    return any(each.is_active and each.saved == storage.text_of(states) for each in campaigns)
+    return any(each.is_active and each.saved == paths.text_of(states) for each in campaigns)
 
 
 def note_run(client: Client, directory: Path, timeout_s: float) -> None:
@@ -208,7 +209,7 @@ def _jobs_of_recording(client: Client, contents: Contents, states: Path) -> list
     found: list[RecipeJob] = []
     for job in (each for each in client.jobs() if isinstance(each, RecipeJob)):
         campaign = job.campaign()
-        is_later = campaign.saved == storage.text_of(states) and (campaign.is_active or bool(found))
+        is_later = campaign.saved == paths.text_of(states) and (campaign.is_active or bool(found))
         if job.id in (contents.replaced_id, contents.job_id) or (job.name == contents.job and is_later):
             found.append(job)
     return found
@@ -217,15 +218,15 @@ def _jobs_of_recording(client: Client, contents: Contents, states: Path) -> list
 def _has_gone_on_elsewhere(campaign: Campaign, states: Path, contents: Contents) -> bool:
     """Whether a copy of the directory has taken the job over, and it has had runs that this one lacks."""
     was_renamed = contents.states in ("", campaign.saved) and not storage.despite_disk_faults(
-        lambda: files.has_history(storage.path_of(campaign.saved)), f"{campaign.saved} cannot be read"
+        lambda: files.has_history(paths.path_of(campaign.saved)), f"{campaign.saved} cannot be read"
     )
     has_runs = {each.id for each in contents.runs}.issuperset(each.run for each in campaign.attempts)
-    return not (campaign.saved in ("", storage.text_of(states)) or was_renamed or has_runs)
+    return not (campaign.saved in ("", paths.text_of(states)) or was_renamed or has_runs)
 
 
 def _is_noted(campaign: Campaign) -> bool:
     """Whether the job's own directory has all its runs, or is gone."""
-    noted = {each.run for each in files.await_history(storage.path_of(campaign.saved)).segments}
+    noted = {each.run for each in files.await_history(paths.path_of(campaign.saved)).segments}
     return not noted or noted.issuperset(each.run for each in campaign.attempts)
 
 

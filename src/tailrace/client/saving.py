@@ -15,6 +15,7 @@ from tailrace.campaign.file_formats import Parts
 from tailrace.client.directory import Directory
 from tailrace.errors import ClusterError
 from tailrace.net.waiting import logger
+from tailrace.protocol import paths
 from tailrace.protocol.control.jobs import JobSpec
 from tailrace.protocol.state import lineage
 from tailrace.protocol.state.snapshots import History, Snapshot
@@ -65,9 +66,7 @@ async def save(
             try:
                 saved = await _try_to_save(directory, campaign, path, keep_bytes, lock, misses)
                 run = saved.segments[-1].run if saved.segments else ""
-                done = Pin(
-                    campaign, storage.text_of(path), keeps, run, [state.id for state in saved.snapshots]
-                )
+                done = Pin(campaign, paths.text_of(path), keeps, run, [state.id for state in saved.snapshots])
                 await directory.ask(done, Pinned, patience_s=directory.timeout_s)
                 return
             except _DisturbedError as error:
@@ -99,9 +98,7 @@ async def _try_to_save(
     listed = (each for each in directory.placement.campaigns if each.id == campaign)
     source, saved_run = next(((each.saved, each.saved_run) for each in listed), ("", ""))
     elsewhere = (
-        files.read_history(storage.path_of(source))
-        if source and storage.path_of(source) != path
-        else History()
+        files.read_history(paths.path_of(source)) if source and paths.path_of(source) != path else History()
     )
     held, _ = await directory.ask(Pin(campaign), Pinned, patience_s=directory.timeout_s)
     if held.refusal:
@@ -138,12 +135,12 @@ async def _with_folders(
     folders = {each.id: each.folder for each in own.snapshots}
     held = {each.id: each for each in others if each.held}
     for key in held.keys() & folders.keys():
-        if not await asyncio.to_thread(files.is_whole, storage.path_of(folders[key])):
+        if not await asyncio.to_thread(files.is_whole, paths.path_of(folders[key])):
             del folders[key]  # It is written again.
     sizes = {each.id: each.size_bytes for each in own.snapshots if each.size_bytes and each.id in folders}
     new = {each.id: held.get(each.id, each) for each in states if each.id not in folders}
     folders |= {
-        key: storage.text_of(path / f"step-{each.state_version}-{secrets.token_hex(6)}")
+        key: paths.text_of(path / f"step-{each.state_version}-{secrets.token_hex(6)}")
         for key, each in new.items()
     }
     if in_memory := [replace(each, folder=folders[key]) for key, each in new.items() if each.held]:
@@ -151,22 +148,22 @@ async def _with_folders(
     for each in (each for each in new.values() if not each.held):
         try:
             await asyncio.to_thread(
-                files.copy_state, storage.path_of(each.folder), storage.path_of(folders[each.id])
+                files.copy_state, paths.path_of(each.folder), paths.path_of(folders[each.id])
             )
         except FileNotFoundError:
-            if storage.exists(storage.path_of(each.folder)):
+            if storage.exists(paths.path_of(each.folder)):
                 raise
             logger.warning("%s is gone, so the save leaves that state out.", each.folder)
             del folders[each.id]
     for key in folders.keys() - sizes.keys():
-        sizes[key] = await asyncio.to_thread(files.size_of, storage.path_of(folders[key]))
+        sizes[key] = await asyncio.to_thread(files.size_of, paths.path_of(folders[key]))
     placed = [replace(s, folder=folders[s.id], size_bytes=sizes[s.id]) for s in states if s.id in folders]
     return History(own.segments, placed)
 
 
 async def _write(directory: Directory, states: list[Snapshot], misses: Counter[tuple[int, int]]) -> None:
     for state in states:
-        storage.path_of(state.folder).mkdir()
+        paths.path_of(state.folder).mkdir()
     order = Write(secrets.token_hex(8), states)
     workers, epoch = directory.placement.members, directory.placement.epoch
     answers = await asyncio.gather(
@@ -195,7 +192,7 @@ async def _write(directory: Directory, states: list[Snapshot], misses: Counter[t
             raise _DisturbedError(
                 f"no worker has all of the state of {state.analysis!r} after step {state.state_version}"
             )
-        await asyncio.to_thread(files.write_parts, storage.path_of(state.folder), Parts(state_map, found))
+        await asyncio.to_thread(files.write_parts, paths.path_of(state.folder), Parts(state_map, found))
 
 
 async def _ask(directory: Directory, address: str, order: Write) -> Written:

@@ -12,9 +12,9 @@ from urllib.parse import urlsplit
 import msgspec
 from msgspec.structs import replace
 
-from tailrace import storage
 from tailrace.errors import ClusterError
 from tailrace.net.system import hosts
+from tailrace.protocol import paths
 from tailrace.protocol.state_machine import SCHEDULER
 
 TOKEN_VARIABLE = "TAILRACE_TOKEN"
@@ -126,7 +126,7 @@ def read_workers(scheduler: Contact) -> list[str]:
 
 
 def _workers_file(scheduler: Contact) -> Path:
-    return log_folder(storage.path_of(scheduler.path)) / "workers"
+    return log_folder(paths.path_of(scheduler.path)) / "workers"
 
 
 def write(path: Path, content: object, *, is_update: bool = False) -> None:

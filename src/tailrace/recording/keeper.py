@@ -20,6 +20,7 @@ from tailrace.client.recipes.job import RecipeJob
 from tailrace.client.recipes.runs import POLL_S
 from tailrace.errors import ClusterError
 from tailrace.net import loops
+from tailrace.protocol import paths
 from tailrace.protocol.control import endings
 from tailrace.protocol.control.jobs import FOREVER, Steps
 from tailrace.protocol.control.placement import Attempt, Campaign, JobEntry, Pipeline, Placement
@@ -222,7 +223,7 @@ class Keeper:
         for campaign in placement.campaigns:
             is_heir = (campaign.cluster, campaign.saved) == (
                 self._campaign.cluster,
-                storage.text_of(self._states),
+                paths.text_of(self._states),
             )
             if is_heir and campaign.id not in self._recipes and campaign.revision >= self._campaign.revision:
                 logger.info("Job %r was replaced, and the recording goes on with the new one.", campaign.name)

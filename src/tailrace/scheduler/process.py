@@ -11,11 +11,11 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from tailrace import storage
 from tailrace.errors import ClusterError
 from tailrace.net import contact, loops
 from tailrace.net.contact import Contact
 from tailrace.net.system import hosts
+from tailrace.protocol import paths
 from tailrace.protocol.control.placement import Member
 from tailrace.protocol.state_machine import TICK_S
 from tailrace.scheduler.leadership import succession
@@ -74,7 +74,7 @@ def stand_in_for(worker: Member, link_fd: int, host: str, contact_files: list[st
 
     `contact_files` has the scheduler's name for that file, and then the worker's.
     """
-    paths = [storage.path_of(name) for name in contact_files]
+    paths = [paths.path_of(name) for name in contact_files]
     if (path := next((path for path in paths if os.access(LogFolder(path).path, os.W_OK)), None)) is None:
         logger.warning("this machine cannot write beside %s, so it cannot replace a lost scheduler", paths[0])
         path = paths[0]
@@ -106,7 +106,7 @@ async def _lead(
     """Runs a scheduler from this claim. Returns the log's latest entry when that has ended."""
     listener = loops.listen(host, port := contact.split(claim.leader.address)[1])
     loopback = hosts.own_loopback() if ipaddress.ip_address(listener.getsockname()[0]).is_loopback else ""
-    own = Contact(host, port, token, cluster=claim.cluster, loopback=loopback, path=storage.text_of(path))
+    own = Contact(host, port, token, cluster=claim.cluster, loopback=loopback, path=paths.text_of(path))
     own = replace(own.at(claim.leader.address), epoch=claim.epoch)
     if is_first:  # Any other only updates the file, and does so without waiting for the file system.
         contact.write(path, own)

@@ -10,7 +10,6 @@ from typing import TypeVar
 
 from msgspec.structs import replace
 
-from tailrace import storage
 from tailrace.errors import ClusterError
 from tailrace.net import contact, loops
 from tailrace.net.connection import Connection, Traffic
@@ -18,6 +17,7 @@ from tailrace.net.contact import Contact
 from tailrace.net.gateway import Gateway
 from tailrace.net.locator import WATCH_S
 from tailrace.net.shell import Shell
+from tailrace.protocol import paths
 from tailrace.protocol.state_machine import (
     SCHEDULER,
     TICK_S,
@@ -93,7 +93,7 @@ class StandInShell(_LogShell[StandIn]):
 
 class SchedulerShell(_LogShell[Scheduler]):
     def __init__(self, machine: Scheduler, own: Contact, ended: asyncio.Event) -> None:
-        super().__init__(machine, storage.path_of(own.path), own.token)
+        super().__init__(machine, paths.path_of(own.path), own.token)
         loops.raise_file_limit()
         self._own, self._ended = own, ended
         self._traffic = Traffic()

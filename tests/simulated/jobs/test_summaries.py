@@ -2,7 +2,7 @@
 
 import pytest
 
-from tailrace.protocol.wire.documents import MOST_STEPS
+from tailrace.protocol.control.jobs import MOST_STEPS
 from tests.checker.judge import USED, judge
 from tests.checker.records import Record
 from tests.simulated import users

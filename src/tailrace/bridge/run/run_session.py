@@ -11,11 +11,11 @@ from tailrace.bridge.outbox import Outbox, OutboxEntry
 from tailrace.bridge.run.links import Links
 from tailrace.bridge.run.voter import Voter
 from tailrace.protocol.arrays.declaration import Declaration
+from tailrace.protocol.control.jobs import MOST_STEPS
 from tailrace.protocol.control.progress_report import NO_REVISION
 from tailrace.protocol.control.run_state import Schedule
 from tailrace.protocol.state_machine import Link, Machine, Payload
 from tailrace.protocol.wire import messages as m
-from tailrace.protocol.wire.documents import MOST_STEPS
 
 FIRST_RANK_QUIET_S, QUIET_S = 0.02, 0.2
 """A rank that has only skipped steps since its last report keeps quiet for this long.

@@ -12,8 +12,8 @@ from typing import NamedTuple
 
 from tailrace.bridge.arrays.buffers import SMALL_STEPS, Buffers, Promise
 from tailrace.bridge.outbox import Outbox
+from tailrace.protocol.control.jobs import MOST_STEPS
 from tailrace.protocol.control.run_state import Offer, Schedule
-from tailrace.protocol.wire.documents import MOST_STEPS
 
 
 class Room(NamedTuple):

@@ -20,7 +20,7 @@ from typing import NamedTuple
 import numpy as np
 from msgspec.structs import replace
 
-from tailrace import preload, storage
+from tailrace import preload
 from tailrace.campaign.identity import sources, work_arrays
 from tailrace.campaign.identity.digests import RECURSION_LIMIT, digest
 from tailrace.campaign.identity.inputs import Inputs
@@ -33,6 +33,7 @@ from tailrace.executor.copies.ownership import IMPORTED_ON_WORKERS
 from tailrace.executor.own_modules import OwnModules, Text
 from tailrace.executor.reads.events import read_only
 from tailrace.net.system.memfd import memfd
+from tailrace.protocol import paths
 
 MODULE_NAME = "<run_path>"
 """The file's `__name__`. Saved states know its classes by this."""
@@ -114,8 +115,7 @@ def _run(
     sys.path.insert(0, str(folder))
     if stored:
         texts = {
-            name: Text(str(storage.path_of(place)), source)
-            for name, (place, source) in stored.modules.items()
+            name: Text(str(paths.path_of(place)), source) for name, (place, source) in stored.modules.items()
         }
         own_modules.install(texts | {MODULE_NAME: Text(file, stored.source)})
     with _blaming(path, file):
@@ -135,7 +135,7 @@ def _run(
     with inputs.watcher:  # Copying runs the imports inside its functions.
         copy = RecipeCopy.of(recipe)
     text = RecipeText(
-        source, {name: (storage.text_of(Path(module.file)), module.source) for name, module in own.items()}
+        source, {name: (paths.text_of(Path(module.file)), module.source) for name, module in own.items()}
     )
     read = inputs.digest()
     copy = copy._replace(inputs=read and digest(text.digest, file, read))

@@ -9,7 +9,6 @@ import numpy as np
 from msgspec import Struct
 from rich.filesize import decimal
 
-from tailrace import storage
 from tailrace.campaign import submitted
 from tailrace.cli.json_lines import print_json
 from tailrace.cli.plan.rehearsal import Cluster, CompiledRecipe, compile_recipe, rehearse
@@ -21,6 +20,7 @@ from tailrace.errors import JobRefused
 from tailrace.graph.compile.contract import HEADINGS, Reading, aligned, readings
 from tailrace.graph.compile.traffic import Reader, Traffic
 from tailrace.graph.templates.tasks import without_collecting
+from tailrace.protocol import paths
 from tailrace.protocol.arrays.particles import GRANTED_ROWS
 from tailrace.protocol.wire.campaign_messages import Propose
 from tailrace.protocol.wire.documents import Run
@@ -96,7 +96,7 @@ def _compile_files(
     files: Sequence[Path], run: Run, cluster: Cluster, kept: Path | None, adopt: dict[str, str]
 ) -> list[CompiledRecipe]:
     first, *others = files
-    saved = storage.text_of((kept.expanduser() / STATES).resolve()) if kept else ""
+    saved = paths.text_of((kept.expanduser() / STATES).resolve()) if kept else ""
     loaded = [(Propose(1, first.stem, resume=saved, adopt=state_names(adopt)), load_recipe(first, kept))]
     loaded += [(Propose(number, file.stem), load_recipe(file)) for number, file in enumerate(others, 2)]
     executors.prepare()

@@ -8,7 +8,6 @@ from typing import TYPE_CHECKING, Any, TypeAlias
 
 from msgspec.structs import replace
 
-from tailrace import storage
 from tailrace.campaign import files
 from tailrace.client import deadlines, saving
 from tailrace.client.captures.handle import Capture
@@ -19,6 +18,7 @@ from tailrace.client.recipes.runs import RecipeRuns
 from tailrace.errors import ClusterError, JobRefused
 from tailrace.net import loops
 from tailrace.net.waiting import logger
+from tailrace.protocol import paths
 from tailrace.protocol.arrays.labels import Labels
 from tailrace.protocol.control.jobs import FOREVER, JobSpec
 from tailrace.protocol.restarts import adoption
@@ -50,7 +50,7 @@ def propose(
             raise FileNotFoundError(
                 f"{resume} has no {files.MANIFEST}: resume takes a path given to job.save"
             )
-        request = replace(request, resume=storage.text_of(path), resumed_runs=runs)
+        request = replace(request, resume=paths.text_of(path), resumed_runs=runs)
     if adopt is not None:
         request = replace(request, adopt=state_names(adopt))
         _check_states_exist(directory, request)
@@ -73,10 +73,10 @@ def state_names(adopt: Adopt) -> dict[str, str]:
         raise TypeError(
             'adopt takes a dict of states by analysis, such as {"modes": "step-199-3f2a9c0d41be"}'
         )
-    paths = {analysis: Path(state) for analysis, state in adopt.items()}
+    given = {analysis: Path(state) for analysis, state in adopt.items()}
     return {
-        analysis: storage.text_of(path.expanduser().resolve() if len(path.parts) > 1 else path)
-        for analysis, path in paths.items()
+        analysis: paths.text_of(path.expanduser().resolve() if len(path.parts) > 1 else path)
+        for analysis, path in given.items()
     }
 
 
@@ -88,7 +88,7 @@ def _check_states_exist(directory: Directory, request: Propose) -> None:
         if any(job.campaign == campaign.id and job.holds_states for job in directory.placement.jobs):
             return  # Only the scheduler knows the states of a running job.
         if campaign.saved and not request.resume:
-            saved = files.await_history(storage.path_of(campaign.saved), directory.timeout_s)
+            saved = files.await_history(paths.path_of(campaign.saved), directory.timeout_s)
         held = campaign.history
         saved = History([*held.segments, *saved.segments], [*held.snapshots, *saved.snapshots])
     for analysis, name in request.adopt.items():

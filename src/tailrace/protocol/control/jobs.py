@@ -32,6 +32,8 @@ from tailrace.protocol.state.snapshots import Signature
 from tailrace.protocol.state_machine import Message
 
 FOREVER = sys.maxsize
+MOST_STEPS = 64
+"""No rank holds more steps than this, and no priority level has more credits."""
 COORDINATOR = -1
 """The partition of an analysis' final task. Every other partition is a rank: its tasks run on its primary."""
 MAX_RESULT_BYTES = 64 << 20

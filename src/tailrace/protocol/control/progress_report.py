@@ -4,13 +4,12 @@ from msgspec import Struct
 
 from tailrace.protocol.arrays.declaration import name_ranks
 from tailrace.protocol.control import endings
-from tailrace.protocol.control.jobs import FOREVER
+from tailrace.protocol.control.jobs import FOREVER, MOST_STEPS
 from tailrace.protocol.control.placement import Watermark
 from tailrace.protocol.control.steering import Setting
 from tailrace.protocol.control.step_timings import TimingSummary
 from tailrace.protocol.state.snapshots import Clock
 from tailrace.protocol.state_machine import Message
-from tailrace.protocol.wire.documents import MOST_STEPS
 
 NO_REVISION = -1
 """In place of a revision: a rank has taken up no contract in this epoch."""

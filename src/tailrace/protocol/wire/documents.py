@@ -16,11 +16,9 @@ from tailrace.protocol.arrays.index_lists import Digests
 from tailrace.protocol.arrays.particles import ColumnRead
 from tailrace.protocol.arrays.summaries import SUMMARY, SummarySpec
 from tailrace.protocol.control.by_partition import Packed
-from tailrace.protocol.control.jobs import AnalysisSpec, JobSpec, Program, Read
+from tailrace.protocol.control.jobs import MOST_STEPS, AnalysisSpec, JobSpec, Program, Read
 from tailrace.protocol.state_machine import Payload
 
-MOST_STEPS = 64
-"""No rank holds more steps than this, and no priority level has more credits."""
 MOST_CONCURRENT = MOST_STEPS // 2
 """The most steps that `apply` may run at once. The other credits are for those on offer or on their way."""
 LEAST_SLOTS = 4

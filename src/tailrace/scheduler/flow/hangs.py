@@ -2,9 +2,9 @@
 
 from collections.abc import Collection, Sequence, Set
 
+from tailrace.protocol.control.jobs import MOST_STEPS
 from tailrace.protocol.control.placement import JobEntry
 from tailrace.protocol.control.run_state import RunState
-from tailrace.protocol.wire.documents import MOST_STEPS
 
 
 def hung(run_state: RunState, jobs: Sequence[JobEntry], stuck: Set[int]) -> set[int]:

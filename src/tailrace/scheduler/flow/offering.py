@@ -7,9 +7,9 @@ final, since each round tries again until the ranks have passed the step.
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
 
+from tailrace.protocol.control.jobs import MOST_STEPS
 from tailrace.protocol.control.placement import JobEntry, Pipeline
 from tailrace.protocol.control.run_state import Offer, RunState
-from tailrace.protocol.wire.documents import MOST_STEPS
 from tailrace.scheduler.flow.books import Books
 from tailrace.scheduler.flow.rate import MIN_AHEAD
 from tailrace.scheduler.flow.windows import Level

@@ -11,9 +11,9 @@ from collections import defaultdict
 from collections.abc import Mapping, Sequence
 from typing import NamedTuple, TypeAlias
 
+from tailrace.protocol.control.jobs import MOST_STEPS
 from tailrace.protocol.control.placement import JobEntry, Pipeline
 from tailrace.protocol.control.run_state import RunState
-from tailrace.protocol.wire.documents import MOST_STEPS
 from tailrace.scheduler.flow.rate import MIN_AHEAD
 from tailrace.scheduler.placement.memory_plan import Budget
 

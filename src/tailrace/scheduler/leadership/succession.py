@@ -16,6 +16,7 @@ from tailrace.net import contact
 from tailrace.net.calls import Caller
 from tailrace.net.contact import TOKEN_VARIABLE, Contact
 from tailrace.net.handshake import OTHER_VERSION
+from tailrace.protocol import paths
 from tailrace.protocol.state_machine import SCHEDULER
 from tailrace.protocol.wire.messages import Count, Counted
 from tailrace.scheduler.leadership.entries import Entry, Leader
@@ -84,7 +85,7 @@ def mend(own: Contact, entry: Entry) -> None:
 
     A successor claims the cluster before it writes the file, so the file is read before the log.
     """
-    path = storage.path_of(own.path)
+    path = paths.path_of(own.path)
     with suppress(ClusterError, OSError):  # The next call tries again.
         is_wrong = storage.exists(path) and read_earlier(path) != own
         if is_wrong and LogFolder(path).catch_up(entry).leader == entry.leader:

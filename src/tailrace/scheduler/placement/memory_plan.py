@@ -14,12 +14,11 @@ from msgspec.structs import replace
 
 from tailrace.protocol.control import clocks, memory
 from tailrace.protocol.control.by_partition import Amounts
-from tailrace.protocol.control.jobs import COORDINATOR, FOREVER, AnalysisSpec
+from tailrace.protocol.control.jobs import COORDINATOR, FOREVER, MOST_STEPS, AnalysisSpec
 from tailrace.protocol.control.placement import Placement
 from tailrace.protocol.wire.documents import (
     COPY_BYTES_PER_S,
     LISTED_PER_S,
-    MOST_STEPS,
     PARTS_PER_S,
 )
 from tailrace.scheduler.placement import weights

@@ -4,7 +4,7 @@ from collections.abc import Iterator, Mapping
 from dataclasses import dataclass, field
 
 from tailrace.protocol.control import endings
-from tailrace.protocol.control.jobs import FOREVER
+from tailrace.protocol.control.jobs import FOREVER, MOST_STEPS
 from tailrace.protocol.control.progress_report import (
     NO_REVISION,
     ContractSummary,
@@ -17,7 +17,6 @@ from tailrace.protocol.control.run_state import RunState
 from tailrace.protocol.state_machine import Link
 from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire import messages as m
-from tailrace.protocol.wire.documents import MOST_STEPS
 
 
 @dataclass(slots=True)

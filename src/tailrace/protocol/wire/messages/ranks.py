@@ -6,8 +6,8 @@ from typing import Annotated, TypeAlias
 from msgspec import Meta
 from msgspec.structs import replace
 
+from tailrace.protocol.control.jobs import MOST_STEPS
 from tailrace.protocol.state_machine import Message
-from tailrace.protocol.wire.documents import MOST_STEPS
 from tailrace.protocol.wire.messages.bounds import (
     RankNumber,
     Step,
