@@ -85,9 +85,7 @@ def to_pandas(results: Iterable[Result]) -> "pd.DataFrame":
 
 
 def to_xarray(
-    results: Iterable[Result],
-    labels: Mapping[str, Labels] | None = None,
-    labels_by_run: Mapping[str, Mapping[str, Labels]] | None = None,
+    results: Iterable[Result], labels_by_run: Mapping[str, Mapping[str, Labels]] | None = None
 ) -> "xr.Dataset":
     """A dataset along `step`, with a variable for each field of the value.
 
@@ -98,7 +96,7 @@ def to_xarray(
 
     rows = list(results)
     along_step = row_labels(rows)
-    columns = _columns(rows, lambda run: (labels_by_run or {}).get(run, labels or {}))
+    columns = _columns(rows, lambda run: (labels_by_run or {}).get(run, {}))
     axes, variables = Axes(), {}
     for name, column in columns.items():
         stack = _stack(name, column, rows)

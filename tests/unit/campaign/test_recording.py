@@ -356,7 +356,7 @@ def test_a_value_that_changes_its_shape_type_or_coordinates_gets_another_variabl
 
 def test_to_xarray_labels_the_axes_and_keeps_different_coordinates_apart():
     labels = {"inner": RADIUS, "outer": Labels(("r",), {"r": (2.0, 3.0)}), "trace": Labels(("time",))}
-    data = to_xarray(ok([{"inner": np.ones(2), "outer": np.arange(2), "trace": np.ones(3)}]), labels)
+    data = to_xarray(ok([{"inner": np.ones(2), "outer": np.arange(2), "trace": np.ones(3)}]), {"": labels})
     assert [data[name].dims[1] for name in labels] == ["r", "outer_r", "trace_time"]
     assert (data.outer.sel(step=0, outer_r=3.0), data.inner.units, data.r.units) == (1, "V", "m")
 

@@ -50,7 +50,7 @@ class Account:
     """The pipelines of one job name. Halted ones keep what they hold, and the others get the rest."""
 
     def __init__(self, holders: Sequence[Holder], plan: Reservations, cut_for: Mapping[int, Demand]) -> None:
-        self._holders, self._plan, self._cut_for = holders, plan, cut_for
+        self._plan, self._cut_for = plan, cut_for
         halted = [holder for holder in holders if holder.is_halted]
         active = {holder.pipeline.id: holder for holder in holders if not holder.is_halted}
         claims = [claim for claim in plan.demand.claims if claim.pipeline in active]
