@@ -74,10 +74,10 @@ def stand_in_for(worker: Member, link_fd: int, host: str, contact_files: list[st
 
     `contact_files` has the scheduler's name for that file, and then the worker's.
     """
-    paths = [paths.path_of(name) for name in contact_files]
-    if (path := next((path for path in paths if os.access(LogFolder(path).path, os.W_OK)), None)) is None:
-        logger.warning("this machine cannot write beside %s, so it cannot replace a lost scheduler", paths[0])
-        path = paths[0]
+    files = [paths.path_of(name) for name in contact_files]
+    if (path := next((path for path in files if os.access(LogFolder(path).path, os.W_OK)), None)) is None:
+        logger.warning("this machine cannot write beside %s, so it cannot replace a lost scheduler", files[0])
+        path = files[0]
     loops.raise_file_limit()
 
     async def main(_: asyncio.Event) -> None:
