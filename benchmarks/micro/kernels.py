@@ -12,6 +12,7 @@ from threadpoolctl import threadpool_limits
 
 from tailrace.analyses.peaks import Levels
 from tailrace.executor.kernels.chains import Chain
+from tailrace.executor.kernels.reducers import Fold
 from tailrace.executor.kernels.moments import piece_moments
 from tailrace.executor.kernels.tiles import TILE_ELEMENTS, tiles
 from tailrace.simd import _native
@@ -81,11 +82,12 @@ def tiled_growth(pair):
     return max(whole_growth((now[tile], before[tile])) for tile in tiles(now.shape, TILE_ELEMENTS))
 
 
-GROWTH = Chain(((np.subtract, (0, 1)), (np.divide, (3, 2)), (np.absolute, (4,))), (False, False, True))
+GROWTH = Chain(3, ((np.subtract, (0, 1)), (np.divide, (3, 2)), (np.absolute, (4,))), np.dtype(np.float32))
+LARGEST = Fold((0, 1, 2), np.maximum, GROWTH.dtype)
 GROWTHS = {
     "whole NumPy": whole_growth,
     "tiled NumPy": tiled_growth,
-    "native": lambda pair: GROWTH.extremes(*pair, INTERVAL)[1],
+    "native": lambda pair: GROWTH.reduce(LARGEST, *pair, INTERVAL).item(),
 }
 WATCH = Levels.over(np.dtype(np.float32), LEVEL, None)
 ALERTS = {

@@ -2,11 +2,14 @@ from typing import Any, TypeAlias
 
 from numpy.typing import NDArray
 
-def chain(code: bytes, operands: tuple[Any, ...], out: NDArray[Any] | None, /) -> tuple[float, float] | None:
-    """Put the result of a `chains.Chain` in `out`, or without one return its lowest and highest value.
+def chain(
+    code: bytes, is_single: bool, operands: tuple[_Array, ...], walk: bytes, ending: int, out: _Array, /
+) -> tuple[int, int]:
+    """Run a `chains.Chain` in float32 or float64. Returns whether it overflowed, and whether it underflowed.
 
-    Operands are Python numbers and arrays. Returns None after an overflow or underflow, and unless all arrays
-    are aligned, contiguous, of one shape and order, and all float32 or all float64.
+    The arrays hold aligned floats. `walk` has two int64 for each axis, the fastest first: its number and its
+    length. `ending` is -1 to store the values in `out`, or the code of the operation that reduces them into
+    it. `out` must be contiguous along the fastest axis, unless that is reduced. Sums are float64.
     """
 
 _Reduction: TypeAlias = tuple[Any, ...]

@@ -19,10 +19,11 @@
 #include "histogram.h"
 #include "samples.h"
 #include "stack.h"
+#include "cursor.h"
 
 typedef struct {
-    void (*chain32)(const Chain *, double *);
-    void (*chain64)(const Chain *, double *);
+    void (*chain32)(Chain *);
+    void (*chain64)(Chain *);
     void (*survey32)(Survey *, const char *, Py_ssize_t);
     void (*survey64)(Survey *, const char *, Py_ssize_t);
     int (*moments32)(const Samples *, double *);
@@ -90,51 +91,57 @@ static int is_runnable(const Chain *chain) {
     return valid;
 }
 
-/* Whether the arrays are aligned, contiguous floats of one type, with their elements in the same places. */
-static int lie_alike(const Py_buffer *views, int count) {
-    int alike = count && views->len && PyBuffer_IsContiguous(views, 'A') &&
-                (!strcmp(views->format, "f") || !strcmp(views->format, "d"));
-    for (const Py_buffer *view = views + 1; alike && view < views + count; view++) {
-        alike = !strcmp(view->format, views->format) && view->ndim == views->ndim;
-        for (int axis = 0; alike && axis < view->ndim; axis++)
-            alike = view->shape[axis] == views->shape[axis] && view->strides[axis] == views->strides[axis];
+/* The views are the operands' and then the result's. Returns whether they all fit the walk and the ending. */
+static int start_cursors(Chain *chain, int is_single, const Py_buffer *views, const int64_t (*walk)[2], int axes) {
+    Cursor *out = &chain->out;
+    const Py_buffer *result = views + chain->operands;
+    int fits = axes <= PyBUF_MAX_NDIM && start_cursor(out, result, walk, axes);
+    for (Py_ssize_t slot = 0; fits && slot < chain->operands; slot++)
+        fits = start_cursor(chain->cursors + slot, views + slot, walk, axes);
+    chain->size = 1, chain->subtotal = chain->subtotal_stretches = 0;
+    for (int n = 0; n < axes; n++)
+        chain->size *= walk[n][1];
+    if (!fits || !chain->size)
+        return fits;
+    if (out->axis->stride && out->axis->stride != result->itemsize)
+        return 0;
+    switch (chain->ending) {
+    case STORE: return out->axis->stride || chain->size == 1;
+    case ADD: return !out->is_single;
+    default: return (chain->ending == MINIMUM || chain->ending == MAXIMUM) && out->is_single == is_single;
     }
-    return alike;
-}
-
-static PyObject *run_chain(Chain *chain, const Py_buffer *views, int count) {
-    if (!lie_alike(views, count))
-        Py_RETURN_NONE;
-    double extremes[2] = {0, 0};
-    chain->size = views->len / views->itemsize;
-    feclearexcept(FE_OVERFLOW | FE_UNDERFLOW);
-    (views->itemsize == sizeof(float) ? loops->chain32 : loops->chain64)(chain, extremes);
-    if (fetestexcept(FE_OVERFLOW | FE_UNDERFLOW))
-        Py_RETURN_NONE;
-    return Py_BuildValue("dd", extremes[0], extremes[1]);
 }
 
 static PyObject *chain(PyObject *module, PyObject *args) {
-    Chain chain = {0};
-    PyObject *operands, *out;
-    if (!PyArg_ParseTuple(args, "y#O!O", &chain.code, &chain.steps, &PyTuple_Type, &operands, &out))
+    Chain chain;
+    PyObject *operands, *out, *result = NULL;
+    const int64_t (*walk)[2];
+    Py_ssize_t walk_bytes;
+    int is_single;
+    if (!PyArg_ParseTuple(args, "y#pO!y#iO", &chain.code, &chain.steps, &is_single, &PyTuple_Type, &operands, &walk,
+                          &walk_bytes, &chain.ending, &out))
         return NULL;
     chain.steps /= STEP_BYTES;
     chain.operands = PyTuple_Size(operands);
-    if (!is_runnable(&chain) || (out != Py_None && !chain.steps))
+    if (!is_runnable(&chain))
         return PyErr_Format(PyExc_ValueError, "a chain is too long or empty, or has a step that is not valid");
     Py_buffer views[CHAIN_SLOTS + 1];
     int held = 0;
-    for (Py_ssize_t slot = 0; slot < chain.operands && !PyErr_Occurred(); slot++) {
-        PyObject *operand = PyTuple_GetItem(operands, slot);
-        if (PyFloat_Check(operand) || PyLong_Check(operand))
-            chain.numbers[slot] = PyFloat_AsDouble(operand);
-        else if (!PyObject_GetBuffer(operand, views + held, PyBUF_RECORDS_RO))
-            chain.arrays[slot] = views[held++].buf;
+    while (held < chain.operands && !PyObject_GetBuffer(PyTuple_GetItem(operands, held), views + held, PyBUF_RECORDS_RO))
+        held++;
+    if (held == chain.operands && !PyObject_GetBuffer(out, views + held, PyBUF_RECORDS)) {
+        held++;
+        if (start_cursors(&chain, is_single, views, walk, walk_bytes / sizeof *walk)) {
+            int raised;
+            Py_BEGIN_ALLOW_THREADS
+            feclearexcept(FE_OVERFLOW | FE_UNDERFLOW);
+            (is_single ? loops->chain32 : loops->chain64)(&chain);
+            raised = fetestexcept(FE_OVERFLOW | FE_UNDERFLOW);
+            Py_END_ALLOW_THREADS
+            result = Py_BuildValue("ii", raised & FE_OVERFLOW, raised & FE_UNDERFLOW);
+        } else
+            PyErr_SetString(PyExc_ValueError, "a chain takes aligned floats that fit its walk and its ending");
     }
-    if (out != Py_None && !PyErr_Occurred() && !PyObject_GetBuffer(out, views + held, PyBUF_RECORDS))
-        chain.out = views[held++].buf;
-    PyObject *result = PyErr_Occurred() ? NULL : run_chain(&chain, views, held);
     while (held)
         PyBuffer_Release(views + --held);
     return result;

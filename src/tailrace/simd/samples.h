@@ -51,20 +51,6 @@ static void begin_survey(Survey *survey, const Py_buffer *source, int is_fortran
         survey->ranks[i] = survey->ranks[i - row];
 }
 
-/* Slots number a chain's operands and then its steps' results. A step is an operation and two slots. */
-enum { ADD, SUBTRACT, MULTIPLY, DIVIDE, SQUARE, NEGATE, ABSOLUTE, OPERATIONS };
-#define STEP_BYTES 3
-#define CHAIN_SLOTS 24
-#define CHAIN_STRETCH_BYTES 256
-
-typedef struct {
-    const unsigned char *code;
-    Py_ssize_t steps, operands, size;
-    const void *arrays[CHAIN_SLOTS]; /* NULL for a number. */
-    double numbers[CHAIN_SLOTS];
-    void *out;
-} Chain;
-
 /* Turns a float's bits into an integer of the same order, and back. NaN lies beyond infinity. */
 #define KEY_OF(bits) FLIPPED(bits, KEY_MAX)
 /* Flips these bits of a negative float. Flipping its sign alone gives the key of its magnitude. */

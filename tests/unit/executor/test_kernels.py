@@ -7,8 +7,9 @@ import numpy as np
 import pytest
 
 from tailrace.analyses.peaks import Levels
-from tailrace.executor.kernels.chains import IDENTITY, Chain
+from tailrace.executor.kernels.chains import IDENTITIES, Chain
 from tailrace.executor.kernels.moments import merge_moments, piece_moments
+from tailrace.executor.kernels.reducers import Fold, Variance
 from tailrace.executor.kernels.statistics import Histogram
 from tailrace.executor.kernels.tiles import tiles
 from tailrace.simd import _native
@@ -44,46 +45,85 @@ def rng():
     return np.random.default_rng(7)
 
 
-EVERY_OPERATION = Chain(
-    (
-        (np.subtract, (0, 1)),
-        (np.divide, (3, 2)),
-        (np.absolute, (4,)),
-        (np.square, (1,)),
-        (np.negative, (6,)),
-        (np.multiply, (2, 7)),
-        (np.add, (5, 8)),
-    ),
-    (False, False, True),
+EVERY_OPERATION = (
+    (np.subtract, (0, 1)),
+    (np.divide, (3, 2)),
+    (np.absolute, (4,)),
+    (np.square, (1,)),
+    (np.negative, (6,)),
+    (np.multiply, (2, 7)),
+    (np.sqrt, (5,)),
+    (np.add, (9, 8)),
+    (np.maximum, (10, 3)),
+    (np.minimum, (11, 5)),
 )
+DOUBLE = np.dtype(float)
+
+
+def every_operation(a, b):
+    size = abs((a - b) / 0.3)
+    return np.minimum(np.maximum(np.sqrt(size) + 0.3 * -(b * b), a - b), size)
+
+
+def subsets(ndim):
+    return [axes for count in range(ndim + 1) for axes in itertools.combinations(range(ndim), count)]
 
 
 @layouts
+@pytest.mark.parametrize(("given", "dtype"), [("f4", "f4"), ("f4", "f8"), ("f8", "f8"), ("f8", "f4")])
+@pytest.mark.parametrize("shape", [(1,), (127,), (256,), (9, 31, 17), (70, 1, 3), (2, 40_000)])
+def test_a_chain_equals_numpy_however_it_is_broadcast_and_reduced(rng, layout, given, dtype, shape):
+    chain, a = Chain(3, EVERY_OPERATION, np.dtype(dtype)), rng.normal(size=shape).astype(given)
+    for flat in subsets(len(shape)):
+        b = rng.normal(size=shape).astype(given).max(flat, keepdims=True)
+        expected, operands = every_operation(a.astype(dtype), b.astype(dtype)), (layout(a), b, 0.3)
+        np.testing.assert_array_equal(chain(*operands), expected, strict=True)
+        for axes in subsets(len(shape)):
+            for ufunc in np.minimum, np.maximum:
+                fold = Fold(axes, ufunc, chain.dtype)
+                np.testing.assert_array_equal(
+                    chain.reduce(fold, *operands), fold.start(expected), strict=True
+                )
+            for reducer in Fold(axes, np.add, DOUBLE), Variance(axes, DOUBLE, 0):
+                found = chain.reduce(reducer, *operands)
+                np.testing.assert_allclose(found, reducer.start(expected), 1e-13, 1e-12, strict=True)
+
+
 @pytest.mark.parametrize("dtype", ["f4", "f8"])
-@pytest.mark.parametrize("shape", [(1,), (127,), (256,), (9, 31, 17)])
-def test_a_chain_equals_numpy_to_the_bit(rng, layout, dtype, shape):
-    a, b = rng.normal(size=(2, *shape)).astype(dtype)
-    expected = abs((a - b) / 0.3) + 0.3 * -(b * b)
-    for other in layout(b), b:
-        np.testing.assert_array_equal(EVERY_OPERATION(layout(a), other, 0.3), expected, strict=True)
-        assert EVERY_OPERATION.extremes(layout(a), other, 0.3) in (None, (expected.min(), expected.max()))
-    assert EVERY_OPERATION.extremes(a, b, 0.3) is not None
+@pytest.mark.parametrize("axes", subsets(3))
+def test_a_sum_has_the_same_bits_in_a_part_of_a_larger_piece(rng, dtype, axes):
+    piece, fold = np.exp(9 * rng.normal(size=(9, 60, 150))).astype(dtype), Fold(axes, np.add, DOUBLE)
+    for part in piece[1:, 2:, 3:], piece[:, ::2], piece[..., ::3], piece.T[5:], unaligned(piece):
+        sums = [IDENTITIES[piece.dtype].reduce(fold, values) for values in (part, part.copy("K"))]
+        np.testing.assert_array_equal(*sums)
+
+
+def test_a_long_sum_keeps_its_digits():
+    total = IDENTITIES[DOUBLE].reduce(Fold((0,), np.add, DOUBLE), np.broadcast_to(0.1, 10**7))
+    assert total[0] == pytest.approx(1e6, rel=3e-14)
 
 
 @pytest.mark.parametrize("dtype", ["f4", "f8"])
 @pytest.mark.parametrize("odd", [np.nan, -np.nan, np.inf, -np.inf, 1e-42, -9])
 @pytest.mark.parametrize("place", [0, 127, 128, 299])
 def test_a_chain_finds_one_odd_value_anywhere(dtype, odd, place):
-    values = np.ones(300, dtype)
-    values[place] = odd
-    np.testing.assert_array_equal(IDENTITY.extremes(values), (values.min(), values.max()))
+    values = np.ones((3, 100), dtype)
+    values.flat[place] = odd
+    for ufunc in np.minimum, np.maximum, np.add:
+        for slots in (0, 1), (1, 0):
+            np.testing.assert_array_equal(
+                Chain(2, ((ufunc, slots),), values.dtype)(values, 0), ufunc(values, 0)
+            )
+        for axes in subsets(2):
+            fold = Fold(axes, ufunc, DOUBLE if ufunc is np.add else values.dtype)
+            np.testing.assert_array_equal(IDENTITIES[values.dtype].reduce(fold, values), fold.start(values))
 
 
-def test_a_chain_leaves_an_overflow_to_numpy():
-    square, density = Chain(((np.square, (0,)),), (False,)), np.full(300, 3e19, "f4")
-    assert square.extremes(density) is None
-    with np.errstate(over="raise"), pytest.raises(FloatingPointError):
-        square(density)
+@pytest.mark.parametrize(("value", "trouble"), [(3e19, "over"), (3e-29, "under")])
+def test_a_chain_reports_leaving_its_range_as_numpy_is_told_to(value, trouble):
+    square = Chain(1, ((np.square, (0,)),), np.dtype("f4"))
+    with np.errstate(**{trouble: "raise"}), pytest.raises(FloatingPointError, match=trouble):
+        square(np.full(300, value, "f4"))
 
 
 def naive_search(piece, above, below):
@@ -231,7 +271,9 @@ def test_the_native_module_refuses_what_it_would_misread():
     with pytest.raises(ValueError, match="float32 or float64"):
         _native.gather(bytearray(40), [(np.zeros(4, np.int16), 0, 0, (4, 4, bytes(16), 0, 0, 0))], True)
     with pytest.raises(ValueError, match="not valid"):
-        _native.chain(bytes([0, 0, 1]), (np.zeros(4),), np.empty(4))
+        _native.chain(bytes([0, 0, 1]), False, (np.zeros(4),), b"", -1, np.empty(4))
+    with pytest.raises(ValueError, match="fit its walk"):
+        _native.chain(b"", False, (np.zeros(3),), np.array([0, 4]).tobytes(), -1, np.empty(4))
     with pytest.raises(ValueError, match="features"):
         _native.moments(np.zeros((4, 3), "f4"), 1, 1, np.empty((3, 3)))
     for arrays in (

@@ -1,7 +1,8 @@
 """The NumPy code of the compiler's own tasks.
 
-A kernel is a whole chain of elementwise operations, perhaps ending in a reduction. It runs over one
-tile of its inputs at a time, so that the intermediate values stay in the processor's cache.
+A kernel is a whole expression of elementwise operations, perhaps ending in a reduction. If it is all float
+arithmetic, it is one native `Chain`. Otherwise it runs over one tile of its inputs at a time, so that NumPy's
+intermediate values stay in the processor's cache.
 """
 
 from collections.abc import Callable, Iterator, Sequence
@@ -13,7 +14,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from tailrace.executor.kernels.chains import DTYPES, IDENTITY, Chain
+from tailrace.executor.kernels.chains import IDENTITIES, Chain
 from tailrace.executor.kernels.reducers import Array, Fold, Reducer, Variance
 from tailrace.executor.kernels.tiles import TILE_ELEMENTS, Index, tiles
 
@@ -57,12 +58,8 @@ class Kernel:
 
     def compute(self, *chunks: Any) -> Array:
         registers, shape = self._prepare(chunks)
-        if prod(shape) <= TILE_ELEMENTS or not self.tiled:
+        if prod(shape) <= TILE_ELEMENTS or not self.tiled or self._chain:
             return self._run(registers, shape)
-        if self._chain:
-            chain, operands = self._chain
-            if (whole := chain.natively(*[registers[n] for n in operands])) is not None:
-                return whole
         largest = max(registers[: len(chunks)], key=np.size)
         result = np.empty_like(largest, self.dtype, shape=shape)
         for tile, values in self._each(registers, tiles(shape, TILE_ELEMENTS, largest.strides)):
@@ -71,19 +68,19 @@ class Kernel:
 
     def reduce(self, reducer: Reducer, *chunks: Any) -> Array:
         registers, shape = self._prepare(chunks)
-        kept = [axis for axis, length in enumerate(shape) if length > 1 and axis not in reducer.axes]
-        if not kept and self._chain and isinstance(reducer, Fold) and reducer.ufunc in _SIDES:
+        if self._chain:
             chain, operands = self._chain
-            if extremes := chain.extremes(*[registers[n] for n in operands]):
-                return np.array(extremes[_SIDES[reducer.ufunc]], reducer.dtype, ndmin=len(shape))
+            if chain.can_reduce(reducer):
+                return chain.reduce(reducer, *[registers[n] for n in operands])
         if prod(shape) <= TILE_ELEMENTS:
-            return reducer.start(self._run(registers, shape))
+            return _start(reducer, self._run(registers, shape))
+        kept = [axis for axis, length in enumerate(shape) if length > 1 and axis not in reducer.axes]
         strides = max(registers[: len(chunks)], key=np.size).strides
         parts = tiles(shape, TILE_ELEMENTS, strides, reducer.axes * isinstance(reducer, Variance))
         groups: dict[tuple[int, ...], tuple[Index, list[Array]]] = {}
         for tile, values in self._each(registers, parts):
             _, partials = groups.setdefault(tuple([tile[axis].start for axis in kept]), (tile, []))
-            partials.append(partial := reducer.start(values))
+            partials.append(partial := _start(reducer, values))
             if len(partials) * partial.size > MERGE_ELEMENTS:
                 partials[:] = [reducer.merge(*partials)]
         if len(groups) == 1:
@@ -101,8 +98,8 @@ class Kernel:
         match self.tiled:
             case [Operation(Chain() as chain, operands, _)]:
                 return chain, operands
-            case [] if not self.once and self.dtype in DTYPES:
-                return IDENTITY, (self.output,)
+            case [] if not self.once and self.dtype in IDENTITIES:
+                return IDENTITIES[self.dtype], (self.output,)
         return None
 
     def _prepare(self, chunks: Sequence[Any]) -> tuple[list[Any], tuple[int, ...]]:
@@ -126,6 +123,11 @@ class Kernel:
         _perform(self.tiled, registers)
         values = np.asarray(registers[self.output], self.dtype)
         return values if values.shape == shape else np.broadcast_to(values, shape)
+
+
+def _start(reducer: Reducer, values: Array) -> Array:
+    chain = IDENTITIES.get(values.dtype)
+    return chain.reduce(reducer, values) if chain and chain.can_reduce(reducer) else reducer.start(values)
 
 
 def broadcasting(function: Callable[..., Any], *operands: Any) -> Array:

@@ -1,7 +1,7 @@
 """Turns an expression into a kernel: registers, the order of operations, and chains of float arithmetic."""
 
-from collections import Counter
-from collections.abc import Callable, Iterable, Sequence
+from collections import Counter, defaultdict
+from collections.abc import Iterable, Sequence
 from functools import partial
 from math import prod
 from typing import Any
@@ -12,6 +12,7 @@ from tailrace.executor.kernels import chains
 from tailrace.executor.kernels.chains import Chain
 from tailrace.executor.kernels.elementwise import Arrangement, Kernel, Operation, broadcasting
 from tailrace.graph.ir.expressions import Elementwise, Expression, Selection, in_order
+from tailrace.graph.ir.precision import is_cast
 
 
 def kernel(root: Expression) -> Kernel:
@@ -66,68 +67,82 @@ def _users(operations: Iterable[Elementwise]) -> Counter[Expression]:
 
 
 def _fused(root: Expression) -> Expression:
-    """The same values, with each tree of float arithmetic as one `Chain`."""
+    """The same values, with each stretch of float arithmetic as one `Chain`."""
     order = in_order(root)
-    users = _users(order)
-    slots: dict[Expression, int] = {}
-    inner: set[Expression] = set()
-    for x in filter(_fits_a_chain, order):
-        slots[x] = 1 + len(x.operands)
-        for operand in x.operands:
-            chained = isinstance(operand, Elementwise) and operand in slots and users[operand] == 1
-            if chained and slots[x] + slots[operand] - 1 <= chains.SLOTS:
-                slots[x] += slots[operand] - 1
-                inner.add(operand)
     done: dict[Expression, Expression] = {}
-    for x in order:
-        if x in inner:
-            continue
-        function, operands = x.function, x.operands
-        # A single ufunc gains from a chain only if it is all that stands before a `min` or `max`.
-        alone = x is root and all(isinstance(each, Selection) or _is_number(each) for each in x.operands)
-        if x in slots and (slots[x] > 1 + len(x.operands) or alone):
-            function, operands = _chain(x, inner)
-        operands = [done.get(each, each) if isinstance(each, Expression) else each for each in operands]
-        done[x] = Elementwise(function, operands, x.dtype)
+    groups = _groups(order)
+    for last, members in groups.items():
+        function, operands = last.function, last.operands
+        # A single ufunc gains from a chain only if it is the whole kernel, which may end in a reduction.
+        if _fits_a_chain(last) and (len(members) > 1 or sum(prod(x.shape) > 1 for x in groups) == 1):
+            function, operands = _chain(members)
+        operands = [done.get(x, x) if isinstance(x, Expression) else x for x in operands]
+        done[last] = Elementwise(function, operands, last.dtype)
     return done.get(root, root)
 
 
-def _is_number(x: Any) -> bool:
+def _groups(order: Sequence[Elementwise]) -> dict[Elementwise, list[Elementwise]]:
+    """Divides operations into groups that run as one, each under its last member. All stay in order.
+
+    An operation joins a chain if it has the chain's type, and nothing outside the chain uses its value.
+    """
+    groups: dict[Elementwise, list[Elementwise]] = defaultdict(list)
+    using: dict[Expression, set[Elementwise]] = defaultdict(set)
+    for x in reversed(order):
+        last = x
+        if len(using[x]) == 1 and _fits_a_chain(x):
+            (user,) = using[x]
+            members = [x, *groups[user]]
+            has_room = len(members) + len(_outside_operands(members)) <= chains.SLOTS
+            if has_room and user.dtype == x.dtype and _fits_a_chain(user):
+                last = user
+        groups[last].insert(0, x)
+        for operand in x.operands:
+            if isinstance(operand, Expression):
+                using[operand].add(last)
+    return dict(reversed(groups.items()))
+
+
+def _is_float(x: Any) -> bool:
     if isinstance(x, Expression):
-        return prod(x.shape) == 1 and x.dtype.kind == "f"
+        return x.dtype in chains.DTYPES
     return isinstance(x, int | float | np.floating)
+
+
+def _only_converts(x: Elementwise) -> bool:
+    """Such an operation takes no step, since a chain converts its operands as it reads them."""
+    return x.function is np.positive or is_cast(x)
 
 
 def _fits_a_chain(x: Elementwise) -> bool:
     return (
-        x.function in (*chains.UFUNCS, np.positive)
+        (x.function in chains.UFUNCS or _only_converts(x))
         and x.dtype in chains.DTYPES
         and prod(x.shape) > 1
-        and all(
-            _is_number(each)
-            or (isinstance(each, Expression) and (each.shape, each.dtype) == (x.shape, x.dtype))
-            for each in x.operands
-        )
+        and all(map(_is_float, x.operands))
     )
 
 
-def _chain(root: Elementwise, inner: set[Expression]) -> tuple[Callable[..., Any], Sequence[Any]]:
-    operands: list[Any] = []
-    steps: list[tuple[Any, list[int]]] = []
+def _key(operand: Any) -> Any:
+    """Tells operands apart. Equal numbers may differ, as 0.0 and -0.0 do."""
+    return operand if isinstance(operand, Expression) else float(operand).hex()
 
-    def visit(x: Any) -> int:
-        """An operand's number, or the complement of a step's."""
-        if x is not root and not (isinstance(x, Elementwise) and x in inner):
-            operands.append(x)
-            return len(operands) - 1
-        if x.function is np.positive:
-            return visit(x.operands[0])
-        steps.append((x.function, [visit(each) for each in x.operands]))
-        return ~(len(steps) - 1)
 
-    if visit(root) >= 0:
-        return np.positive, operands
-    numbered = [
-        (ufunc, tuple(n if n >= 0 else len(operands) + ~n for n in places)) for ufunc, places in steps
-    ]
-    return Chain(tuple(numbered), tuple(map(_is_number, operands))), operands
+def _outside_operands(members: Sequence[Elementwise]) -> list[Any]:
+    operands = {_key(operand): operand for x in members for operand in x.operands}
+    inside = set(members)
+    return [operand for key, operand in operands.items() if key not in inside]
+
+
+def _chain(members: Sequence[Elementwise]) -> tuple[Chain, Sequence[Any]]:
+    operands = _outside_operands(members)
+    slots = {_key(operand): slot for slot, operand in enumerate(operands)}
+    steps: list[Any] = []
+    for x in members:
+        arguments = tuple(slots[_key(operand)] for operand in x.operands)
+        if _only_converts(x):
+            slots[x] = arguments[0]
+        else:
+            slots[x] = len(operands) + len(steps)
+            steps.append((x.function, arguments))
+    return Chain(len(operands), tuple(steps), members[-1].dtype), operands
