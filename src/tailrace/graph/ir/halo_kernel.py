@@ -1,109 +1,135 @@
 """Runs a kernel whose inputs come in several chunks each, as a rank's piece and its neighbours' borders do.
 
-Joining them would copy the piece for each shift of a stencil. So they are joined one slab at a time, in the
-processor's cache.
+Joining them would copy the piece for each shift of a stencil. So the region is cut into boxes. In a large
+box, each input lies within one chunk and is read in place. Only the small boxes, such as the rims, are joined.
 """
 
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
-from functools import reduce
 from itertools import accumulate, islice, pairwise, product
-from math import ceil, prod
-from typing import Any, Literal
+from math import prod
+from typing import Any, Literal, TypeAlias
 
 import numpy as np
 
 from tailrace.executor.kernels.reducers import Array, Reducer
-from tailrace.executor.kernels.tiles import stretches
+from tailrace.executor.kernels.tiles import tiles
 from tailrace.graph.templates.regions import with_axis
 
 SLAB_ELEMENTS = 1 << 15
-THICKEST_SLAB = 8
-"""Slabs of up to this many times that size are better than slabs across a faster axis of memory."""
+"""A box of up to this size is joined, which costs less than running the kernel on each of its parts."""
+COPY_ELEMENTS = 1 << 18
+"""Values are computed this many at a time, so that they are still in the cache when they go to the result."""
+
+_Box: TypeAlias = tuple[range, ...]
+_Axes: TypeAlias = dict[int, tuple[int, bool]]
+"""For each axis of the expression that an input varies on: its own axis, and whether that is flipped."""
 
 
 class _Patches:
     """One input: a grid of chunks, given in C order."""
 
-    def __init__(self, counts: Sequence[int], unused: Iterator[Any]) -> None:
+    def __init__(self, counts: Sequence[int], axes: _Axes, unused: Iterator[Any]) -> None:
         chunks = [np.asarray(chunk) for chunk in islice(unused, prod(counts))]
         edges = [
             [0, *accumulate(chunks[k * prod(counts[n + 1 :])].shape[n] for k in range(count))]
             for n, count in enumerate(counts)
         ]
-        places = product(*([slice(*ends) for ends in pairwise(axis)] for axis in edges))
-        self._placed = list(zip(places, chunks, strict=True))
-        self.shape = [axis[-1] for axis in edges]
-        largest = max(chunks, key=np.size)
+        self._placed = list(zip(product(*map(pairwise, edges)), chunks, strict=True))
+        self._shape, self._axes = [axis[-1] for axis in edges], axes
+        self.edges = {
+            n: [edges[own][-1] - edge for edge in edges[own]] if flipped else edges[own]
+            for n, (own, flipped) in axes.items()
+        }
+        """Where its chunks begin and end on the axes of the expression."""
+        self.largest = largest = max(chunks, key=np.size)
         strides = [
             stride for stride, length in zip(largest.strides, largest.shape, strict=True) if length > 1
         ]
-        self.order: Literal["C", "F"] = "F" if strides[:1] < strides[-1:] else "C"
+        self._order: Literal["C", "F"] = "F" if strides[:1] < strides[-1:] else "C"
 
-    def joined(self) -> Array:
-        return self._placed[0][1] if len(self._placed) == 1 else self.slab(0, False, 0, self.shape[0])
+    def strides(self, ndim: int) -> tuple[int, ...]:
+        """Returns its strides along the axes of the expression."""
+        return tuple(self.largest.strides[self._axes[n][0]] if n in self._axes else 0 for n in range(ndim))
 
-    def slab(self, axis: int, flipped: bool, start: int, stop: int) -> Array:
-        if flipped:
-            start, stop = self.shape[axis] - stop, self.shape[axis] - start
+    def within(self, box: _Box) -> Array:
+        """Returns the elements that a box of the expression reads, in the input's own orientation."""
+        wanted = [(0, length) for length in self._shape]
+        for n, (own, flipped) in self._axes.items():
+            start, stop, length = box[n].start, box[n].stop, self._shape[own]
+            wanted[own] = (length - stop, length - start) if flipped else (start, stop)
         parts = []
         for place, chunk in self._placed:
-            first = place[axis].start
-            if (low := max(start, first)) < (high := min(stop, place[axis].stop)):
-                within = with_axis(place, axis, slice(low - start, high - start))
-                parts.append((within, chunk[_along(axis, low - first, high - first)]))
+            source, target = [], []
+            for (start, stop), (first, end) in zip(wanted, place, strict=True):
+                if (low := max(start, first)) >= (high := min(stop, end)):
+                    break
+                source.append(slice(low - first, high - first))
+                target.append(slice(low - start, high - start))
+            else:
+                parts.append((tuple(target), chunk[*source, ...]))
         if len(parts) == 1:
             return parts[0][1]
-        slab = np.empty(with_axis(self.shape, axis, stop - start), parts[0][1].dtype, self.order)
-        for within, part in parts:
-            slab[within] = part
-        return slab
+        joined = np.empty([stop - start for start, stop in wanted], self.largest.dtype, self._order)
+        for index, part in parts:
+            joined[index] = part
+        return joined
 
 
 @dataclass(frozen=True)
 class HaloKernel:
     function: Callable[..., Array]
     """It takes each input whole, and returns an array that ends in the expression's axes."""
-    axes: Sequence[dict[int, tuple[int, bool]]]
-    """For each input and each axis of the expression that it varies on: its own axis, and whether flipped."""
+    axes: Sequence[_Axes]
     ndim: int
     reducer: Reducer | None
 
     def run(self, counts: Sequence[Sequence[int]], *chunks: Any) -> Array:
         unused = iter(chunks)
-        inputs = [(_Patches(each, unused), axes) for each, axes in zip(counts, self.axes, strict=True)]
-        along, length, width = _slabs(*max(inputs, key=lambda pair: prod(pair[0].shape)))
-        whole = [None if along in axes else patches.joined() for patches, axes in inputs]
+        inputs = [_Patches(grid, axes, unused) for grid, axes in zip(counts, self.axes, strict=True)]
+        edges = [sorted({edge for x in inputs for edge in x.edges.get(n, ())}) for n in range(self.ndim)]
+        whole = tuple(range(max(axis, default=1)) for axis in edges)
+        reduced = self.reducer.axes if self.reducer else ()
+        seams = [(n, edge) for n, axis in enumerate(edges) for edge in axis[1:-1]]
 
-        def answer(slab: slice) -> Array:
-            return self.function(
-                *(
-                    patches.slab(*axes[along], slab.start, slab.stop) if joined is None else joined
-                    for (patches, axes), joined in zip(inputs, whole, strict=True)
-                )
-            )
+        def answer(place: _Box) -> Array:
+            boxes = _cut(place, [seam for seam in seams if seam[0] in reduced])
+            answers = [self.function(*[x.within(box) for x in inputs]) for box in boxes]
+            return self.reducer.merge(*answers) if self.reducer else answers[0]
 
-        slabs = stretches(length, width)
-        if len(slabs) == 1:
-            return answer(slabs[0])
-        if self.reducer and along in self.reducer.axes:
-            return reduce(self.reducer.merge, map(answer, slabs))
-        first = answer(slabs[0])
-        axis = first.ndim - self.ndim + along
-        result = np.empty_like(first, shape=with_axis(first.shape, axis, length))
-        for slab in slabs:
-            result[_along(axis, slab.start, slab.stop)] = answer(slab) if slab.start else first
+        # The axes that stay are cut first, so that each element of the result comes from one place.
+        places = _cut(whole, [seam for seam in seams if seam[0] not in reduced])
+        if not self.reducer:
+            strides = max(inputs, key=lambda x: x.largest.size).strides(self.ndim)
+            places = [part for place in places for part in _tiled(place, strides)]
+        # The largest comes first, since the result takes its order in memory.
+        places.sort(key=_size, reverse=True)
+        first = answer(places[0])
+        if len(places) == 1:
+            return first
+        lengths = [1 if n in reduced else len(span) for n, span in enumerate(whole)]
+        result = np.empty_like(first, shape=(*first.shape[: -self.ndim], *lengths))
+        for number, place in enumerate(places):
+            index = [slice(span.start, span.stop) for span in place]
+            result[..., *index] = answer(place) if number else first
         return result
 
 
-def _slabs(patches: _Patches, axes: dict[int, tuple[int, bool]]) -> tuple[int, int, int]:
-    """The axis of the expression to cut, its length, and the width of a slab."""
-    count = ceil(prod(patches.shape) / SLAB_ELEMENTS)
-    lengths = {n: patches.shape[own] for n, (own, _) in axes.items()}
-    enough, slower = ceil(count / THICKEST_SLAB), 1 if patches.order == "F" else -1
-    along = max(axes, key=lambda n: (min(lengths[n], enough), slower * axes[n][0]))
-    return along, lengths[along], ceil(lengths[along] / count)
+def _size(box: _Box) -> int:
+    return prod(map(len, box))
 
 
-def _along(axis: int, start: int, stop: int) -> tuple[slice, ...]:
-    return (*[slice(None)] * axis, slice(start, stop))
+def _cut(box: _Box, seams: Sequence[tuple[int, int]]) -> list[_Box]:
+    """Cuts a box until each part is small or crosses no seam. A seam is an axis and an edge on it."""
+    crossed = [(n, edge) for n, edge in seams if box[n].start < edge < box[n].stop]
+    if not crossed or _size(box) <= SLAB_ELEMENTS:
+        return [box]
+    # The seam nearest to the middle takes off a whole rim at once, however wide the stencil is.
+    n, edge = min(crossed, key=lambda seam: abs((seam[1] - box[seam[0]].start) / len(box[seam[0]]) - 0.5))
+    sides = range(box[n].start, edge), range(edge, box[n].stop)
+    return [part for side in sides for part in _cut(with_axis(box, n, side), crossed)]
+
+
+def _tiled(box: _Box, strides: tuple[int, ...]) -> Iterator[_Box]:
+    for tile in tiles(tuple(map(len, box)), COPY_ELEMENTS, strides):
+        yield tuple(span[part] for span, part in zip(box, tile, strict=True))
