@@ -8,6 +8,7 @@ import pytest
 
 from tailrace.analyses.peaks import Levels
 from tailrace.executor.kernels.chains import IDENTITIES, Chain
+from tailrace.executor.kernels.gradients import gradient
 from tailrace.executor.kernels.moments import merge_moments, piece_moments
 from tailrace.executor.kernels.reducers import Fold, Variance
 from tailrace.executor.kernels.statistics import Histogram
@@ -318,3 +319,17 @@ def test_a_histogram_puts_the_values_beside_each_edge_where_numpy_does(dtype, ed
         np.testing.assert_array_equal(totals, np.histogramdd(variables, [edges] * 2, weights=weights)[0])
         counts = statistic.finish(statistic.start([[values]], edges))
         np.testing.assert_array_equal(counts, np.histogram(values, edges)[0])
+
+
+@layouts
+@pytest.mark.parametrize("dtype", ["f4", "f8"])
+@pytest.mark.parametrize(("shape", "axis"), [((7,), 0), ((9, 31, 17), 0), ((9, 31, 1), 1), ((2, 3, 300), 2)])
+def test_a_gradient_equals_numpy_to_the_bit(rng, layout, dtype, shape, axis):
+    values, uneven = rng.normal(size=shape).astype(dtype), np.geomspace(1, 2, shape[axis])
+    values.flat[3] = np.nan
+    spacings = 0.3, 2, uneven, uneven.astype("f4"), np.arange(shape[axis]) * 0.5, np.arange(shape[axis]) ** 2
+    for spacing, order in itertools.product(spacings, (1, 2)):
+        found = gradient(axis, order, 0, slice(None), layout(values), spacing)
+        np.testing.assert_array_equal(
+            found, np.gradient(values, spacing, axis=axis, edge_order=order), strict=True
+        )

@@ -42,6 +42,11 @@ class Chain:
         arrays, walk = _prepare(operands)
         return self._run(arrays, walk, _STORE, walk.empty(self.dtype))
 
+    def fill(self, out: Array, *operands: Any) -> None:
+        """Stores the values in an array of either type, which must be contiguous along its fastest axis."""
+        arrays, walk = _prepare([out, *operands])
+        self._run(arrays[1:], walk, _STORE, out)
+
     def can_reduce(self, reducer: Reducer) -> bool:
         if isinstance(reducer, Variance) or reducer.ufunc is np.add:
             return reducer.dtype == DOUBLE

@@ -15,14 +15,13 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from tailrace.executor.kernels.chains import IDENTITIES, Chain
-from tailrace.executor.kernels.reducers import Array, Fold, Reducer, Variance
+from tailrace.executor.kernels.reducers import Array, Reducer, Variance
 from tailrace.executor.kernels.tiles import TILE_ELEMENTS, Index, tiles
 
 MERGE_ELEMENTS = 1 << 10
 """Tiles' partial results pile up to this size, since merging few numbers at a time is all overhead."""
 
 _ALL = slice(None)
-_SIDES = {np.minimum: 0, np.maximum: 1}
 
 
 class Arrangement(NamedTuple):
@@ -193,28 +192,6 @@ def _sum_of_products(factors: Sequence[Array], axes: tuple[int, ...], dtype: np.
         terms = reduce(np.multiply, [factor[tile].astype(dtype) for factor in spread])
         total[_within(tile, total.shape)] += terms.sum(axes, keepdims=True)
     return total
-
-
-def gradient(axis: int, edge_order: Any, start: int, kept: slice, chunk: Array, spacing: Any) -> Array:
-    """The chunk begins at `start` on the axis, and has a plane more than is kept on each inner side."""
-    if not np.ndim(spacing):
-        own = np.asarray(spacing).item()
-    elif _is_even(own := spacing[start : start + chunk.shape[axis]]) and not _is_even(spacing):
-        # NumPy's formula for even spacing passes over the middle point, and so over a NaN there. One more
-        # plane, at another distance, makes it take the formula that it would for the whole axis.
-        own, widths = own.astype(float) if own.dtype.kind != "f" else own, (1, 0) if start else (0, 1)
-        own = np.pad(own, widths, "edge")
-        own[0 if start else -1] = np.inf
-        chunk = np.pad(chunk, [widths if n == axis else (0, 0) for n in range(chunk.ndim)], "edge")
-        kept = slice(kept.start + widths[0], kept.stop + widths[0], kept.step)
-    with np.errstate(invalid="ignore"):
-        slopes: Array = np.gradient(chunk, own, axis=axis, edge_order=edge_order)
-    return slopes[(*[_ALL] * axis, kept)]
-
-
-def _is_even(coordinates: Array) -> bool:
-    distances = np.diff(coordinates)
-    return bool((distances == distances[0]).all())
 
 
 def pick(index: Index, chunk: Array) -> Array:

@@ -8,7 +8,7 @@ from typing import Any
 
 import numpy as np
 
-from tailrace.executor.kernels import chunkwise, elementwise, ranges
+from tailrace.executor.kernels import chunkwise, gradients, ranges
 from tailrace.executor.program import CALL
 from tailrace.executor.templates import Varying
 from tailrace.graph.ir.expressions import Expression, as_slice, index_of, widest
@@ -235,7 +235,7 @@ class Gradient(Shifting):
 
     def _stencil(self, along: range) -> Callable[..., Any]:
         start = self._with_halo(along).start
-        stencil = partial(elementwise.gradient, self._axis, self._order, start, as_slice(along, start))
+        stencil = partial(gradients.gradient, self._axis, self._order, start, as_slice(along, start))
         if self.original and self.rounds_as_original:
             return partial(ranges.stencil_in_range, stencil, self._axis, self.original.dtype)
         return stencil
