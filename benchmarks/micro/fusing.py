@@ -1,7 +1,7 @@
 """What common analyses cost an executor: `python -m benchmarks.micro.fusing`.
 
-The analyses, the field and its 12 uneven blocks are those of `benchmarks.features.analyses`. One runner in this
-process computes them, so nothing is sent. The figures are the median CPU ms of a step, and every answer is
+The analyses, the field and its 12 uneven blocks are those of `benchmarks.features.analyses`. One runner in
+this process computes them, so nothing is sent. Figures are the median CPU ms of a step, and every answer is
 checked against NumPy. With --rivals, which needs numexpr and Numba, it times ways to compute the flux.
 """
 

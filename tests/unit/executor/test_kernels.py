@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 from tailrace.analyses.peaks import Levels
-from tailrace.executor.kernels.chains import IDENTITIES, Chain
+from tailrace.executor.kernels.chains import IDENTITIES, Chain, identity_for
 from tailrace.executor.kernels.gradients import gradient
 from tailrace.executor.kernels.moments import merge_moments, piece_moments
 from tailrace.executor.kernels.reducers import Fold, Variance
@@ -72,7 +72,7 @@ def subsets(ndim):
 
 @layouts
 @pytest.mark.parametrize(("given", "dtype"), [("f4", "f4"), ("f4", "f8"), ("f8", "f8"), ("f8", "f4")])
-@pytest.mark.parametrize("shape", [(1,), (127,), (256,), (9, 31, 17), (70, 1, 3), (2, 40_000)])
+@pytest.mark.parametrize("shape", [(1,), (256,), (3, 31, 17), (100, 3), (40_001,)])
 def test_a_chain_equals_numpy_however_it_is_broadcast_and_reduced(rng, layout, given, dtype, shape):
     chain, a = Chain(3, EVERY_OPERATION, np.dtype(dtype)), rng.normal(size=shape).astype(given)
     for flat in subsets(len(shape)):
@@ -85,9 +85,12 @@ def test_a_chain_equals_numpy_however_it_is_broadcast_and_reduced(rng, layout, g
                 np.testing.assert_array_equal(
                     chain.reduce(fold, *operands), fold.start(expected), strict=True
                 )
-            for reducer in Fold(axes, np.add, DOUBLE), Variance(axes, DOUBLE, 0):
+            total, variance = Fold(axes, np.add, DOUBLE), Variance(axes, DOUBLE, 0)
+            for reducer in filter(chain.can_reduce, (total, variance)):
                 found = chain.reduce(reducer, *operands)
                 np.testing.assert_allclose(found, reducer.start(expected), 1e-13, 1e-12, strict=True)
+            found = identity_for(variance, chain.dtype).reduce(variance, layout(expected))
+            np.testing.assert_allclose(found, variance.start(expected), 1e-13, 1e-12, strict=True)
 
 
 @pytest.mark.parametrize("dtype", ["f4", "f8"])
@@ -324,7 +327,8 @@ def test_a_histogram_puts_the_values_beside_each_edge_where_numpy_does(dtype, ed
 @layouts
 @pytest.mark.parametrize("dtype", ["f4", "f8"])
 @pytest.mark.parametrize(("shape", "axis"), [((7,), 0), ((9, 31, 17), 0), ((9, 31, 1), 1), ((2, 3, 300), 2)])
-def test_a_gradient_equals_numpy_to_the_bit(rng, layout, dtype, shape, axis):
+def test_a_gradient_equals_numpy_to_the_bit(rng, layout, dtype, shape, axis, monkeypatch):
+    monkeypatch.setattr("tailrace.executor.kernels.gradients.TILE_ELEMENTS", 0)
     values, uneven = rng.normal(size=shape).astype(dtype), np.geomspace(1, 2, shape[axis])
     values.flat[3] = np.nan
     spacings = 0.3, 2, uneven, uneven.astype("f4"), np.arange(shape[axis]) * 0.5, np.arange(shape[axis]) ** 2

@@ -48,7 +48,9 @@ class Chain:
         self._run(arrays[1:], walk, _STORE, out)
 
     def can_reduce(self, reducer: Reducer) -> bool:
-        if isinstance(reducer, Variance) or reducer.ufunc is np.add:
+        if isinstance(reducer, Variance):
+            return reducer.dtype == self.dtype == DOUBLE
+        if reducer.ufunc is np.add:
             return reducer.dtype == DOUBLE
         return reducer.ufunc in _NEUTRAL and reducer.dtype == self.dtype
 
@@ -98,6 +100,13 @@ class Chain:
 IDENTITIES: dict[np.dtype[Any], Chain] = {dtype: Chain(1, (), dtype) for dtype in DTYPES}
 
 
+def identity_for(reducer: Reducer, dtype: np.dtype[Any]) -> Chain | None:
+    """Returns the chain that reduces an array of this type as it is, or None if NumPy has to."""
+    if dtype not in DTYPES:
+        return None
+    return next((IDENTITIES[own] for own in (dtype, DOUBLE) if IDENTITIES[own].can_reduce(reducer)), None)
+
+
 class _Walk(NamedTuple):
     """The order in which a chain visits the elements."""
 
@@ -124,7 +133,7 @@ def _prepare(operands: Sequence[Any]) -> tuple[tuple[Array, ...], _Walk]:
 
 @lru_cache(1024)
 def _walk(*layouts: tuple[tuple[int, ...], tuple[int, ...]]) -> _Walk:
-    """Follows the memory of the largest operand. The axes along which that one is broadcast keep their places."""
+    """Follows the memory of the largest operand. Axes along which it is broadcast keep their places."""
     shape = np.broadcast_shapes(*[lengths for lengths, _ in layouts])
     lengths, strides = max(layouts, key=lambda layout: prod(layout[0]))
     added = len(shape) - len(lengths)

@@ -14,7 +14,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from tailrace.executor.kernels.chains import IDENTITIES, Chain
+from tailrace.executor.kernels.chains import Chain, identity_for
 from tailrace.executor.kernels.reducers import Array, Reducer, Variance
 from tailrace.executor.kernels.tiles import TILE_ELEMENTS, Index, tiles
 
@@ -71,15 +71,20 @@ class Kernel:
             chain, operands = self._chain
             if chain.can_reduce(reducer):
                 return chain.reduce(reducer, *[registers[n] for n in operands])
-        if prod(shape) <= TILE_ELEMENTS:
-            return _start(reducer, self._run(registers, shape))
+        identity = identity_for(reducer, self.dtype)
+
+        def start(values: Array) -> Array:
+            return identity.reduce(reducer, values) if identity else reducer.start(values)
+
+        if prod(shape) <= TILE_ELEMENTS or (identity and not self.tiled):
+            return start(self._run(registers, shape))
         kept = [axis for axis, length in enumerate(shape) if length > 1 and axis not in reducer.axes]
         strides = max(registers[: len(chunks)], key=np.size).strides
         parts = tiles(shape, TILE_ELEMENTS, strides, reducer.axes * isinstance(reducer, Variance))
         groups: dict[tuple[int, ...], tuple[Index, list[Array]]] = {}
         for tile, values in self._each(registers, parts):
             _, partials = groups.setdefault(tuple([tile[axis].start for axis in kept]), (tile, []))
-            partials.append(partial := _start(reducer, values))
+            partials.append(partial := start(values))
             if len(partials) * partial.size > MERGE_ELEMENTS:
                 partials[:] = [reducer.merge(*partials)]
         if len(groups) == 1:
@@ -97,8 +102,6 @@ class Kernel:
         match self.tiled:
             case [Operation(Chain() as chain, operands, _)]:
                 return chain, operands
-            case [] if not self.once and self.dtype in IDENTITIES:
-                return IDENTITIES[self.dtype], (self.output,)
         return None
 
     def _prepare(self, chunks: Sequence[Any]) -> tuple[list[Any], tuple[int, ...]]:
@@ -122,11 +125,6 @@ class Kernel:
         _perform(self.tiled, registers)
         values = np.asarray(registers[self.output], self.dtype)
         return values if values.shape == shape else np.broadcast_to(values, shape)
-
-
-def _start(reducer: Reducer, values: Array) -> Array:
-    chain = IDENTITIES.get(values.dtype)
-    return chain.reduce(reducer, values) if chain and chain.can_reduce(reducer) else reducer.start(values)
 
 
 def broadcasting(function: Callable[..., Any], *operands: Any) -> Array:

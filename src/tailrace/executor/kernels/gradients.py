@@ -6,6 +6,7 @@ import numpy as np
 
 from tailrace.executor.kernels.chains import DTYPES, Chain
 from tailrace.executor.kernels.reducers import Array
+from tailrace.executor.kernels.tiles import TILE_ELEMENTS
 
 _END_PLANES = [0, 1, 2, -3, -2, -1]
 """The planes that the one-sided differences at the two ends read."""
@@ -30,10 +31,14 @@ def gradient(axis: int, edge_order: Any, start: int, kept: slice, chunk: Array, 
 
 
 def _slopes(planes: Array, spacing: Any, edge_order: Any) -> Array:
-    """`np.gradient` along the first axis. A chain computes the inner planes, unless NumPy mixes types there."""
+    """`np.gradient` along the first axis. A chain computes the inner planes.
+
+    NumPy keeps small arrays, for which it is quicker, and the spacings for which its formula mixes types.
+    """
     dtype, is_uneven = np.result_type(planes, spacing), bool(np.ndim(spacing))
     if (
-        len(planes) <= len(_END_PLANES)
+        planes.size <= TILE_ELEMENTS
+        or len(planes) <= len(_END_PLANES)
         or not {planes.dtype, dtype} <= {*DTYPES}
         or (
             is_uneven and (spacing.dtype not in DTYPES or _is_even(spacing) or _is_even(spacing[_END_PLANES]))

@@ -68,9 +68,8 @@ def _users(operations: Iterable[Elementwise]) -> Counter[Expression]:
 
 def _fused(root: Expression) -> Expression:
     """The same values, with each stretch of float arithmetic as one `Chain`."""
-    order = in_order(root)
     done: dict[Expression, Expression] = {}
-    groups = _groups(order)
+    groups = _groups([*in_order(root)])
     for last, members in groups.items():
         function, operands = last.function, last.operands
         # A single ufunc gains from a chain only if it is the whole kernel, which may end in a reduction.
@@ -93,8 +92,7 @@ def _groups(order: Sequence[Elementwise]) -> dict[Elementwise, list[Elementwise]
         if len(using[x]) == 1 and _fits_a_chain(x):
             (user,) = using[x]
             members = [x, *groups[user]]
-            has_room = len(members) + len(_outside_operands(members)) <= chains.SLOTS
-            if has_room and user.dtype == x.dtype and _fits_a_chain(user):
+            if user.dtype == x.dtype and _fits_a_chain(user) and _slots(members) <= chains.SLOTS:
                 last = user
         groups[last].insert(0, x)
         for operand in x.operands:
@@ -132,6 +130,10 @@ def _outside_operands(members: Sequence[Elementwise]) -> list[Any]:
     operands = {_key(operand): operand for x in members for operand in x.operands}
     inside = set(members)
     return [operand for key, operand in operands.items() if key not in inside]
+
+
+def _slots(members: Sequence[Elementwise]) -> int:
+    return len(members) + len(_outside_operands(members))
 
 
 def _chain(members: Sequence[Elementwise]) -> tuple[Chain, Sequence[Any]]:

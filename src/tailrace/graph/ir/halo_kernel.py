@@ -1,7 +1,7 @@
 """Runs a kernel whose inputs come in several chunks each, as a rank's piece and its neighbours' borders do.
 
 Joining them would copy the piece for each shift of a stencil. So the region is cut into boxes. In a large
-box, each input lies within one chunk and is read in place. Only the small boxes, such as the rims, are joined.
+box, each input lies within one chunk and is read in place. Only small boxes, such as the rims, are joined.
 """
 
 from collections.abc import Callable, Iterator, Sequence
@@ -67,7 +67,7 @@ class _Patches:
                 source.append(slice(low - first, high - first))
                 target.append(slice(low - start, high - start))
             else:
-                parts.append((tuple(target), chunk[*source, ...]))
+                parts.append((tuple(target), chunk[tuple(source)]))
         if len(parts) == 1:
             return parts[0][1]
         joined = np.empty([stop - start for start, stop in wanted], self.largest.dtype, self._order)
@@ -110,8 +110,8 @@ class HaloKernel:
         lengths = [1 if n in reduced else len(span) for n, span in enumerate(whole)]
         result = np.empty_like(first, shape=(*first.shape[: -self.ndim], *lengths))
         for number, place in enumerate(places):
-            index = [slice(span.start, span.stop) for span in place]
-            result[..., *index] = answer(place) if number else first
+            index: tuple[Any, ...] = (..., *[slice(span.start, span.stop) for span in place])
+            result[index] = answer(place) if number else first
         return result
 
 
