@@ -62,7 +62,6 @@ TARGET INLINE const REAL *TYPED(load_stretch)(Cursor *cursor, REAL *room, Py_ssi
     int has_type = cursor->is_single == (sizeof(REAL) == sizeof(float));
     if (has_type && cursor->axis->stride == sizeof(REAL) && cursor->axis->left >= count) {
         const REAL *values = (const REAL *)cursor->at;
-        prefetch_ahead(values, CHAIN_STRETCH_BYTES);
         move_on(cursor, count);
         return values;
     }
@@ -140,7 +139,9 @@ TARGET INLINE void TYPED(end_stretch)(Chain *chain, const REAL *values, Py_ssize
                 chain->subtotal = chain->subtotal_stretches = 0;
             }
         } else {
-            REAL extreme = TYPED(extreme_of)(chain->ending, values, part);
+            /* The compiler unrolls the loop whose length it knows. */
+            REAL extreme = part == LENGTH ? TYPED(extreme_of)(chain->ending, values, LENGTH)
+                                          : TYPED(extreme_of)(chain->ending, values, part);
             TYPED(end_each)(chain, &extreme, 1);
         }
         move_on(out, part);
@@ -148,24 +149,35 @@ TARGET INLINE void TYPED(end_stretch)(Chain *chain, const REAL *values, Py_ssize
 }
 
 TARGET INLINE void TYPED(run_stretch)(Chain *chain, Py_ssize_t count, const REAL **slots, REAL (*scratch)[LENGTH]) {
-    Py_ssize_t last = chain->operands + chain->steps - 1;
-    for (Py_ssize_t slot = 0; slot < chain->operands; slot++) {
+    const char *in_place[CHAIN_SLOTS];
+    int streams = 0, end = chain->operands + chain->steps;
+    for (int slot = 0; slot < chain->operands; slot++) {
         Cursor *cursor = chain->cursors + slot;
         int is_number = cursor->axes <= 1 && !cursor->axis->stride;
         if (!is_number || !slots[slot])
             slots[slot] = TYPED(load_stretch)(cursor, scratch[slot], count);
+        if (slots[slot] != scratch[slot])
+            in_place[streams++] = (const char *)slots[slot];
     }
+    /* Each step, and the ending, prefetches a share of what is read in place. In one burst, the prefetches would
+     * wait for each other, and the memory would then idle during the arithmetic. */
     const unsigned char *step = chain->code;
-    for (Py_ssize_t slot = chain->operands; slot <= last; slot++, step += STEP_BYTES) {
+    for (int slot = chain->operands, fetched = 0;; slot++, step += STEP_BYTES, fetched += chain->share_bytes) {
+        for (int stream = 0; stream < streams && fetched < CHAIN_STRETCH_BYTES; stream++)
+            prefetch_ahead(in_place[stream] + fetched, chain->share_bytes);
+        if (slot == end)
+            break;
         TYPED(operate)(step[0], slots[step[1]], slots[step[2]], scratch[slot], count);
         slots[slot] = scratch[slot];
     }
-    TYPED(end_stretch)(chain, slots[last], count);
+    TYPED(end_stretch)(chain, slots[end - 1], count);
 }
 
 TARGET static void TYPED(chain)(Chain *chain) {
     _Alignas(CACHE_LINE_BYTES) REAL scratch[CHAIN_SLOTS][LENGTH];
     const REAL *slots[CHAIN_SLOTS] = {0};
+    int lines = CHAIN_STRETCH_BYTES / CACHE_LINE_BYTES;
+    chain->share_bytes = (lines + chain->steps) / (chain->steps + 1) * CACHE_LINE_BYTES;
     Py_ssize_t left = chain->size;
     for (; left >= LENGTH; left -= LENGTH)
         TYPED(run_stretch)(chain, LENGTH, slots, scratch);

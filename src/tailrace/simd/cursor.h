@@ -23,6 +23,7 @@ typedef struct {
 typedef struct {
     const unsigned char *code;
     Py_ssize_t steps, operands, size;
+    int share_bytes; /* How much of an operand each step prefetches. */
     int ending, subtotal_stretches;
     double subtotal;
     Cursor out, cursors[CHAIN_SLOTS];
