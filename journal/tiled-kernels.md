@@ -24,6 +24,8 @@ kernel and faults them in again. With its mmap and trim thresholds raised, the D
 
 ## Float arithmetic runs in one native pass
 
+This was the first native loop. [chains-that-reduce.md](chains-that-reduce.md) describes the one that replaced it.
+
 In tiles, `abs(derivative(x)).max` still took four times as long as reading one piece. A native loop made the derivative,
 and then NumPy's `abs` and `max` went over it in the L2 cache while nothing was fetched from memory. A loop for that one
 expression would have helped no other. Instead a small interpreter runs any tree of `+`, `-`, `*`, `/`, squares, signs and

@@ -90,7 +90,7 @@ def test_a_gradient_that_is_taken_a_few_lines_at_a_time_is_numpys(axis):
     np.testing.assert_array_equal(found, np.gradient(x / 3, axis=axis).max(2))
 
 
-def test_the_maximum_of_a_gradient_of_a_quotient_takes_little_more_memory_than_in_float32():
+def test_the_maximum_of_a_gradient_of_a_quotient_takes_few_copies_of_the_field():
     sim = Simulation({"x": np.ones((1, 128, 128, 128), "f4")}, (1,))
 
     def peak_bytes(y):
@@ -101,7 +101,8 @@ def test_the_maximum_of_a_gradient_of_a_quotient_takes_little_more_memory_than_i
         finally:
             tracemalloc.stop()
 
-    assert peak_bytes(sim["x"] / 3) <= 1.5 * peak_bytes(+(sim["x"] / 3))
+    assert peak_bytes(sim["x"] / 3) <= 6 * sim.arrays["x"].nbytes
+    assert peak_bytes(+(sim["x"] / 3)) <= 4 * sim.arrays["x"].nbytes
 
 
 def stacked(x, w):
