@@ -9,6 +9,9 @@ from tailrace import time_average as average
 from tailrace.graph import compile_job, source
 from tailrace.graph.compile.borrowing import borrow
 from tailrace.protocol.arrays.assembly import assemble
+from tailrace.protocol.arrays.declaration import Layout
+from tailrace.protocol.arrays.decomposition import Decomposition
+from tests.unit.harness import blocks_on
 
 LAYOUT = assemble([{"phi": tailrace.Block((60, 40), (20 * n, 0), (20, 40), "f4")} for n in range(3)])["phi"]
 WEIGHTS = np.linspace(1, 2, 40)
@@ -18,10 +21,14 @@ def total(x, start=0.0, factor=1):
     return tailrace.scan(lambda state, step: (factor * state + step,) * 2, start, x)
 
 
-def can_borrow(peeked, running):
+def mean_spectrum(x):
+    return average(abs(np.fft.rfft(x, axis=2)))
+
+
+def can_borrow(peeked, running, layout=LAYOUT):
     peek, lender = (
         compile_job("", {"x": tailrace.capture(x, x.time > 0) if large else x}, None).analyses[0]
-        for x, large in [(peeked(source("", LAYOUT)), True), (running(source("", LAYOUT)), False)]
+        for x, large in [(peeked(source("", layout)), True), (running(source("", layout)), False)]
     )
     return borrow(peek, 1, lender) is not None
 
@@ -65,3 +72,15 @@ def test_the_same_scan_lends_its_state_whatever_its_job_publishes(peeked, runnin
 )
 def test_state_that_differs_or_is_partly_missing_is_not_lent(peeked, running):
     assert not can_borrow(peeked, running)
+
+
+@pytest.mark.parametrize(
+    ("peeked", "running"),
+    [
+        (lambda x: pca(x, 2)["mean"], lambda x: pca(x, 2, thin=12, method="full")),
+        (mean_spectrum, lambda x: mean_spectrum(x).max(axis=1)),
+    ],
+)
+def test_a_state_on_staggered_blocks_is_lent_whatever_its_job_publishes(peeked, running):
+    blocks = Decomposition.of(blocks_on((5, 4, 4), 9, is_staggered=True).items())
+    assert can_borrow(peeked, running, Layout("phi", (45, 36, 36), "float64", blocks, 1, False))
