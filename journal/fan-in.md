@@ -48,7 +48,7 @@ Every worker read the list of all ranks' chunks. Worse, it matched every new lag
 
 Letting each worker decide from its own chunks would have been simplest, and wrong: under another decomposition, some workers' lags may be covered and others' not.
 So that decision is taken on an **outline**, in which the chunks of an array become one box if they tile it. Comparing volumes is not enough for that, since an overlap can
-make up for a gap. The check of the ranks' declarations already had fingerprints that tell the two apart.
+make up for a gap. The check of the ranks' declarations already had fingerprints that tell the two apart. Chunks that overlap were [merged only later](bugs/2902-lagged-stencil-resumes-slowly.md).
 
 The chunks themselves lie in pages of 64 neighbours. A list in each worker's own file would have needed no new file, but the ranks of one worker may lie all over the array.
 Writing the index now takes the recorder 2.7 s, and took 1.1 s.

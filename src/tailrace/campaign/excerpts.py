@@ -62,13 +62,13 @@ def _merged(slots: StateSlots) -> StateSlots:
     for _, rows in rows_by_number(np.where(table.partitions == COORDINATOR, -1, table.form_numbers)):
         (first,) = slots.take(rows[:1])
         may_merge = first.partition != COORDINATOR and not first.lists
-        box = _tiled_box(table.spans[..., rows]) if may_merge else None
+        box = _filled_box(table.spans[..., rows]) if may_merge else None
         merged += [replace(first, box=box)] if box else slots.take(rows)
     return StateSlots.of(merged)
 
 
-def _tiled_box(spans: Integers) -> Box | None:
-    """The box of which these hold each element exactly once, if there is one."""
+def _filled_box(spans: Integers) -> Box | None:
+    """The box that has just the elements of these, if there is one."""
     starts, stops, strides = spans.transpose(1, 0, 2)
     lengths, corner = (stops - starts + strides - 1) // strides, starts.min(axis=1, keepdims=True)
     steps = np.concatenate([starts - corner, np.where(lengths > 1, strides, 0)], axis=1)
@@ -77,11 +77,11 @@ def _tiled_box(spans: Integers) -> Box | None:
         return None
     # From here on, an index counts the box's own elements.
     firsts = (starts - corner) // stride
-    edges = [*map(np.union1d, firsts, firsts + lengths)]
-    if not coverage.is_tiled(edges, firsts.T, (firsts + lengths).T):
+    shape = (firsts + lengths).max(axis=1)
+    if not coverage.is_covered(np.zeros_like(shape), shape, firsts.T, (firsts + lengths).T):
         return None
-    axes = zip(corner.flat, stride.flat, edges, strict=True)
-    return tuple((int(low), int(low + (cuts[-1] - 1) * step + 1), int(step)) for low, step, cuts in axes)
+    axes = zip(corner.flat, stride.flat, shape, strict=True)
+    return tuple((int(low), int(low + (length - 1) * step + 1), int(step)) for low, step, length in axes)
 
 
 def _meeting(spans: Integers, targets: StateMap) -> Integers:

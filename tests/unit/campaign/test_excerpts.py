@@ -10,11 +10,11 @@ from hypothesis import strategies as st
 import tailrace
 from tailrace.campaign import excerpts, files
 from tailrace.campaign.file_formats import Parts
-from tailrace.protocol.arrays import boxes
+from tailrace.protocol.arrays import boxes, coverage
 from tailrace.protocol.control.jobs import StateMap, StateSlot, StateSlots
 from tailrace.protocol.state.formats import DamagedError
 from tests.unit.campaign.chain import Chain, never_stopped
-from tests.unit.harness import grid
+from tests.unit.harness import blocks_on, grid
 
 SPANS = st.builds(
     lambda start, length, stride: boxes.span(range(start, start + length * stride, stride)),
@@ -43,6 +43,19 @@ def test_an_outline_has_the_same_elements(found):
 def test_an_overlap_does_not_make_up_for_a_gap():
     states = map_of([((0, 1, 1),), ((0, 2, 1),), ((3, 4, 1),)])
     assert list(excerpts.outline(states).slots) == list(states.slots)
+
+
+@pytest.mark.parametrize("most_cells", [4, coverage.MOST_CELLS])
+def test_blocks_with_halos_become_one_box_unless_they_leave_a_gap(monkeypatch, most_cells):
+    monkeypatch.setattr(coverage, "MOST_CELLS", most_cells)
+    with_halos = [
+        tuple((max(0, start - 1), min(24, stop + 1), 1) for start, stop, _ in box)
+        for box in blocks_on((3, 3), 8, is_staggered=True).values()
+    ]
+    assert [slot.box for slot in excerpts.outline(map_of(with_halos)).slots] == [((0, 24, 1), (0, 24, 1))]
+    for missing in with_halos:
+        states = map_of([box for box in with_halos if box != missing])
+        assert list(excerpts.outline(states).slots) == list(states.slots)
 
 
 def test_a_worker_reads_few_of_the_chunks_of_a_large_state(tmp_path):
@@ -80,6 +93,7 @@ def test_a_damaged_page_is_named(tmp_path):
     [
         tailrace.time_average,
         lambda u: tailrace.time_average(u - u.lag(2)),
+        lambda u: tailrace.time_average(tailrace.derivative(np.gradient(u, axis=1))),
         lambda u: tailrace.time_average(tailrace.derivative(u[:, 1::3]))[:, 2:9],
         lambda u: tailrace.time_average(u.sum(axis=(1, 2)) - u.lag(1).sum(axis=(1, 2))),
     ],

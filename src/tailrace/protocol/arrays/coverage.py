@@ -6,6 +6,8 @@ own. Unlike volumes, those of blocks with a gap or an overlap do so only by a ch
 test on halves of the array then leads to a faulty element.
 """
 
+from math import prod
+
 import numpy as np
 
 from tailrace.protocol.arrays import boxes
@@ -15,6 +17,8 @@ from tailrace.protocol.arrays.decomposition import Decomposition, Integers
 PRIME = 2**31 - 1
 """Fingerprints are taken modulo this, so that the product of two numbers fits in 64 bits."""
 FINGERPRINTS = 3
+MOST_CELLS = 1 << 20
+"""Blocks that may overlap have no fingerprint. They are marked on grids of up to this many cells."""
 
 
 def check(name: str, shape: tuple[int, ...], blocks: Decomposition) -> None:
@@ -52,6 +56,26 @@ def is_tiled(edges: list[Integers], starts: Integers, stops: Integers) -> bool:
         of_blocks = of_blocks * (at_stops - at_starts) % PRIME
         of_region = of_region * (numbers[-1] - numbers[0]) % PRIME
     return bool((of_blocks.sum(axis=0) % PRIME == of_region).all())
+
+
+def is_covered(low: Integers, high: Integers, starts: Integers, stops: Integers) -> bool:
+    """Whether blocks with these corners hold every element from `low` to `high`. They may overlap."""
+    inside = ((starts < high) & (low < stops)).all(axis=1)
+    starts, stops = starts[inside].clip(low), stops[inside].clip(None, high)
+    edges = [*map(np.unique, np.vstack([low, high, starts, stops]).T)]
+    if is_tiled(edges, starts, stops):
+        return True
+    counts = [len(cuts) - 1 for cuts in edges]
+    if prod(counts) > MOST_CELLS:
+        axis, lower_end, upper_start = counts.index(max(counts)), high.copy(), low.copy()
+        lower_end[axis] = upper_start[axis] = edges[axis][counts[axis] // 2]
+        return is_covered(low, lower_end, starts, stops) and is_covered(upper_start, high, starts, stops)
+    is_held = np.zeros(counts, bool)
+    by_axis = zip(edges, starts.T, stops.T, strict=True)
+    slices = (map(slice, *cuts.searchsorted(corners).tolist()) for cuts, *corners in by_axis)
+    for cells in zip(*slices, strict=True):
+        is_held[cells] = True
+    return bool(is_held.all())
 
 
 def _lacks_volume(edges: list[Integers], blocks: Decomposition) -> bool:
