@@ -42,6 +42,7 @@ class Command:
         return self
 
     def __exit__(self, *_):
+        self.process.kill()  # While it is still starting, its mark cannot be seen.
         for process in self.family():
             with suppress(psutil.NoSuchProcess):
                 process.kill()

@@ -61,8 +61,8 @@ def _merged(slots: StateSlots) -> StateSlots:
     table, merged = slots.table, list[StateSlot]()
     for _, rows in rows_by_number(np.where(table.partitions == COORDINATOR, -1, table.form_numbers)):
         (first,) = slots.take(rows[:1])
-        may_merge = first.partition != COORDINATOR and not first.lists
-        box = _filled_box(table.spans[..., rows]) if may_merge else None
+        may_merge = first.partition != COORDINATOR and first.box and not first.lists
+        box = _filled_box(table.spans[: len(first.box), :, rows]) if may_merge else None
         merged += [replace(first, box=box)] if box else slots.take(rows)
     return StateSlots.of(merged)
 

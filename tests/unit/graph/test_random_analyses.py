@@ -2,7 +2,7 @@
 
 import numpy as np
 import pytest
-from hypothesis import given, settings
+from hypothesis import example, given, settings
 from hypothesis import strategies as st
 
 from tailrace import alert, scan
@@ -67,6 +67,7 @@ def test_every_ok_value_is_right_amid_skips_and_failures(chain, skipped, failed,
 
 @settings(max_examples=40, deadline=None)
 @given(CHAINS, st.sampled_from([0, 1 << 20]))
+@example([("window", 1), ("change", 1)], 0)
 def test_a_sum_of_any_chain_misses_no_step_at_a_restart(chain, small_bytes):
     def analysis(arrays):
         return restarts.total(applied(chain, arrays["a"]))
