@@ -49,6 +49,9 @@ on the same machine. Every answer is checked against NumPy.
 | `np_histogram` | None | 52 | 53 | 0.50 | 0.50 |
 | `histogram`, in Dask | None | 133 | 135 | 0.89 | 0.89 |
 
+After that table was made, `da.histogram` of floats with even edges was given the native loop. With AVX-512, a block of 7 MB then took 6.3 ms against 10.7
+(medians of 15 turns on a busy machine). Uneven edges stay with NumPy, whose sort took 11 ms where the native search took 21.
+
 Tiny blocks pay for more Python: 4 µs each for a mean, and 90 µs for a stencil.
 
 The goal is met only in part. On two workers with AVX-512, the executors' whole CPU time over that of a loop written by hand went from 8.0 to 2.6 for the flux,
@@ -69,7 +72,7 @@ Those are single runs on a machine with four times more work than cores, before 
    sum with weights it would have neither. That changes the expression, so first check that the saved states of scans behind it still match.
 2. **Short rows.** Rows of 100 elements are copied into stretches. Stretches that end with the rows gained 16% in a trial of the moment's loop,
    and would let a stencil read its operands in place.
-3. **Histograms.** `da.histogram` in a `map` calls NumPy, and could call the native loop. That loop works in float64, where float32 edges would double its lanes.
+3. **Histograms.** The native loop works in float64, where float32 edges would double its lanes. Outside `map`, uneven edges should try the sort.
 4. **The gradient** still joins its chunk and stores its slopes. As an expression of shifted views it would fuse with the sum after it.
 5. **Several endings in one chain**, so that a skewness reads the field twice rather than three times. Comparisons and `where` would bring in masked and NaN-aware sums.
 6. Work out a stencil's boxes once, and not on each step, which would undo the cost for tiny blocks.

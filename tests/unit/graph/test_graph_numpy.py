@@ -447,3 +447,15 @@ def test_fused_arithmetic_equals_numpy_to_the_bit(data, dtype, order, tile_eleme
 
 def test_arithmetic_too_long_for_one_chain():
     check(Simulation({"x": DATA}, SPLITS), lambda x: sum(n * x for n in range(60)))
+
+
+@pytest.mark.parametrize("dtype", ["f2", "f4", "f8"])
+@pytest.mark.parametrize("bins", [np.linspace(-1, 1, 21), [-np.inf, -0.3, 0, 0, 0.1, np.inf], [-1, 0, 2], 20])
+def test_a_histogram_in_dask_counts_as_numpy_does(dtype, bins):
+    x = np.random.default_rng(0).normal(size=(1, 30, 20)).round(1).astype(dtype)
+    x[0, 0, :3] = np.nan, np.inf, -np.inf
+    sim = Simulation({"x": x}, (2, 2), order="F")
+    for chosen in (lambda step: step[:, ::2]), (lambda step: step[step > 2.5]):
+        counts = sim["x"].map(lambda step, chosen=chosen: da.histogram(chosen(step), bins, (-1, 1))[0])
+        expected = np.histogram(chosen(x[0]), bins, (-1, 1))[0]
+        np.testing.assert_array_equal(sim.values(counts)[0], expected, strict=True)

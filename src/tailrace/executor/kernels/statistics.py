@@ -123,6 +123,16 @@ class Histogram(Statistic):
         return parts.view(precise(self.dtype))[..., 0].astype(self.dtype, copy=False)
 
 
+def block_histogram(block: Any, bins_and_range: Sequence[Any], weights: Any = None) -> Array:
+    """One block's row of `da.histogram`. NumPy sorts the values, which is slower if the edges are even."""
+    bins, limits = bins_and_range
+    is_plain = type(block) is np.ndarray and block.dtype.kind == "f" and weights is None
+    if not (is_plain and np.size(bins) > 1 and np.allclose(widths := np.diff(bins), widths[0], atol=0)):
+        return np.asarray(np.histogram(block, bins, limits, weights=weights)[0][None])
+    counting, edges = Histogram(np.dtype(np.intp)), np.histogram_bin_edges([], bins)
+    return counting.finish(start_on_chunks(counting, 1, block, edges))[None]
+
+
 @dataclass(frozen=True)
 class BinCount(Statistic):
     length: int

@@ -18,12 +18,14 @@ import dask.array as da
 import numpy as np
 from dask._expr import ProhibitReuse
 from dask._task_spec import NestedContainer, convert_legacy_graph
+from dask.array.routines import _block_hist
 from dask.core import flatten
 from dask.delayed import Delayed
 from dask.highlevelgraph import HighLevelGraph
 from dask.task_spec import Alias, GraphNode, Task
 
 from tailrace.executor.copies.taking import Copy
+from tailrace.executor.kernels.statistics import block_histogram
 
 Chunks: TypeAlias = tuple[tuple[int, ...], ...]
 
@@ -198,6 +200,8 @@ def nodes_of(collections: Iterable[Any]) -> dict[Any, GraphNode | Slicing]:
         original = key
         while isinstance(node, Task) and node.func is ProhibitReuse._identity:
             node, original = node.args[0], _without_suffix(original)
+        if isinstance(node, Task) and node.func is _block_hist:
+            nodes[key] = node = Task(key, block_histogram, *node.args)
         if original is not key:
             nodes.setdefault(original, node)
             nodes[key] = Alias(key, original)
