@@ -26,7 +26,7 @@ TOLERANCE = 1e-5
 SKETCH_TOLERANCE = 0.025
 """Of each variance of the whole field's POD, which is a sketch from 256 MB on."""
 CARRIED_LAG_BYTES = 1 << 20
-"""A lag goes on through a restart if it holds up to this much, with the step's time."""
+"""A lag goes on through a restart if it holds up to this much."""
 POD_SIDE = 32
 """About this many rows of the POD's modes are published along each of the first two axes."""
 
@@ -224,7 +224,7 @@ class Checker:
 
     def restart(self) -> None:
         """States go on through a restart, but a large lag warms up again."""
-        if self._field.step_bytes >= CARRIED_LAG_BYTES:
+        if self._field.step_bytes > CARRIED_LAG_BYTES:
             self._lagged = []
 
     def check(self, step: int, accepted: bool, results: dict[str, Any]) -> None:

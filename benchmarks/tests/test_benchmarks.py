@@ -121,3 +121,14 @@ def test_the_checker_passes_numpy_and_catches_one_piece_of_another_step(awkward,
         arrays[step] = assemble(field, step, stale_rank if step == 8 else None)
         checker.check(step, True, answers(field, arrays))
     assert bool(checker.errors) == (stale_rank is not None)
+
+
+@pytest.mark.parametrize(("rows", "warms_up"), [(256, False), (257, True)])
+def test_the_checker_expects_only_a_lag_of_over_1_mib_to_warm_up_after_a_restart(rows, warms_up):
+    field = Field(4, (rows, 16, 16), seed=1)
+    variants = [[field.variant(rank, number) for number in range(VARIANTS)] for rank in range(field.ranks)]
+    checker = Checker(field, Reference.merge(Reference.of(field, *pair) for pair in enumerate(variants)))
+    checker.check(0, True, {})
+    checker.restart()
+    checker.check(1, True, {"growth": SimpleNamespace(status="warmup", reason="", time=time_of(1))})
+    assert checker.errors == ([] if warms_up else ["growth[1] is warmup (), not ok"])
