@@ -52,6 +52,20 @@ def test_a_long_first_step_counts_for_what_it_has_taken(scratch, executors, take
     assert lend(scratch) == granted
 
 
+def test_a_first_step_that_has_hardly_had_a_core_keeps_its_whole_loan(scratch, executors):
+    assert [ask(scratch, link, None) for link in range(2)] == [[0], []]
+    executors[0] = executor(10, stuck_s=0.1)
+    assert lend(scratch) == []
+
+
+def test_a_loan_grows_with_its_task(scratch, executors):
+    assert ask(scratch, 0, None) == [0]
+    for taken_bytes in 10, 50:
+        executors[0] = executor(taken_bytes, stuck_s=1)
+        scratch.watch()
+    assert ask(scratch, 1, None) == []
+
+
 def behind_a_claim(scratch):
     """The first executor is between two batches of a large step, as the second asks for as much."""
     scratch.end_loan(0, 40)

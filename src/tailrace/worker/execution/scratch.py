@@ -18,6 +18,8 @@ from tailrace.worker.execution.executors import Executor
 
 FIRST_STEP_PARTS = 16
 """A first step is taken to need this many equal parts, so hundreds of them still run in a few turns."""
+GROWING_S = 0.5
+"""A task has this long to take its memory before it is measured. Its waits for a core do not count."""
 CLAIMED_PEAKS = 2
 """The store holds a copy of each value that enters or leaves an executor."""
 
@@ -62,7 +64,7 @@ class Scratch:
     def watch(self) -> None:
         """Forgets the dead, and counts a task that hangs for what it holds. It runs on each tick.
 
-        A first step's loan is only a guess, so it shrinks to what a long task is seen to take.
+        A first step's loan is only a guess, so it gives way to the most that a long task is seen to take.
         """
         for table in (self._waiting, self._waited_ticks, self._loans, self._held_bytes, self._claimed_bytes):
             for link in table.keys() - self._executors.keys():
@@ -73,9 +75,9 @@ class Scratch:
             executor = self._executors[link]
             if executor.stuck_s() >= TIMEOUTS.stuck * TICK_S:
                 self.end_loan(link)
-            elif executor.stuck_s() and loan.size_bytes is None:
+            elif executor.stuck_s() >= GROWING_S:
                 grown_bytes = executor.own_bytes() - self._held_bytes[link]
-                self._loans[link] = loan._replace(size_bytes=max(1, grown_bytes))
+                self._loans[link] = loan._replace(size_bytes=max(loan.size_bytes or 1, grown_bytes))
 
     def lend(
         self,
