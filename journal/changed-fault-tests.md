@@ -199,3 +199,39 @@ A model that wrote none of these changes read them, and changed no test.
 | `test_close_leaves_a_suspended_analysis_no_pending_step_without_a_scheduler` | Stricter in what it demands, but at a chosen moment. Of ten moments for the crash, from 0 to 3 s after the suspension, it fails at 0, 0.1 and 1 s: `close` takes over 12 s, and one or two of the steps 24 to 26 stay pending. The suspended analysis' own steps, 3 to 5, were pending at none of the ten, so what the test is about holds. Asserting only that, at all moments, would not depend on the phase. |
 | `test_a_rank_that_is_cut_off_during_the_cancel_accepts_only_the_steps_offered_before`, in place of the expected failure of 116 | Not vacuous, and weaker only as promise 3 is. The cancel comes at step 70, and the offers end at 101. Steps 70 to 101 are accepted and unused, 102 to 107 are skipped, and 108 to 111 are accepted and used. So the bound is exact, and the assertion covers four steps. Nothing demands that it cover any, and the cut heals at step 72, long before the bound. It also held with cuts of 4 and 10 s, which pass the bound. |
 | `test_busy_core.py` is deleted. | No protection is lost. It was an expected failure that was not strict, so it could never fail, and the manual of 0.6.0 already stated the limit. `put` still overruns on such a core. |
+
+## Since 0.6.0: who serves, stragglers and joining
+
+A model that wrote none of these changes read every change to an existing test between e20ea7eb and 571ddda2.
+
+### Looser, and restored
+
+| Change | What was done, and what then failed |
+|---|---|
+| Promise 3 excused any analysis that "waits for silent workers". | Promise 8 allows that only after more than one fault, and promise 3 now says so. A story with a single cut passes with stand-ins, and fails without: [2961](bugs/2961-lone-scheduler-splits-a-priority.md). |
+| The seeds excused such a wait after a cut of the scheduler alone, which is one fault. One wait also excused that analysis' suspensions for any other reason. | Neither is excused now. Storms, long cuts between arbitrary sides and long pauses of several workers still are. There the checker takes the skip's reason on trust, so only the stories show that no other analysis waits. |
+| The story of two silent holders dropped every violation that was not about a used step, and never judged the other analysis. | Both analyses get the whole checker. Nothing failed. |
+| The ledger's model no longer lost a worker that is its own standby, which made seed 342 pass. | The old model was wrong, since it charged the survivors for tiles that had died with that worker. But the new one left out all that follows such a loss. The loss is back, without those tiles. Only then may a step be refused, and only while the reservations do not fit, as in seed 546. Nothing else failed. |
+| `test_budget.py` lets the survivors of a lost machine be arranged for the backlog, and so no longer demanded that the copies fit apart. | It demands that again, unless a machine has a single worker. There the old form fails, with 960 and 1,200 MB for a room of 581. That is the price of [2571](bugs/2571-a-small-rack-limits-every-job.md), so the test demands two copies and a status of `degraded`. |
+| A seal's short wait for a suspected worker lost its test along with blame, but still exists. | It has one again in `test_scheduler.py`, which passes. |
+
+### Following from a changed promise
+
+| Change | Verdict |
+|---|---|
+| The tests of unfit workers are gone. They demanded that a joiner without a module fail no step. | A missing module now fails its own job and benches nobody, which brings [901](bugs/901-unfit-joiners-fail-steps.md) back on purpose. A recipe even loses the whole of a run that begins meanwhile. The new story never judged the failing job. It now demands that job's exact sums across the failed steps, and passes. |
+| The tests of blame and of the timeout factor gave way to those of `who_is_benched` and of measured round trips. | Each criterion has a case. The stories of cuts keep their faults and bounds, and the expected failure of 129 must now pass. |
+| An epoch begins without a pipeline's two coordinators. | That is promise 8. The test still demands that nothing be forfeited until both are known to be dead. |
+| `test_capacity.py` gives a relieved worker 20 s to get its ranks back, not 10. | Looser. Both cases of links fail at 10 s, since a recovered link now waits out the manual's 30 s. |
+| `test_observed_reads.py` no longer demands that a state go on in a new folder if its function holds `__file__` or `Path.cwd()`. Two states of `test_upgrades.py` start afresh for that reason. | Users lose that, and [2624](bugs/2624-use-of-the-working-folders-name.md) says why. The samples of released versions still go on. Three expected failures must now pass. |
+| `test_limits.py` demotes an analysis once it is suspended, and no longer for a long task. | A hung analysis that is never suspended keeps its core. That holds back no higher priority. |
+
+### As strict
+
+| Change | Verdict |
+|---|---|
+| `test_identity.py` lost the case of `__config__.py`. | Stricter about wrong states, since machine code now counts. A named library's build still must not. |
+| `unattended.py` lets the old scheduler go on. | Only if every rank is dead and it has begun an epoch. The manual has that limit. |
+| A suspended analysis' lags are worked out from its own steps, and a tile without particles counts as a piece. | Every value is still exact, and every skip is judged. |
+| `test_fuzz.py` sends joins to workers, `test_evidence.py` counts them in the lobbies' reports, and `world.py` lets workers probe waiting ranks. | They follow the product, with the same bounds. |
+| `test_large_results.py` samples until every step is committed. `test_memory.py`, `test_broadcast.py` and `chain.py` have harder cases. | Stricter. |

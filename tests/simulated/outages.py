@@ -17,7 +17,7 @@ class Outages:
         self.cluster, self.world, self.rng = cluster, cluster.world, cluster.world.rng
         self.ranks = simulation.nodes
         self.had_late_returns = False
-        """Whether several workers may have stayed away for so long that the cluster went on without them."""
+        """Whether several workers may have been paused for so long that the cluster went on without them."""
 
     def draw(self):
         of_machine = [self.lose_its_machine, self.kill_its_machine_behind_a_cut]
@@ -31,7 +31,9 @@ class Outages:
         self.cluster.restart_scheduler()
         for node in workers:
             node.paused = True
+        paused_at = world.now
         self._one_by_one(workers, world.resume)
+        self.had_late_returns |= world.now - paused_at > TIMEOUTS.rejoin * TICK_S
 
     def cut_scheduler_then_crash(self):
         """TCP retries each link in its own time, so the links come back one by one."""
@@ -80,11 +82,10 @@ class Outages:
             cluster.add_worker()
 
     def _one_by_one(self, workers, bring_back):
-        apart_s, began = self.rng.choice([0.5, APART_S]), self.world.now
+        apart_s = self.rng.choice([0.5, APART_S])
         for node in self.rng.sample(workers, len(workers)):
             bring_back(node)
             self.world.run(self.rng.choice([0, 1]) * self.rng.uniform(0, apart_s))
-        self.had_late_returns |= self.world.now - began > TIMEOUTS.rejoin * TICK_S
 
 
 def kill_behind_a_cut(world, lost, cut_s):

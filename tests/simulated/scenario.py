@@ -282,6 +282,12 @@ def run(seed, trace=None):
         return scenario.run()
 
 
+def _was_suspended_only_to_wait(reading):
+    """No analysis of the lasting job hangs, so nothing else may suspend one."""
+    reasons = {got.reason for got in reading.results if "suspended" in (got.reason or "")}
+    return bool(reasons) and all(WAITED in reason for reason in reasons)
+
+
 class _Scenario:
     def __init__(self, rng, trace, extended, summarised, has_stand_ins=False, racks=()):
         self.rng, self.note, self.extended = rng, trace or (lambda *_: None), extended
@@ -385,7 +391,7 @@ class _Scenario:
         lost = {got.step for reader in readers for got in reader.reading.results if got.status == "lost"}
         excuses = Excuses(lost=self.storm, failed=frozenset(self.names if self.storm else ()))
         if self.storm or self.had_long_partition or self.outages.had_late_returns:
-            waiting = (r for r in record.readings for got in r.results if WAITED in (got.reason or ""))
+            waiting = filter(_was_suspended_only_to_wait, record.readings)
             excuses = replace(excuses, suspended=frozenset(reading.analysis for reading in waiting))
         # Nobody is left who knows such a step's verdict, or its rank left it for a run on new workers.
         unknown = self.storm and all(

@@ -97,13 +97,17 @@ class Story:
         """It still reaches the scheduler."""
         self.world.cuts |= {(rank, worker)[::way] for worker in self.cluster.workers for way in (1, -1)}
 
-    def finish(self):
-        """Closes the ranks after a few more steps. Returns what the checker objects to."""
-        simulation = self.simulation
+    def finish(self, *others, excuses=None):
+        """Closes the ranks after a few more steps. Returns what the checker objects to.
+
+        `others` are further readers to judge. Only the first reader's analysis may have a lag.
+        """
+        simulation, readers = self.simulation, [self.reader, *others]
         simulation.last_step = simulation.position + 3
         assert self.world.run(
             60 + 5 * simulation.period_s * simulation.holds_gil,
-            lambda: self.reader.done and all(simulation.closed),
+            lambda: all(reader.done for reader in readers) and all(simulation.closed),
         )
         used = [got.step for got in self.results if got.status in USED]
-        return judge(Record(simulation.logs(), [self.reader.reading]), users.models(SIZE, used))
+        record = Record(simulation.logs(), [reader.reading for reader in readers])
+        return judge(record, users.models(SIZE, used), excuses)

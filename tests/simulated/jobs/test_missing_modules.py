@@ -2,6 +2,7 @@
 
 import pytest
 
+from tests.checker.records import Excuses
 from tests.simulated.story import SIZE, Story
 
 
@@ -19,7 +20,8 @@ def latest(reader):
 @pytest.mark.parametrize("fault", ["", "worker", "scheduler"])
 def test_a_missing_module_fails_its_job_alone_until_it_is_installed(fault, priority):
     story = Story()
-    needy = story.submit(200, "total", priority=priority)
+    needy = story.submit(200, "chunked", priority=priority)
+    needy.reading.priority = priority
     add_unfit(story, 2, 200)
     story.world.run(10)
     assert {got.status for got in story.results} == {"ok"}
@@ -35,7 +37,7 @@ def test_a_missing_module_fails_its_job_alone_until_it_is_installed(fault, prior
     story.world.unfit.clear()
     assert story.world.run(15, lambda: latest(needy).status == "ok")
     assert story.cluster.scheduler.machine.placement.epoch == placement.epoch
-    assert story.finish() == []
+    assert story.finish(needy, excuses=Excuses(failed=frozenset(["chunked"]))) == []
 
 
 def test_workers_hand_over_to_those_that_cannot_load_one_of_the_jobs():

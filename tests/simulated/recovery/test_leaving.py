@@ -151,6 +151,22 @@ def test_a_fault_in_that_moment_costs_none_of_those_results(lost):
     assert_results_kept(story)
 
 
+@pytest.mark.parametrize(
+    "stall_s",
+    [5, pytest.param(15, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 2962"))],
+)
+def test_nor_does_a_scheduler_whose_successor_comes_late(stall_s):
+    story = Story(workers=5, has_stand_ins=True)
+    end_the_run(story)
+    have_left = retire(story, coordinators(story))
+    story.world.files.paused = True
+    story.world.kill(story.cluster.scheduler)
+    story.world.run(stall_s)
+    story.world.files.paused = False
+    assert story.world.run(20, have_left)
+    assert_results_kept(story)
+
+
 def test_all_workers_go_on_serving_a_run_until_new_ones_come():
     story = Story(workers=3)
     have_left, published = retire(story, list(story.cluster.workers)), len(story.results)

@@ -3,6 +3,7 @@
 import pytest
 
 from tailrace.scheduler.jobs.resumption import RETAINED_FENCES
+from tests.checker.records import Excuses
 from tests.simulated.recovery.test_leaving import assert_results_kept, end_the_run, retire
 from tests.simulated.scenario import LONG_S
 from tests.simulated.story import SIZE, Story
@@ -122,11 +123,31 @@ def test_only_the_analysis_that_needs_two_silent_workers_waits_and_it_loses_noth
     assert goes_on(story, story.reader)
     assert any("waiting for workers" in got.reason for got in story.results)
     assert {got.status for got in story.results} == {"ok", "skipped"}
-    used = [got.step for got in story.results if got.status == "ok"]
     (late,) = story.cluster.read(100, ("chunked",), "late")
     story.world.run(2)
     assert [got.value for got in late.reading.results[:seen]] == [got.value for got in story.results[:seen]]
-    assert [violation for violation in story.finish() if violation.step in used] == []
+    assert story.finish(other, excuses=Excuses(suspended=frozenset(["chunked"]))) == []
+
+
+@pytest.mark.parametrize(
+    "has_stand_ins",
+    [
+        True,
+        pytest.param(False, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 2961")),
+    ],
+)
+def test_equals_get_the_same_steps_while_the_schedulers_machine_reaches_only_the_ranks(has_stand_ins):
+    story = Story(workers=6, analysis="chunked", period_s=0.5, has_stand_ins=has_stand_ins)
+    world, other = story.world, story.submit(200, "corner")
+    world.run(2)
+    placement = story.scheduler.placement
+    beside = world.nodes[placement.members[placement.pipelines()[200].coordinators[0]].address]
+    cuts = both_ways([story.cluster.scheduler, beside], set(story.cluster.workers) - {beside})
+    world.cuts |= cuts
+    world.run(LONG_S)
+    world.heal(cuts)
+    world.run(15)
+    assert story.finish(other) == []
 
 
 @pytest.mark.parametrize("pair", ["holders of a state", "coordinators"])

@@ -77,6 +77,9 @@ def test_admitted_steps_fit_with_their_second_copies_after_a_machine_is_lost(mac
         left = [member for member in before.members if member.machine != lost]
         survivors = assignment.arrange_for_backlog(before, left, demand, {}, [credits * demand.whole])
         most = max(sum(w in survivors.holders(rank) for rank in range(RANKS)) for w in range(len(left)))
+        if exposure := assignment.exposure(survivors):  # One worker cannot stand by for a whole machine.
+            assert (exposure, machines.count("c")) == (1, 1)
+            assert degradation_of(survivors, RunState()).endswith("have too little memory")
         assert 0 < credits * most * 2 * MB <= backlog_bytes(1000 * MB)
 
 

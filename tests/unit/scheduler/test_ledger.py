@@ -42,6 +42,8 @@ class Model:
         self.members = [self.new_member() for _ in range(self.rng.randint(3, 9))]
         self.placement, self.jobs, self.claims, self.cursors = Placement(), {}, {}, {}
         self.step, self.tiles, self.slow = 0, {}, set()
+        self.has_lost_data = False
+        """Whether a worker without a standby was lost. Only then may the reservations no longer fit."""
         self.regroup()
 
     def new_member(self, share=1.0):
@@ -107,12 +109,16 @@ class Model:
         self.regroup()
 
     def lose(self):
-        """A loss is provided for whenever the books balance, unless the worker holds both copies."""
+        """A loss is provided for whenever the books balance. Tiles without a second copy are gone."""
         if len(self.members) > 2 and self.ledger.books(self.run_state).is_balanced():
             worker = self.rng.choice(range(len(self.members)))
-            if self.placement.standbys[worker] != worker:
-                del self.members[worker]
-                self.regroup()
+            self.has_lost_data |= self.placement.standbys[worker] == worker
+            self.tiles = {
+                step: [(rank, tile) for rank, tile in held if {*self.placement.holders(rank)} != {worker}]
+                for step, held in self.tiles.items()
+            }
+            del self.members[worker]
+            self.regroup()
 
     def start_jobs(self):
         self.ledger.settle(self.run_state)
@@ -139,7 +145,7 @@ class Model:
             for takers in (level - books.crowded_out, level & books.crowded_out):
                 if books.lend(self.step, takers):
                     clauses += [self.claims[pipeline] for pipeline in sorted(takers)]
-                else:
+                elif not self.has_lost_data or self.budget.reservations.fit(loads.NOW):
                     assert not all(map(self.keeps_up, takers)), "an analysis that keeps up was refused a step"
         for claim in clauses:
             cursor = self.cursors[claim.pipeline]

@@ -104,6 +104,14 @@ def test_a_worker_that_does_not_answer_a_seal_is_left_out_and_named(cluster):
     assert cluster.placement.absent == [member("c")]
 
 
+def test_a_seal_does_not_wait_long_for_a_worker_that_a_report_misses(cluster):
+    cluster.hear("worker a", m.Broken(cluster.placement.epoch, ["c"]))
+    cluster.report("a", "b", suspects="c")
+    assert phase(cluster) is Sealing
+    cluster.tick(TIMEOUTS.suspect_report)
+    assert (phase(cluster), cluster.serving) == (Running, "ab")
+
+
 def test_a_broken_link_of_an_earlier_epoch_is_ignored(cluster):
     cluster.hear("worker a", m.Broken(cluster.placement.epoch - 1, ["c"]))
     assert phase(cluster) is Running
