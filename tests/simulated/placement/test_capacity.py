@@ -36,6 +36,8 @@ class Measured(story.Story):
         """By rank: the extra seconds that its tasks take."""
         self.hangs = set()
         """The workers and the ranks whose tasks are reported to hang."""
+        self.untimed = set()
+        """The workers that have yet to time their tasks, as is usual for some steps after a move."""
         self.first_epoch = self.scheduler.epochs
         keep_measuring(self.world, self.cluster.live_workers, self._measure)
 
@@ -51,6 +53,8 @@ class Measured(story.Story):
         )
         if not view.ranks:
             return {LINK: link}
+        if node.name in self.untimed:
+            return {LINK: link, 100: None}
         if self.hangs & {node.name, *view.ranks}:
             return {LINK: link, 100: Timing(view.me, size_bytes, PERIOD_S, 10, 10, is_hung=True)}
         tasks_s = size_bytes / self.cores.get(node.name, 2 * ORDINARY)
@@ -148,6 +152,15 @@ def test_a_hang_that_goes_with_the_work_is_put_down_to_the_analysis(run):
     assert (run.moves, run.scheduler.registry.admission.hung) == (1, {100})
     run.world.run(40)
     assert (run.moves, run.scheduler.placement.speeds) == (2, [1] * WORKERS)
+
+
+@pytest.mark.xfail(strict=True, reason="bug 2923")
+def test_a_second_worker_that_hangs_at_a_later_step_is_relieved_too(run):
+    run.hangs, run.untimed = {"worker0"}, {"worker3"}
+    run.world.run(10, lambda: run.ranks_of("worker0") == 0)
+    run.world.run(2)
+    run.hangs.add("worker1")
+    assert run.world.run(8, lambda: run.ranks_of("worker1") == 0)
 
 
 def test_a_worker_that_gets_no_work_serves_once_the_others_have_left(run):
