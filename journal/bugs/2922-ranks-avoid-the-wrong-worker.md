@@ -6,7 +6,7 @@ State: fixed. Harm: stops. Found by the night tester.
 
 One machine's ranks could not send to one worker for 20 s. All results stopped for that long, and the alert skipped 14 steps. A cut from all ranks to one machine did the same.
 The scheduler began epoch after epoch "because some ranks do not reach their primary", and took ranks from a healthy worker. Nothing was lost.
-On a fresh cluster the same cuts cost 3 s.
+On a fresh cluster the same cuts cost 3 to 4 s.
 
 ## Cause
 
