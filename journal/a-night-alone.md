@@ -4,7 +4,7 @@
 A model that wrote none of them recorded what ranks and analysts sent and got back on real processes, and held the record to [the promises](../docs/guarantees.md). It also made two fixes, which nobody else has checked.
 
 In two runs of half an hour with 61 random faults, nothing was lost, no checked value was wrong, and nobody had to act. **98.2% and 96.7% of the alerts came within a second, so the target of 99.9% is missed.**
-Faults that were aimed found three ways to stop until a person acts. Two are fixed, and one is open.
+Faults that were aimed found three ways in which results stop for as long as the trouble lasts. Two are fixed, and one is open.
 
 All of it shared 32 cores with much other work, at a load average of 46 to 233. Each figure is from one run.
 
@@ -48,7 +48,7 @@ The second had its links capped, and repeats the earlier check.
 | Steps that the main job skipped | 679 (18%) | 209 (11%) | 64 (3.5%) |
 | Times that a worker was relieved as slow | 2 | 3 | |
 
-Most of the main job's skips name overload, and they follow the machine's load. The first run skipped 561 steps around its first 16 faults, at a load of 119 to 222, and 114 around the other 15.
+Most of the main job's skips name overload, and they follow the machine's load. The first run skipped 561 steps around its first 16 faults, at a load of 119 to 222, and 109 around the other 15.
 So for the first quarter of an hour it ran beyond its peak, and not at 80%.
 
 ## Aimed faults
