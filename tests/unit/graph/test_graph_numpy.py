@@ -459,3 +459,17 @@ def test_a_histogram_in_dask_counts_as_numpy_does(dtype, bins):
         counts = sim["x"].map(lambda step, chosen=chosen: da.histogram(chosen(step), bins, (-1, 1))[0])
         expected = np.histogram(chosen(x[0]), bins, (-1, 1))[0]
         np.testing.assert_array_equal(sim.values(counts)[0], expected, strict=True)
+
+
+@pytest.mark.parametrize("dtype", ["f4", "f8"])
+@pytest.mark.parametrize(
+    "f", [lambda x: x * 2 + 1, lambda x: (x * x).sum(axis=1), lambda x: np.gradient(x, axis=1)]
+)
+def test_arithmetic_on_an_array_from_ctypes_whose_type_spells_out_its_byte_order(dtype, f):
+    def through_ctypes(step):
+        return np.ctypeslib.as_array(np.ctypeslib.as_ctypes(step.copy()))
+
+    x = np.random.default_rng(0).integers(9, size=(1, 400, 400)).astype(dtype)
+    sim = Simulation({"x": x})
+    returned = sim["x"].apply(through_ctypes, shape=x.shape[1:], dtype=dtype)
+    np.testing.assert_array_equal(sim.values(f(returned)), f(x))

@@ -45,7 +45,7 @@ class Chain:
     def fill(self, out: Array, *operands: Any) -> None:
         """Stores the values in an array of either type, which must be contiguous along its fastest axis."""
         arrays, walk = _prepare([out, *operands])
-        self._run(arrays[1:], walk, _STORE, out)
+        self._run(arrays[1:], walk, _STORE, out.view(out.dtype.type))
 
     def can_reduce(self, reducer: Reducer) -> bool:
         if isinstance(reducer, Variance):
@@ -124,11 +124,15 @@ class _Walk(NamedTuple):
 
 
 def _prepare(operands: Sequence[Any]) -> tuple[tuple[Array, ...], _Walk]:
-    arrays = [
-        x if isinstance(x, np.ndarray) and x.dtype in DTYPES and x.flags.aligned else np.array(x, DOUBLE)
-        for x in operands
-    ]
-    return tuple(arrays), _walk(*[(array.shape, array.strides) for array in arrays])
+    arrays = tuple(map(_as_native, operands))
+    return arrays, _walk(*[(array.shape, array.strides) for array in arrays])
+
+
+def _as_native(operand: Any) -> Array:
+    if isinstance(operand, np.ndarray) and operand.dtype in DTYPES and operand.flags.aligned:
+        # The types of ctypes and h5py spell out the machine's own byte order, which the native loop refuses.
+        return np.asarray(operand.view(operand.dtype.type))
+    return np.array(operand, DOUBLE)
 
 
 @lru_cache(1024)
