@@ -11,7 +11,7 @@ from tailrace.executor.kernels.chains import IDENTITIES, Chain, identity_for
 from tailrace.executor.kernels.gradients import gradient
 from tailrace.executor.kernels.moments import merge_moments, piece_moments
 from tailrace.executor.kernels.reducers import Fold, Variance
-from tailrace.executor.kernels.statistics import Histogram
+from tailrace.executor.kernels.samples.statistics import Histogram
 from tailrace.executor.kernels.tiles import tiles
 from tailrace.simd import _native
 

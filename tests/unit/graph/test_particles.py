@@ -14,7 +14,7 @@ from tailrace.campaign.identity.definitions import Definitions
 from tailrace.campaign.identity.digests import Digests
 from tailrace.client.tables import to_pandas, to_xarray
 from tailrace.dashboard.views.plots import draw
-from tailrace.executor.kernels.quantiles import METHODS, Quantiles, Splitters
+from tailrace.executor.kernels.samples.quantiles import METHODS, Quantiles, Splitters
 from tailrace.graph import compile_job
 from tailrace.graph.rules.calls import FUNCTIONS
 from tailrace.protocol.state.public_calls import observed_by

@@ -8,8 +8,8 @@ from typing import Any, NoReturn, Self
 
 import numpy as np
 
-from tailrace.executor.kernels import rows as kernels
-from tailrace.executor.kernels.statistics import Count, Statistic
+from tailrace.executor.kernels.samples import rows as kernels
+from tailrace.executor.kernels.samples.statistics import Count, Statistic
 from tailrace.graph.api.array import Axes, VirtualArray, common_timeline
 from tailrace.graph.ir import precision
 from tailrace.graph.ir.expressions import Elementwise, Expression

@@ -25,7 +25,7 @@ from dask.highlevelgraph import HighLevelGraph
 from dask.task_spec import Alias, GraphNode, Task
 
 from tailrace.executor.copies.taking import Copy
-from tailrace.executor.kernels.statistics import block_histogram
+from tailrace.executor.kernels.samples.statistics import block_histogram
 
 Chunks: TypeAlias = tuple[tuple[int, ...], ...]
 

@@ -4,7 +4,7 @@ from typing import Any
 
 import numpy as np
 
-from tailrace.executor.kernels.statistics import Count, Scatter, Total
+from tailrace.executor.kernels.samples.statistics import Count, Scatter, Total
 from tailrace.graph.api.particles import Column, VirtualParticles, statistic_of
 from tailrace.graph.ir.precision import double
 from tailrace.graph.ir.samples.combined import Answer

@@ -6,7 +6,7 @@ from typing import Any
 
 import numpy as np
 
-from tailrace.executor.kernels.statistics import BinCount, Histogram
+from tailrace.executor.kernels.samples.statistics import BinCount, Histogram
 from tailrace.graph.api import alignment
 from tailrace.graph.api.array import VirtualArray
 from tailrace.graph.api.groups import GROUP_DIM

@@ -4,8 +4,8 @@ from typing import Any
 
 import numpy as np
 
-from tailrace.executor.kernels.quantiles import BINS, METHODS, Quantiles, Splitters
-from tailrace.executor.kernels.statistics import Histogram
+from tailrace.executor.kernels.samples.quantiles import BINS, METHODS, Quantiles, Splitters
+from tailrace.executor.kernels.samples.statistics import Histogram
 from tailrace.graph.api.array import VirtualArray
 from tailrace.graph.api.particles import Column, statistic_of
 from tailrace.graph.functions.histograms import weights_for

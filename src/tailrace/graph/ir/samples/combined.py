@@ -6,8 +6,8 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from tailrace.executor.kernels.rows import padded_column
-from tailrace.executor.kernels.statistics import Statistic, start_on_chunks
+from tailrace.executor.kernels.samples.rows import padded_column
+from tailrace.executor.kernels.samples.statistics import Statistic, start_on_chunks
 from tailrace.executor.program import CALL
 from tailrace.graph.ir.expressions import Expression
 from tailrace.graph.ir.fields import Derived

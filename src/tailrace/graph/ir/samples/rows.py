@@ -10,8 +10,8 @@ from typing import Any, NoReturn
 
 import numpy as np
 
-from tailrace.executor.kernels.rows import ColumnKernel, RowPass
-from tailrace.executor.kernels.statistics import Statistic
+from tailrace.executor.kernels.samples.rows import ColumnKernel, RowPass
+from tailrace.executor.kernels.samples.statistics import Statistic
 from tailrace.graph.ir.expressions import Elementwise, Expression, Field, Selection
 from tailrace.graph.ir.fields import Derived, Source
 from tailrace.graph.ir.fusing import kernel

@@ -8,7 +8,7 @@ import numpy as np
 
 from tailrace.executor.kernels.elementwise import Kernel
 from tailrace.executor.kernels.reducers import Array
-from tailrace.executor.kernels.statistics import Batches, Statistic
+from tailrace.executor.kernels.samples.statistics import Batches, Statistic
 from tailrace.executor.kernels.tiles import TILE_ELEMENTS, stretches
 from tailrace.protocol.arrays.row_tables import FOUND, RowTable, no_value
 

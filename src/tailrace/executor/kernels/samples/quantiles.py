@@ -14,7 +14,7 @@ from typing import Any, TypeAlias
 import numpy as np
 
 from tailrace.executor.kernels.reducers import Array
-from tailrace.executor.kernels.statistics import Batches, Statistic
+from tailrace.executor.kernels.samples.statistics import Batches, Statistic
 
 BINS = 4096
 METHODS = ("linear", "lower", "higher", "nearest", "midpoint", "inverted_cdf")

@@ -1,0 +1,1 @@
+"""Statistics of samples in no order: the kernels behind `graph.ir.samples`."""
