@@ -5,6 +5,7 @@ are those that a decision rested on, often from a busy machine. Today's are in [
 
 | Entry | Question |
 |---|---|
+| [a-night-alone.md](a-night-alone.md) | Does the cluster get through a night alone? |
 | [chains-that-reduce.md](chains-that-reduce.md) | Chains that widen, broadcast and reduce |
 | [bundle.md](bundle.md) | A bundle for the start of C and Fortran ranks |
 | [concurrent-apply.md](concurrent-apply.md) | Running a slow `apply` on several workers |
