@@ -562,6 +562,9 @@ def _as_if_sent(value: Any) -> Any:
     """Gives an array the memory layout that it would have after being sent to another worker.
 
     Sums round differently in different layouts, and a result must not depend on which partitions share a
-    worker.
+    worker. A slice of a Fortran array keeps that order, as it does when it arrives as a part of its own.
     """
-    return value.copy() if isinstance(value, np.ndarray) and not value.flags.forc else value
+    if not isinstance(value, np.ndarray) or value.flags.forc:
+        return value
+    strides = [abs(stride) for stride in value.squeeze().strides]
+    return value.copy("F" if strides == sorted(strides) else "C")

@@ -473,3 +473,11 @@ def test_arithmetic_on_an_array_from_ctypes_whose_type_spells_out_its_byte_order
     sim = Simulation({"x": x})
     returned = sim["x"].apply(through_ctypes, shape=x.shape[1:], dtype=dtype)
     np.testing.assert_array_equal(sim.values(f(returned)), f(x))
+
+
+def test_a_sum_over_fortran_blocks_has_the_same_bits_however_other_jobs_cut_the_pieces():
+    x, y = np.random.default_rng(0).normal(size=(2, 1, 20, 30, 40))
+    sim = Simulation({"x": x, "y": y}, {"x": (2, 1), "y": (1, 2)}, order="F")
+    for axes in 1, 3, (1, 2):
+        total = np.maximum(np.roll(sim["x"], 3, 2), sim["y"]).sum(axes)
+        np.testing.assert_array_equal(sim.values(total, fragment=True), sim.values(total))
