@@ -38,3 +38,8 @@ The first patch slept in each shell by itself. Some tests run 64 bridges on one 
 
 The test of 64 ranks gives its 200 steps a minute. With a minute for every ten steps it got further, and then five puts overran their bound by more than their own wait for the core.
 They probably waited for the GIL, whose holder had no core. Excusing that would hide real overruns, so the test is unchanged.
+
+## Since ranks join through workers
+
+`test_an_old_copy_of_a_contact_file_ends_nothing_and_is_replaced` failed twice in about 30 runs, at a load average near 60 on 32 cores. Neither traceback was kept, so the cause is not known.
+`test_64_ranks_on_4_workers_get_200_steps_right` failed once at that load, on a first `put` of 0.39 s. Its bridges share processes, as in [2584](2584-put-overruns-among-many-bridges.md).
