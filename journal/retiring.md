@@ -23,6 +23,8 @@ With the same replacement, on steps of 5 s, no step is now skipped or lost. That
   The placement lists only the saved states of jobs that are over. A running job holds the workers anyway, and every checkpoint would otherwise amend the placement.
 - Results that a recorder has yet to write count as irreplaceable, or retiring would bring back [326](bugs/326-results-never-recorded.md).
 - The rule asks whether the cluster holds such data, and not whether this worker's copy is the last. Two holders that each counted on the other would both leave.
+- A flat 10 s for the results of finished jobs lost them when no scheduler led for that long: [2962](bugs/2962-retiring-workers-drop-finished-results.md). So a worker whose handover stands still probes its peers after all.
+  Unlike in 0.6.0, an answer can only make it stay longer, and irreplaceable data does not depend on any.
 - On `tailrace stop` the scheduler goes last, so that no worker takes its end for a fault.
 - When Slurm ends a job it signals the scheduler too, so `tailrace stop` may find nobody. In the test of a requeue the workers then stayed until Slurm killed their parent, and the job was not back in the queue after 60 s.
   The batch script now repeats the signal, and so does a worker whose parent command is gone.

@@ -51,7 +51,7 @@ class Store(Machine):
         super().__init__()
         self.member = member
         self.view = View(Placement(), RunState(), member.id, {}, {})
-        self.departure = Departure()
+        self.departure = Departure(self)
         self.stand_in = StandInLink(self, member)
         self.timings = TimingSummary()
         """How long this worker takes over a step. The shell measures and sets it."""
@@ -151,6 +151,8 @@ class Store(Machine):
             self.pipelines.from_executor(link, message, payload)
         elif link in self._surveys.links and isinstance(message, m.WorkerStats):
             self._surveys.hear(link, message)
+        elif link in self.departure.probes and isinstance(message, m.WorkerStats):
+            self.departure.hear(link, message)
         elif self._helpers.owns(link):
             self._helpers.receive(link, message, payload)
         elif link in self._peers.workers:
@@ -177,6 +179,7 @@ class Store(Machine):
             self._ranks.lost_witness(self._peers.workers[link])
         self._peers.closed(link)
         self._reachability.probes.pop(link, None)
+        self.departure.probes.discard(link)
         self._incoming.pop(link, None)
         self._replicas.closed(link)
         self._results.closed(link)
@@ -195,9 +198,8 @@ class Store(Machine):
         if self._scheduler_link.is_dead:
             self._drop_scheduler_link()
         self._downloads.watch(heard)
-        self.departure.watch(
-            is_sending=not (self.is_drained or self.suspects or self._scheduler_link.stale_ticks)
-        )
+        is_sending = not (self.is_drained or self.suspects or self._scheduler_link.stale_ticks)
+        self.departure.watch(self.view, is_sending=is_sending, has_results=bool(self._replicas.results))
         self.stand_in.watch(self.view.placement, self._reachability.round_trip_ticks)
         controls = self._control_links.attached.keys() & heard
         has_piece = any(map(self._ranks.owns, heard - controls))
@@ -417,6 +419,7 @@ class Store(Machine):
             heard_leader=self.stand_in.heard_leader,
             hears_ranks=self._reachability.hears_ranks,
             ending_run=self.view.placement.run if self._ranks.has_any_left else "",
+            is_leaving=self.leaving,
         )
 
     def _tell(self, worker: int, message: Message, payload: Payload) -> None:

@@ -1,11 +1,14 @@
 """SIGTERM and `tailrace stop` on real processes: how long a worker stays, and what its exit code says."""
 
+import subprocess
 from contextlib import ExitStack
 from types import SimpleNamespace
 
 import pytest
 
 import tailrace
+from tailrace.protocol.state_machine import TICK_S
+from tailrace.protocol.timeouts import TIMEOUTS
 from tests.cluster.batch_jobs import RECIPE, bridge_at, put, simulate
 from tests.cluster.commands import Command, run
 from tests.promises.harness.processes import paused
@@ -48,6 +51,31 @@ def test_a_state_outlasts_workers_that_all_retire_before_the_next_starts(cluster
     with Command("worker", cluster.contact):
         assert [worker.wait() for worker in cluster.workers] == [0, 0]
         assert_state_goes_on(cluster)
+
+
+@pytest.mark.slow
+def test_a_finished_jobs_results_outlast_their_holders_though_no_scheduler_leads_for_long(cluster, tmp_path):
+    def stand_ins():
+        family = (process for worker in workers for process in worker.family())
+        return [process.pid for process in family if "tailrace.scheduler" in process.info["cmdline"]]
+
+    cluster.job.save(tmp_path / "states")
+    with Command("worker", cluster.contact) as third, tailrace.Client(cluster.contact) as client:
+        eventually(lambda: len(client.job("edge").directory.placement.members) == 3)
+        workers, placement = [*cluster.workers, third], client.job("edge").directory.placement
+        by_address = {worker.line("listening at").split()[-1]: worker for worker in workers}
+        coordinators = placement.jobs[-1].by_name()["sum"].coordinators
+        holders = [by_address[placement.members[index].address] for index in coordinators]
+        eventually(lambda: len(stand_ins()) == 2)
+        with paused(stand_ins()):
+            cluster.scheduler.process.kill()
+            for holder in holders:
+                holder.process.terminate()
+            with pytest.raises(subprocess.TimeoutExpired):
+                holders[0].process.wait(1.5 * TIMEOUTS.rejoin * TICK_S)
+        assert [holder.wait() for holder in holders] == [0, 0]
+        results = cluster.job.latest().results("sum", timeout=PATIENCE_S)
+        assert [result.value for result in results] == [0, 1, 3]
 
 
 def test_one_that_is_forced_out_by_a_second_signal_says_so_and_fails(cluster):

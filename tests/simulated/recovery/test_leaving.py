@@ -151,10 +151,7 @@ def test_a_fault_in_that_moment_costs_none_of_those_results(lost):
     assert_results_kept(story)
 
 
-@pytest.mark.parametrize(
-    "stall_s",
-    [5, pytest.param(15, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 2962"))],
-)
+@pytest.mark.parametrize("stall_s", [5, 15, 60])
 def test_nor_does_a_scheduler_whose_successor_comes_late(stall_s):
     story = Story(workers=5, has_stand_ins=True)
     end_the_run(story)
@@ -165,6 +162,24 @@ def test_nor_does_a_scheduler_whose_successor_comes_late(stall_s):
     story.world.files.paused = False
     assert story.world.run(20, have_left)
     assert_results_kept(story)
+
+
+@pytest.mark.parametrize("others", ["retire", "lose power"])
+def test_it_waits_with_those_results_only_while_it_hears_a_peer_that_stays(others):
+    story = Story(workers=5, has_stand_ins=True)
+    end_the_run(story)
+    world, leaving = story.world, coordinators(story)
+    *early, last = (node for node in story.cluster.workers if node not in leaving)
+    remove = story.cluster.retire if others == "retire" else world.lose_power
+    have_left = retire(story, leaving)
+    world.files.paused = True
+    world.kill(story.cluster.scheduler)
+    for node in early:
+        remove(node)
+    world.run(LONG_S)
+    assert all(node.alive for node in leaving)
+    remove(last)
+    assert world.run(TIMEOUTS.rejoin * TICK_S + 1, have_left)
 
 
 def test_all_workers_go_on_serving_a_run_until_new_ones_come():

@@ -2,14 +2,16 @@
 
 While the cluster holds something that exists nowhere else, the worker stays until others have taken all its
 copies, however long that takes. It goes on serving if nobody else can. At other times it hands the results
-of finished jobs to a peer that is there, and waits no longer than the cluster needs to get over one fault. It
-judges both from its own placement, and so needs to know neither who else is leaving nor who may yet come.
+of finished jobs to a peer that is there. It waits with them as long as it hears a peer that is not retiring,
+and otherwise no longer than the cluster needs to get over one fault.
 """
 
 from collections.abc import Container
 
 from tailrace.protocol.control.placement import Placement
+from tailrace.protocol.state_machine import Link, Machine
 from tailrace.protocol.timeouts import TIMEOUTS
+from tailrace.protocol.wire.messages import Probe, WorkerStats
 from tailrace.worker.view import View
 
 
@@ -27,21 +29,40 @@ def irreplaceable_data(placement: Placement, followed: Container[int]) -> str:
 
 
 class Departure:
-    def __init__(self) -> None:
+    def __init__(self, machine: Machine) -> None:
         self.is_wanted = False
         self.is_released = False
         """Whether the scheduler has said in this epoch that it counts on this worker for nothing."""
+        self.probes: set[Link] = set()
+        """The links on which peers have yet to say whether they stay."""
+        self._machine = machine
         self._is_placed = False
         """Whether a placement has come since the worker asked to leave."""
         self._waited_ticks = 0
-        """For how long in all its handover has stood still."""
+        """For how long in all its handover has stood still, since a peer last said that it stays."""
 
     def install(self) -> None:
         self.is_released, self._is_placed = False, self.is_wanted
 
-    def watch(self, *, is_sending: bool) -> None:
-        if self.is_wanted and not (is_sending and self._is_placed):
-            self._waited_ticks += 1
+    def watch(self, view: View, *, is_sending: bool, has_results: bool) -> None:
+        """Once a handover of results is overdue, asks the workers whether they stay, a few in each tick."""
+        if not self.is_wanted or (is_sending and self._is_placed):
+            return
+        self._waited_ticks += 1
+        overdue_ticks = self._waited_ticks - TIMEOUTS.failover
+        if has_results and 0 <= overdue_ticks < TIMEOUTS.failover:
+            for worker in view.workers[overdue_ticks :: TIMEOUTS.failover]:
+                self.probes.add(link := self._machine.dial(worker.address))
+                self._machine.send(link, Probe())
+
+    def hear(self, probe: Link, stats: WorkerStats) -> None:
+        """A peer that stays begins the wait anew, and the other answers are then not needed."""
+        done = {probe}
+        if not stats.is_leaving:
+            self._waited_ticks, done = 0, self.probes
+        for link in sorted(done):
+            self._machine.hangup(link)
+            self.probes.remove(link)
 
     def is_handing_over(self, view: View, *, has_scheduler: bool) -> bool:
         """Whether a handover is under way that waits for nobody who has yet to start.

@@ -125,6 +125,8 @@ class WorkerStats(Message):
     """The id of the scheduler whose heartbeats it gets, if it gets any."""
     hears_ranks: bool = False
     """As in `Report`."""
+    is_leaving: bool = False
+    """Whether it has been told to retire."""
 
 
 class ProbeGroup(Message):
