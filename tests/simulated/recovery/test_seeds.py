@@ -106,7 +106,7 @@ def test_a_planted_bug_is_caught(bug):
 def test_the_seeds_catch_a_scheduler_that_does_not_wait_for_silent_workers():
     """Few seeds draw the fault that shows it, so the search begins at one that does."""
     with mock.patch.object(AbsentWorkers, "miss", lambda *_: None):
-        assert any(scenario.run(seed) for seed in [*range(188, 400), *range(188)])
+        assert any(scenario.run(seed) for seed in [*range(247, 400), *range(247)])
 
 
 def _cut_both_coordinators_off():
