@@ -47,8 +47,8 @@ class Reasons:
         """As in the books of that round."""
         self._common = ""
         """What keeps steps from every pipeline, if anything does."""
-        self._refusals: dict[int, tuple[int, str]] = {}
-        """By priority: up to which step it or a higher one has had no room, and why."""
+        self._refusals: dict[int, list[tuple[int, str]]] = {}
+        """By priority, oldest first: up to which step it or a higher one has had no room, and why."""
 
     def follow(
         self, run_state: RunState, progress: ProgressReport, budget: Budget, *, was_present: bool
@@ -78,10 +78,15 @@ class Reasons:
             if step is not None and (nearest is None or step < nearest[0]):
                 reason = _why_behind(level, run_state, jobs, progress, self.bottlenecks)
                 nearest = (step, reason or NO_MEMORY) if reason or step < near else nearest
+            known = self._refusals.get(level.priority, [])
             if nearest:
-                self._refusals[level.priority] = FOREVER, nearest[1]
-            elif known := self._refusals.get(level.priority):
-                self._refusals[level.priority] = min(known[0], near), known[1]
+                # An earlier step may have been offered too late, so it keeps the cause of its own refusal.
+                refused, cause = nearest
+                earlier = known[:-1] if known and known[-1][1] == cause else known[-MOST_REASONS:]
+                ended = [(min(last, refused - 1), why) for last, why in earlier]
+                self._refusals[level.priority] = [*ended, (FOREVER, cause)]
+            elif known:
+                known[-1] = min(known[-1][0], near), known[-1][1]
 
     def forget_refusals(self) -> None:
         self._refusals.clear()
@@ -119,10 +124,9 @@ class Reasons:
             return AWAITING + self.awaited if self.awaited else why_suspended(cursor)
         if pipeline in self.crowded_out and not self._common:
             return CROWDED_OUT
-        refused, reason = self._refusals.get(priority, (-1, ""))
-        if step > refused:
-            reason = f"overload: {self.bottlenecks[LINK]}" if LINK in self.bottlenecks else LATE_OFFER
-        return self._common or reason
+        late = f"overload: {self.bottlenecks[LINK]}" if LINK in self.bottlenecks else LATE_OFFER
+        causes = (why for last, why in self._refusals.get(priority, ()) if step <= last)
+        return self._common or next(causes, late)
 
 
 def with_skip(skips: Sequence[Skip], new: Skip, most: int = MOST_REASONS) -> list[Skip]:
