@@ -14,3 +14,4 @@ The invitation was made just as the first rank put that step, and a rank that ho
 ## Test
 
 `test_a_job_comes_is_replaced_and_goes_promptly_and_costs_an_alert_nothing` in `tests/simulated/jobs/test_offers.py` keeps its bound, and so may fail again. No test forces the missed turns.
+Submitting at 15 moments within one step, on one seed, did not force them either: each job began four steps later, which is just within the bound.

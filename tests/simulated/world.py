@@ -385,7 +385,8 @@ class World:
             target.machine.node = target
             node.executors = [each for each in node.executors if each.alive] + [target]
         elif address == STAND_IN:
-            target = self.start_beside(node, "stand-in", WorkersStandIn(node.machine.member, 1))
+            stand_in = WorkersStandIn(node.machine.member, 1, can_write=True)
+            target = self.start_beside(node, "stand-in", stand_in)
         else:
             target = self.nodes.get("scheduler" if address == SCHEDULER else address)
         mine = node.ends[link] = End(node, link, use)

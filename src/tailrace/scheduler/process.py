@@ -75,14 +75,16 @@ def stand_in_for(worker: Member, link_fd: int, host: str, contact_files: list[st
     `contact_files` has the scheduler's name for that file, and then the worker's.
     """
     files = [paths.path_of(name) for name in contact_files]
-    if (path := next((path for path in files if os.access(LogFolder(path).path, os.W_OK)), None)) is None:
+    writable = [path for path in files if os.access(LogFolder(path).path, os.W_OK)]
+    if not writable:
         logger.warning("this machine cannot write beside %s, so it cannot replace a lost scheduler", files[0])
-        path = files[0]
+    path = (writable or files)[0]
     loops.raise_file_limit()
 
     async def main(_: asyncio.Event) -> None:
         ended = asyncio.Event()
-        shell = StandInShell(WorkersStandIn(worker, WORKER_LINK), path, secrets.token_hex(), ended)
+        stand_in = WorkersStandIn(worker, WORKER_LINK, can_write=bool(writable))
+        shell = StandInShell(stand_in, path, secrets.token_hex(), ended)
         shell.start()
         await shell.connect(WORKER_LINK, None, dialled=False).adopt(socket.socket(fileno=link_fd))
         await _stand_by(shell, host, path, ended)

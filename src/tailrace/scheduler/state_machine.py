@@ -30,6 +30,7 @@ from tailrace.scheduler.jobs.registry import JobRegistry
 from tailrace.scheduler.jobs.requests import RequestHandler
 from tailrace.scheduler.leadership.entries import Entry
 from tailrace.scheduler.leadership.log import Log
+from tailrace.scheduler.leadership.sides import may_be_cut_off
 from tailrace.scheduler.membership.absent_workers import AbsentWorkers
 from tailrace.scheduler.membership.applicants import Applicants, refusal_of
 from tailrace.scheduler.membership.rendezvous import Rendezvous, is_rank_of, lobby_addresses
@@ -362,7 +363,7 @@ class Scheduler(Machine):
             self.absences.settle(self.placement)
             if not awaited:
                 admission.declare_complete()
-            elif admission.progress.present and all(map(self.absences.is_long_gone, awaited)):
+            elif admission.progress.present and self._may_go_on_without(awaited):
                 admission.await_workers()
         while phase.stalled and (admission.run_state.complete or not registry.run):
             self.send(phase.stalled.pop(), m.Drained(self._epoch))
@@ -422,6 +423,12 @@ class Scheduler(Machine):
         if isinstance(self.phase, Sealing):
             return self.phase.awaited(self.placement)
         return self.absences.awaited(self.placement)
+
+    def _may_go_on_without(self, awaited: list[Member]) -> bool:
+        """That may cost an analysis accepted steps, which only several lasting faults excuse."""
+        side = self.placement.members + self.placement.benched
+        are_long_gone = all(map(self.absences.is_long_gone, awaited))
+        return are_long_gone and not may_be_cut_off(side, awaited, self.membership.able_stand_ins)
 
     def _install(self, phase: Appending) -> None:
         """Begins the epoch that the log now has."""

@@ -206,7 +206,7 @@ class Store(Machine):
         for link in self._peers.watch(heard, has_piece=has_piece, has_rank_beat=bool(controls)):
             self.hangup(link)
             self.closed(link, Ending.UNKNOWN)
-        self._scheduler_link.tell_reach(self._reachability.measured())
+        self._scheduler_link.tell_reach(self._reachability.measured(has_able_stand_in=self.stand_in.is_able))
         self._ranks.watch(heard, self._stale)
         self._replicas.watch()
         self._helpers.watch()
@@ -258,7 +258,7 @@ class Store(Machine):
             case RunState() if self._relay:
                 self._follow(message)
             case m.Seal() if message.epoch >= self._sealed and message.epoch > self.view.epoch:
-                reach = self._reachability.measured()
+                reach = self._reachability.measured(has_able_stand_in=self.stand_in.is_able)
                 self._seal(message.epoch)
                 self._scheduler_link.report(self._report(message, reach))
             case m.Difference() if message.base in ("", self.view.placement.name):
@@ -371,6 +371,8 @@ class Store(Machine):
                 self.send(link, message, payload)
             case m.Leading():
                 self.stand_in.hear(link, message)
+            case m.Beat():
+                self.stand_in.hear_beat(link)
             case m.Join():
                 self._lobby.receive(link, message)
             case m.Attach():

@@ -1,5 +1,6 @@
 """Silence proves nothing: it may move work, but only evidence or an operator gives anything up."""
 
+import json
 import os
 import shutil
 import signal
@@ -9,8 +10,10 @@ from pathlib import Path
 import pytest
 
 import tailrace
+from tailrace.net import loops
 from tests.checker import report
 from tests.cluster import commands
+from tests.cluster.batch_jobs import bridge_at, put
 from tests.promises.harness.company import Company, gated
 from tests.promises.harness.faults import FAULTS
 from tests.promises.harness.processes import Python, paused, send
@@ -83,6 +86,24 @@ def test_the_cluster_waits_for_silent_workers_until_an_operator_gives_them_up(st
     run.repaired(3)
     results = report.live(run.finish(lost=True))["carried"].results
     assert min(got.at for got in results if got.status == "lost") > given_up_at
+
+
+@pytest.mark.slow
+def test_a_last_machine_goes_on_if_the_silent_ones_had_stand_ins_that_could_lead(stack):
+    cluster = stack.enter_context(tailrace.LocalCluster(workers=0))
+    others = [cluster.add_worker(machine=machine) for machine in "ab"]
+    commands.stand_ins(cluster)
+    first_port = json.loads(Path(cluster.address).read_text())["port"]
+    cluster.scheduler.kill()  # A takeover shows that a stand-in has started.
+    eventually(lambda: json.loads(Path(cluster.address).read_text())["port"] != first_port)
+    cluster.restart_scheduler()
+    last = cluster.add_worker(machine="c")
+    client = stack.enter_context(tailrace.Client(cluster.address))
+    bridge = stack.enter_context(bridge_at(cluster.address, 0))
+    job = client.submit({"first": client.arrays()["u"][:, 0]})
+    put(bridge, [0])
+    with paused([pid for worker in others for pid in worker.pids]):
+        eventually(lambda: loops.call(job.directory.probe(last.address)).run_state.awaits_workers)
 
 
 def test_silent_ranks_end_their_run_only_when_they_are_given_up(stack, tmp_path):

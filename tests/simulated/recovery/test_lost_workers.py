@@ -129,19 +129,33 @@ def test_only_the_analysis_that_needs_two_silent_workers_waits_and_it_loses_noth
     assert story.finish(other, excuses=Excuses(suspended=frozenset(["chunked"]))) == []
 
 
-@pytest.mark.parametrize(
-    "has_stand_ins",
-    [
-        True,
-        pytest.param(False, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 2961")),
-    ],
-)
-def test_equals_get_the_same_steps_while_the_schedulers_machine_reaches_only_the_ranks(has_stand_ins):
+def beside_a_job_without_state(has_stand_ins):
+    """Returns the story, that job's reader, and its coordinator. Job 100 has state on every worker."""
     story = Story(workers=6, analysis="chunked", period_s=0.5, has_stand_ins=has_stand_ins)
     world, other = story.world, story.submit(200, "corner")
     world.run(2)
     placement = story.scheduler.placement
     beside = world.nodes[placement.members[placement.pipelines()[200].coordinators[0]].address]
+    return story, other, beside
+
+
+@pytest.mark.parametrize("has_stand_ins", [True, False])
+def test_a_last_machine_goes_on_once_stand_ins_or_refusals_show_that_it_is_not_cut_off(has_stand_ins):
+    story, other, last = beside_a_job_without_state(has_stand_ins)
+    lost = [node for node in story.cluster.workers if node is not last]
+    for node in lost:
+        story.world.lose_power(node)
+    story.world.run(2 * LONG_S)  # By then the waiting analysis has filled its priority's window.
+    assert goes_on(story, other, 20) == has_stand_ins
+    for node in lost:
+        node.powered = True
+    assert goes_on(story, other)
+
+
+@pytest.mark.parametrize("has_stand_ins", [True, False])
+def test_equals_get_the_same_steps_while_the_schedulers_machine_reaches_only_the_ranks(has_stand_ins):
+    story, other, beside = beside_a_job_without_state(has_stand_ins)
+    world = story.world
     cuts = both_ways([story.cluster.scheduler, beside], set(story.cluster.workers) - {beside})
     world.cuts |= cuts
     world.run(LONG_S)

@@ -25,3 +25,13 @@ def lacks_half(side: Sequence[Member], others: Sequence[Member]) -> bool:
     groups = failure_groups([*side, *others])
     here = set(groups[: len(side)])
     return len(set(groups) - here) >= len(here)
+
+
+def may_be_cut_off(side: Sequence[Member], silent: Sequence[Member], able_stand_ins: Set[str]) -> bool:
+    """Whether a single fault, a cut around the scheduler's own side, may be why the others stay silent.
+
+    That side is then one failure group, and none of the others has a stand-in that would have taken over.
+    """
+    groups = failure_groups([*side, *silent])
+    is_alone = len(set(groups[: len(side)])) == 1 and groups[0] not in groups[len(side) :]
+    return is_alone and bool(silent) and able_stand_ins.isdisjoint(member.id for member in silent)

@@ -16,7 +16,7 @@ from msgspec.structs import replace
 from tailrace.protocol.control.placement import Member
 from tailrace.protocol.state_machine import Ending, Link, Machine, Message, Payload
 from tailrace.protocol.timeouts import TIMEOUTS
-from tailrace.protocol.wire.messages import Probe, Vacancy, WorkerStats
+from tailrace.protocol.wire.messages import Beat, Probe, Vacancy, WorkerStats
 from tailrace.scheduler.leadership.entries import Entry, Leader
 from tailrace.scheduler.leadership.log import Log
 from tailrace.scheduler.leadership.sides import is_majority, lacks_half
@@ -121,9 +121,10 @@ class StandIn(Machine):
 
 
 class WorkersStandIn(StandIn):
-    def __init__(self, worker: Member, worker_link: Link) -> None:
+    def __init__(self, worker: Member, worker_link: Link, *, can_write: bool) -> None:
         super().__init__(NO_ENTRY)
         self._worker, self._worker_link = worker, worker_link
+        self._can_write = can_write
         self._has_worker = True
         self._vacancy: Vacancy | None = None
         self._told_at = 0
@@ -144,6 +145,8 @@ class WorkersStandIn(StandIn):
         super().closed(link, ending)
 
     def watch(self, heard: Set[Link]) -> None:
+        if self._can_write and self.ticks % TIMEOUTS.beat == 0:  # This tells its worker that it could lead.
+            self.send(self._worker_link, Beat())
         if self.ticks - self._told_at > TIMEOUTS.beat:
             self._vacancy = None
         super().watch(heard)

@@ -44,6 +44,8 @@ class Membership:
         """The workers that have been sealed, and have yet to report."""
         self.broken: set[Pair] = set()
         """The links whose failure has ended the epoch. An empty id stands for the scheduler."""
+        self.able_stand_ins: set[str] = set()
+        """The ids of the workers whose stand-ins could lead when they were last heard."""
         self.evictions = self.installed_at = 0
         self.detours = Detours()
         self.news: list[str] = []
@@ -65,6 +67,9 @@ class Membership:
     def note(self, worker: Worker, reach: Reach, ticks: int) -> None:
         if reach.measured_at >= worker.reach.measured_at:
             worker.reach, worker.reach_at = reach, ticks
+            self.able_stand_ins.discard(worker.member.id)
+            if reach.has_able_stand_in:
+                self.able_stand_ins.add(worker.member.id)
             self._troubled.pop(worker.member.id, None)
             if reach.silent or reach.round_trip_ticks or reach.install_ticks:
                 self._troubled[worker.member.id] = worker

@@ -55,7 +55,7 @@ class Reachability:
     def silent(self, least_ticks: int) -> dict[str, int]:
         return {name: ticks for name, ticks in self._silent_ticks.items() if ticks >= least_ticks}
 
-    def measured(self) -> Reach:
+    def measured(self, *, has_able_stand_in: bool = False) -> Reach:
         heard = self._met - self.silent(TIMEOUTS.witness).keys()
         return Reach(
             self._member.id,
@@ -65,6 +65,7 @@ class Reachability:
             self.hears_ranks,
             self.round_trip_ticks,
             min(TIMEOUTS.stall, _in_beats(self.install_ticks)),
+            has_able_stand_in,
         )
 
     def seal(self) -> None:

@@ -14,6 +14,7 @@ class StandInLink:
         self._placement = Placement()
         self._link: Link | None = None
         """It leads to the stand-in's process, which ends when it closes."""
+        self._able_link: Link | None = None
         self._start_at = 0
         self._heartbeat_link: Link | None = None
         self._silent_ticks = self._round_trip_ticks = 0
@@ -24,6 +25,15 @@ class StandInLink:
         """The id of the scheduler whose heartbeats are coming, if any are."""
         is_silent = self._silent_ticks >= TIMEOUTS.suspect + ROUND_TRIPS * self._round_trip_ticks
         return "" if is_silent or self._has_ended else self.leading.leader
+
+    @property
+    def is_able(self) -> bool:
+        """Whether a stand-in runs, and has said that it can write the leadership log."""
+        return self._link is not None and self._link == self._able_link
+
+    def hear_beat(self, link: Link) -> None:
+        if link == self._link:
+            self._able_link = link
 
     def hear(self, link: Link, leading: Leading) -> None:
         if leading.epoch >= self.leading.epoch or not self.heard_leader:

@@ -48,6 +48,8 @@ class Reach(Message):
     round_trip_ticks: int = 0
     install_ticks: int = 0
     """How long its latest placement took to install. It sends no heartbeat in that time."""
+    has_able_stand_in: bool = False
+    """Whether it keeps a stand-in that can write the leadership log."""
 
 
 class Report(Message):
