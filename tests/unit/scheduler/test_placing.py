@@ -18,7 +18,7 @@ def uneven(seed):
 
 
 def afresh(sizes, workers):
-    return assignment.primaries([None] * len(sizes), sizes, [1] * workers)
+    return assignment.primaries([assignment.UNPLACED] * len(sizes), sizes, [1] * workers)
 
 
 def heaviest(owners, sizes):
@@ -51,9 +51,9 @@ def test_neighbouring_ranks_share_a_worker():
 @pytest.mark.parametrize("workers", [4, 8, 16])
 def test_all_survivors_share_a_lost_workers_ranks_and_no_other_rank_moves(workers, sizes):
     before = afresh(sizes, workers)
-    kept = [None if owner == workers - 1 else owner for owner in before]
+    kept = [assignment.UNPLACED if owner == workers - 1 else owner for owner in before]
     after = assignment.primaries(kept, sizes, [1] * (workers - 1))
-    assert [rank for rank, owner in enumerate(kept) if owner not in (None, after[rank])] == []
+    assert [rank for rank, owner in enumerate(kept) if owner not in (assignment.UNPLACED, after[rank])] == []
     assert heaviest(after, sizes) / heaviest(before, sizes) == pytest.approx(1 + 1 / (workers - 1), abs=0.05)
 
 

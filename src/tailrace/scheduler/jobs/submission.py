@@ -237,7 +237,7 @@ def _reserved_by(claims: Sequence[Claim], demand: Demand) -> Reserved:
     """Each analysis has its present state, the next one, and those that it retains for later runs."""
     states = sum((2 + claim.spec.snapshots) * claim.spec.state_bytes.total for claim in claims)
     static_bytes = demand.static[claims[0].job].sum()
-    return Reserved(int(demand.size_of(demand.needs(claims)).sum()), int(states + static_bytes))
+    return Reserved(int(demand.total_bytes(demand.needs(claims))), int(states + static_bytes))
 
 
 def _or_cancel(jobs: Iterable[JobEntry]) -> str:

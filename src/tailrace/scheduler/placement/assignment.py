@@ -1,15 +1,17 @@
 """Spreading ranks, standbys and coordinators over the workers, moving as little as possible."""
 
+from bisect import bisect_left, bisect_right
 from collections import Counter
-from collections.abc import Hashable, Iterator, Mapping, Sequence, Set
+from collections.abc import Callable, Hashable, Iterator, Mapping, Sequence, Set
 from itertools import pairwise
 from statistics import median
 from typing import TypeAlias
 
 import numpy as np
 from msgspec.structs import replace
-from numpy.typing import NDArray
+from numpy.typing import ArrayLike, NDArray
 
+from tailrace.protocol.arrays.integers import Integers
 from tailrace.protocol.control.failure_groups import FailureGroup, failure_groups, with_both_copies
 from tailrace.protocol.control.placement import NO_SPEED, Member, Placement
 from tailrace.scheduler.placement import memory_plan
@@ -183,14 +185,14 @@ def keeps_copies_together(placement: Placement) -> bool:
 def _in_a_second_group(members: Sequence[Member], groups: Sequence[FailureGroup], able: Set[int]) -> set[int]:
     """If the `able` workers share one failure group, returns the roomiest workers of the other groups."""
     able_groups = {groups[worker] for worker in able}
+    if len(able_groups) > 1:
+        return set()
     limits = {
         worker: member.memory_limit_bytes or 0
         for worker, member in enumerate(members)
         if groups[worker] not in able_groups
     }
-    if len(able_groups) > 1 or not limits:
-        return set()
-    least_bytes = PEER_SHARE * max(limits.values())
+    least_bytes = PEER_SHARE * max(limits.values(), default=0)
     return {worker for worker, limit_bytes in limits.items() if limit_bytes >= least_bytes}
 
 
@@ -226,71 +228,99 @@ def _spread(
     if demand is None:
         return placement
     run = demand.run
-    old = [moved[worker] for worker in before.primaries] if before.run == run.id else [None] * run.size
-    avoided = {rank: barred[machine] for rank, machine in enumerate(run.machines) if machine in barred}
-    return replace(placement, run=run.id, primaries=primaries(old, demand.loads().tolist(), weights, avoided))
+    places = np.array([UNPLACED if place is None else place for place in moved], int)
+    old = places[before.primaries] if before.run == run.id else np.full(run.size, UNPLACED)
+    machines = enumerate(run.machines) if barred else ()
+    avoided = {rank: barred[machine] for rank, machine in machines if machine in barred}
+    return replace(placement, run=run.id, primaries=primaries(old, demand.loads(), weights, avoided))
 
 
 def primaries(
-    before: Sequence[int | None],
-    piece_bytes: Sequence[float],
-    weights: Sequence[float],
-    avoided: Mapping[int, Set[int]] = {},
+    before: ArrayLike, piece_bytes: ArrayLike, weights: Sequence[float], avoided: Mapping[int, Set[int]] = {}
 ) -> list[int]:
-    """Evens out the bytes by weight, and keeps neighbouring ranks together, as they exchange the most."""
-    floor = 1 + sum(piece_bytes) // (16 * max(1, len(piece_bytes)))  # A rank with no data still votes.
-    sizes = [size + floor for size in piece_bytes]
-    mean = sum(sizes) / sum(weights)
+    """Evens out the bytes by weight, and keeps neighbouring ranks together, as they exchange the most.
+
+    `before` has each rank's present worker, or UNPLACED. A worker's load is its bytes divided by its weight.
+    """
+    sizes = np.array(piece_bytes, float)
+    sizes += 1 + sizes.sum() // (16 * max(1, len(sizes)))  # A rank with no data still votes.
+    mean = float(sizes.sum()) / sum(weights)
     works = np.array(weights) > 0
     divisors = np.where(works, weights, 1.0)
 
     def allowed(rank: int) -> Mask:
-        reached = works & ~_mask(avoided[rank], len(works)) if rank in avoided else works
+        reached = works & ~_mask(avoided[rank], len(works))
         return reached if reached.any() else works
 
-    # Most ranks stay where they are, so NumPy handles those.
-    owners = np.array([UNPLACED if old is None else old for old in before], int)
+    owners = np.array(before, int)
     owners[
-        [rank for rank in avoided if before[rank] in avoided[rank] and not allowed(rank)[owners[rank]]]
+        [rank for rank in avoided if owners[rank] in avoided[rank] and not allowed(rank)[owners[rank]]]
     ] = UNPLACED
     owners[~works[owners]] = UNPLACED
-    staying = np.flatnonzero(owners != UNPLACED)
-    staying = staying[owners[staying].argsort(kind="stable")]
-    starts = np.searchsorted(owners[staying], range(len(weights) + 1)).tolist()
-    held: list[list[int]] = [staying[start:end].tolist() for start, end in pairwise(starts)]
-    loads = np.zeros(len(weights))
-    """By worker: its ranks, and their bytes divided by its weight."""
-    np.add.at(loads, owners[staying], np.array(sizes)[staying] / divisors[owners[staying]])
+    staying, unplaced = np.flatnonzero(owners != UNPLACED), np.flatnonzero(owners == UNPLACED)
+    loads = np.where(works, 0.0, np.inf)
+    np.add.at(loads, owners[staying], sizes[staying] / divisors[owners[staying]])
 
-    def give(rank: int, worker: int) -> None:
-        held[worker].append(rank)
-        owners[rank] = worker
-        loads[worker] += sizes[rank] / weights[worker]
-
-    worker = _least(loads, works)
-    for rank in sorted(np.flatnonzero(owners == UNPLACED).tolist(), key=lambda rank: -sizes[rank]):
-        if loads[worker] + sizes[rank] / weights[worker] > mean or worker in avoided.get(rank, ()):
-            worker = _least(loads + sizes[rank] / divisors, allowed(rank))
-        give(rank, worker)
+    # The largest ranks go first, and each worker is filled up to the mean before the next gets any.
+    unplaced, chosen = unplaced[np.argsort(-sizes[unplaced], kind="stable")], []
+    load = loads.item(worker := int(loads.argmin()))
+    for rank, size in zip(unplaced.tolist(), sizes[unplaced].tolist(), strict=True):
+        if load + size / weights[worker] > mean or worker in avoided.get(rank, ()):
+            with_rank = loads + size / divisors
+            worker = _least(with_rank, allowed(rank)) if rank in avoided else int(with_rank.argmin())
+            load = loads.item(worker)
+        loads[worker] = load = load + size / weights[worker]
+        chosen.append(worker)
+    owners[unplaced] = chosen
 
     # A worker that some ranks cannot reach may be out of reach for others too, so it is not filled up again.
-    givers, takers = works.copy(), works & ~_mask(set().union(*avoided.values()), len(works))
-    while givers.any() and takers.any():
-        heavy = _least(-loads, givers)
-        if loads[heavy] - loads[takers].min() <= TOLERANCE * mean:
-            break
-        # A slow worker without ranks has the least load but no room, so takers are compared with a rank more.
-        light = _least(loads + min(sizes[rank] for rank in held[heavy]) / divisors, takers)
-        gap = float(loads[heavy] - loads[light])
-        if movable := [rank for rank in held[heavy] if sizes[rank] / weights[light] < gap]:
-            centre = median(held[heavy])
-            rank = min(movable, key=lambda r: (abs(2 * sizes[r] / weights[light] - gap), -abs(r - centre)))
-            held[heavy].remove(rank)
-            loads[heavy] -= sizes[rank] / weights[heavy]
-            give(rank, light)
-        else:
-            givers[heavy] = False
+    is_avoided = _mask(set().union(*avoided.values()), len(works))
+    givers, takers = np.where(works, loads, -np.inf), np.where(is_avoided, np.inf, loads)
+    _even_out(owners, sizes, divisors, givers, takers, TOLERANCE * mean)
     return [*owners.tolist()]
+
+
+def _even_out(
+    owners: Integers, sizes: Bytes, weights: Bytes, givers: Bytes, takers: Bytes, tolerance: float
+) -> None:
+    """Changes `owners`, moving one rank at a time from the most loaded worker to the least loaded.
+
+    `givers` and `takers` both have the workers' loads, with an infinity for those that cannot play that part.
+    """
+    if givers.max() - takers.min() <= tolerance:
+        return
+    size_of, by_owner = sizes.tolist().__getitem__, owners.argsort(kind="stable")
+    starts = np.searchsorted(owners[by_owner], range(len(weights) + 1)).tolist()
+    held: list[list[int]] = [by_owner[start:end].tolist() for start, end in pairwise(starts)]
+    while givers.item(heavy := int(givers.argmax())) - takers.item(takers.argmin()) > tolerance:
+        by_size = sorted(held[heavy], key=size_of)
+        # A slow worker without ranks has the least load but no room, so takers are compared with a rank more.
+        light = int((takers + size_of(by_size[0]) / weights).argmin())
+        gap, weight = givers.item(heavy) - takers.item(light), weights.item(light)
+        if size_of(by_size[0]) / weight >= gap:
+            givers[heavy] = -np.inf
+            continue
+        # The best rank closes the gap. Of several, it is the one that lies furthest from the worker's others.
+        centre = median(held[heavy])
+        rank = min(
+            sorted(_nearest_in_size(by_size, size_of, gap * weight / 2), key=held[heavy].index),
+            key=lambda rank: (abs(2 * size_of(rank) / weight - gap), -abs(rank - centre)),
+        )
+        held[heavy].remove(rank)
+        held[light].append(rank)
+        owners[rank] = light
+        for loads in givers, takers:
+            loads[heavy] -= size_of(rank) / weights.item(heavy)
+            loads[light] += size_of(rank) / weight
+
+
+def _nearest_in_size(by_size: Sequence[int], size_of: Callable[[int], float], ideal: float) -> set[int]:
+    """The first and the last rank of the size just below the ideal one, and of the size just above."""
+    above, ends = bisect_left(by_size, ideal, key=size_of), set()
+    for size in map(size_of, by_size[max(0, above - 1) : above + 1]):
+        alike = by_size[bisect_left(by_size, size, key=size_of) : bisect_right(by_size, size, key=size_of)]
+        ends |= {min(alike), max(alike)}
+    return ends
 
 
 def standbys(
@@ -323,7 +353,7 @@ def standbys(
             worker = int(movable.argmax())
             standby_counts[chosen[worker]] -= 1
             chosen[worker], standby_counts[idle] = idle, 1
-    return [int(standby) for standby in chosen]
+    return [*chosen.tolist()]
 
 
 def _mask(workers: Set[int], count: int) -> Mask:

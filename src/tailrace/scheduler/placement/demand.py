@@ -77,6 +77,7 @@ class Demand:
             for readers in {readers for effort in efforts for readers in effort.tiles}
         }
         """By its readers: the size of a tile on each rank."""
+        self._tile_totals = {readers: float(sizes.sum()) for readers, sizes in self._tiles.items()}
         self.whole = self.pinned_by(self.pipelines)
         """By rank, `piece` plus the separate copies that some pipelines get."""
         self.most_parts = max(each.parts for each in efforts)
@@ -144,8 +145,14 @@ class Demand:
         pinned = (sizes for readers, sizes in self._tiles.items() if not holders.isdisjoint(readers))
         return sum(pinned, np.zeros(self.run.size))
 
-    def size_of(self, needs: Sequence[Need]) -> Bytes:
-        return sum((need.steps * self.pinned_by(need.pipelines) for need in needs), np.zeros(self.run.size))
+    def total_bytes(self, needs: Iterable[Need]) -> float:
+        """One copy of these steps, from all ranks together."""
+        return sum(
+            need.steps * size_bytes
+            for need in needs
+            for readers, size_bytes in self._tile_totals.items()
+            if not set(need.pipelines).isdisjoint(readers)
+        )
 
     def needs(self, claims: Sequence[Claim]) -> list[Need]:
         """The steps that one job reserves room for.
@@ -155,10 +162,10 @@ class Demand:
         is no more than all but the largest need.
         """
         window = window_of(claims)
-        by_step = sorted(window.pipelines, key=lambda pipeline: self.pinned_by([pipeline]).sum())
+        by_step = sorted(window.pipelines, key=lambda pipeline: self.total_bytes([Need(1, [pipeline])]))
         needs = [window, Need(min(window.steps, STEPS_BESIDE_A_HANG), by_step[:-1]), *lags_of(claims)]
         for group in _lagging_together(claims):
-            needs += lags_of(sorted(group, key=lambda claim: self.size_of(lags_of([claim])).sum())[:-1])
+            needs += lags_of(sorted(group, key=lambda claim: self.total_bytes(lags_of([claim])))[:-1])
         return needs
 
     def earlier_bytes(self) -> Bytes:
@@ -168,7 +175,8 @@ class Demand:
             self.run.size,
         )
         spread = (sizes if len(sizes) == ranks else np.full(ranks, sizes.sum() / ranks) for sizes in kept)
-        return sum(spread, self.size_of(lags_of(self.claims)))
+        lagged = (need.steps * self.pinned_by(need.pipelines) for need in lags_of(self.claims))
+        return sum(chain(lagged, spread), np.zeros(ranks))
 
 
 def _ranks_by_buffer(run: Run) -> list[NDArray[np.intp]]:

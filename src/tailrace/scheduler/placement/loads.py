@@ -55,7 +55,7 @@ class Loads:
 
     def of_ranks(self, sizes: Bytes, copies: int = 2) -> Load:
         """The load of data that lies with the ranks' holders. The ranks may be those of an earlier run."""
-        if not sizes.any():
+        if not (total := sizes.sum()):
             return self.everywhere(0)
         count = len(self.limits)
         if len(sizes) not in self._primaries:
@@ -64,8 +64,8 @@ class Loads:
         now = first_copies + (copies - 1) * np.bincount(self._standbys, first_copies, count)
         held = np.where(self._may_stand_by, copies, 1)
         # Ranks come whole, so a worker may end up with one more than its share.
-        after_loss = held * (sizes.sum() * self._shares + sizes.max()) * (self._weights > 0)
-        load: Load = np.ceil(np.minimum(sizes.sum(), [now, np.maximum(now, after_loss)])).astype(np.int64)
+        after_loss = held * (total * self._shares + sizes.max()) * (self._weights > 0)
+        load: Load = np.ceil(np.minimum(total, [now, np.maximum(now, after_loss)])).astype(np.int64)
         return load
 
     def at_coordinators(self, size_bytes: int) -> Load:
@@ -95,10 +95,11 @@ def shares_of(limits: Sequence[int]) -> NDArray[np.int64]:
 
 def _survivable_groups(placement: Placement) -> list[FailureGroup]:
     """No memory is reserved for the loss of a rack or a machine that holds both copies of something."""
+    if not with_both_copies(groups := failure_groups(placement.members), placement.standbys):
+        return groups
     machines = [FailureGroup("machine", member.machine) for member in placement.members]
-    for groups in failure_groups(placement.members), machines:
-        if not with_both_copies(groups, placement.standbys):
-            return groups
+    if not with_both_copies(machines, placement.standbys):
+        return machines
     return [FailureGroup("machine", member.id) for member in placement.members]
 
 

@@ -4,11 +4,12 @@ from collections.abc import Sequence
 
 import numpy as np
 
+from tailrace.protocol.arrays.integers import Integers
 from tailrace.protocol.control import memory
 from tailrace.protocol.control.failure_groups import failure_groups
 from tailrace.protocol.control.placement import Member, Placement
-from tailrace.scheduler.placement.demand import Demand, coordinated_bytes, document_bytes
-from tailrace.scheduler.placement.loads import results_beyond, shares_after_loss
+from tailrace.scheduler.placement.demand import Bytes, Demand, coordinated_bytes, document_bytes
+from tailrace.scheduler.placement.loads import results_beyond, shares_after_loss, shares_of
 
 AMPLE_CREDITS = 8
 """A worker with room for this many steps of an equal share gets an equal share, whatever the others have."""
@@ -22,16 +23,19 @@ SURE_DATA_PART = (1 - memory.RESULT_SHARE - memory.TASK_SHARE) / memory.DATA_SHA
 
 def memory_weights(members: Sequence[Member], demand: Demand) -> list[float]:
     """By worker: how much of an ordinary worker's share it has the memory for, from 0 to 1."""
-    return _weights(_divisible_shares(members, demand), demand)
+    shares = shares_of([member.memory_limit_bytes or 0 for member in members])
+    data, _, results, _ = shares.T
+    data -= (_held_without_ranks(members, results, demand) / SURE_DATA_PART).astype(int)
+    return _weights(shares, demand)
 
 
-def _weights(shares: Sequence[memory.Shares], demand: Demand) -> list[float]:
-    others = max(1, len(shares) - 1)
-    if not (roomy := [each for each in shares if each.data_bytes >= 0]):
+def _weights(shares: Integers, demand: Demand) -> list[float]:
+    """`shares` has a row of `memory.Shares` for each worker."""
+    others, (data, tasks, _, common) = max(1, len(shares) - 1), shares.T
+    if not len(roomy := shares[data >= 0]):
         # The jobs may just fit on the largest workers, but on none that is much smaller.
-        least_bytes = SURE_DATA_PART * max(each.common_bytes for each in shares)
-        return [float(each.common_bytes >= least_bytes) for each in shares]
-    ordinary = sorted(roomy)[len(roomy) // 2]
+        return [*map(float, common >= SURE_DATA_PART * common.max())]
+    ordinary = memory.Shares(*roomy[np.lexsort(roomy.T[::-1])[len(roomy) // 2]])
     states = [demand.by_rank(claim.spec.state_bytes) for claim in demand.claims]
     scratch = max((demand.by_rank(claim.spec.scratch_bytes).sum() for claim in demand.claims), default=0)
     held = 2 * (AMPLE_CREDITS * demand.whole + demand.earlier_bytes() + 2 * sum(states))
@@ -41,27 +45,18 @@ def _weights(shares: Sequence[memory.Shares], demand: Demand) -> list[float]:
     task_bytes = min(ordinary.task_bytes, base_bytes + 3 * (sum(map(np.sum, states)) + scratch) / others)
     # Ranks come whole, so a worker may end up with one more than its share.
     one_rank = held.max() * others / max(1, held.sum())
-
-    def weight(own: memory.Shares) -> float:
-        if own.data_bytes >= ALIKE * data_bytes and own.task_bytes >= ALIKE * task_bytes:
-            return 1.0
-        by_tasks = (own.task_bytes - base_bytes) / max(1, task_bytes - base_bytes)
-        return float(max(0, min(own.data_bytes / max(1, data_bytes), by_tasks, 1) - one_rank / 2))
-
-    return [weight(each) for each in shares]
+    by_tasks = (tasks - base_bytes) / max(1, task_bytes - base_bytes)
+    reduced = np.minimum(data / max(1, data_bytes), by_tasks).clip(max=1) - one_rank / 2
+    is_ordinary = (data >= ALIKE * data_bytes) & (tasks >= ALIKE * task_bytes)
+    return [*np.where(is_ordinary, 1.0, reduced.clip(min=0)).tolist()]
 
 
-def _divisible_shares(members: Sequence[Member], demand: Demand) -> list[memory.Shares]:
-    """By worker: its shares, less the data that it would hold however few ranks it had."""
-    shares = [memory.divide(member.memory_limit_bytes) for member in members]
+def _held_without_ranks(members: Sequence[Member], result_shares: Bytes, demand: Demand) -> Bytes:
+    """By worker: the data that it would hold however few ranks it had."""
     after_loss = 2 * shares_after_loss(np.ones(len(members)), failure_groups(members))
     results = [coordinated_bytes(claim.spec) for claim in demand.claims]
-    taken = results_beyond(np.array([share.result_bytes for share in shares]), results, after_loss.max())
-    taken += sum(document_bytes(claim.spec) for claim in demand.claims)
-    return [
-        each._replace(data_bytes=each.data_bytes - int(size_bytes / SURE_DATA_PART))
-        for each, size_bytes in zip(shares, taken, strict=True)
-    ]
+    documents = sum(document_bytes(claim.spec) for claim in demand.claims)
+    return results_beyond(result_shares, results, after_loss.max()) + documents
 
 
 def crowds_out_second_copies(placement: Placement, demand: Demand) -> bool:
@@ -69,5 +64,5 @@ def crowds_out_second_copies(placement: Placement, demand: Demand) -> bool:
     members = placement.members
     if len(members) < 2 or all(worker != standby for worker, standby in enumerate(placement.standbys)):
         return False
-    without = _weights([memory.divide(member.memory_limit_bytes) for member in members], demand)
+    without = _weights(shares_of([member.memory_limit_bytes or 0 for member in members]), demand)
     return sorted(memory_weights(members, demand))[-2] < STANDBY_WEIGHT <= sorted(without)[-2]
