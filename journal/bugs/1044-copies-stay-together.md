@@ -13,7 +13,7 @@ Standbys were chosen again only for a new job or a change of workers.
 
 ## Fix
 
-While a run is open, each change of the jobs asks whether copies that share a machine would now fit apart. If so, a new epoch moves them (`needs_new_epoch` in `scheduler/jobs/registry.py`).
+While a run is open, each change of the jobs asks whether copies that share a machine would now fit apart. If so, a new epoch moves them (`JobRegistry.amend` in `scheduler/jobs/registry.py`).
 
 ## Test
 

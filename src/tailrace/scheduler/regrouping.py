@@ -52,4 +52,4 @@ class Regrouping:
         for worker in (*serving, *benched):
             workers[worker.member.id], worker.report = (worker.link, reports[worker.member.id]), None
         root, _ = workers[placement.members[placement.root].id]
-        return Appending(m.Install(placement, registry.install(placement), closed), Running(root), workers)
+        return Appending(m.Install(placement, registry.admission.run_state, closed), Running(root), workers)

@@ -379,10 +379,10 @@ class Scheduler(Machine):
             self._request_handler.serve(self.placement)
         self._campaigns.serve(self.placement, self.ticks)
         if registry.table.revision != self.placement.revision:
-            if registry.needs_new_epoch(self.placement):
+            if (amended := registry.amend(self.placement)) is None:
                 self.seal()
                 return
-            self.placement = registry.amend(self.placement)
+            self.placement = amended
             self._broadcast.amend(self.placement, registry.documents)
         registry.follow_memory(self.placement)
         if admission.progress and (run_state := admission.publish(now)):

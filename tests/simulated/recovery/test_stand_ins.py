@@ -4,7 +4,7 @@ from unittest import mock
 
 import pytest
 
-from tailrace.scheduler.jobs.registry import JobRegistry
+from tailrace.scheduler.flow.admission import Admission
 from tailrace.scheduler.leadership.heartbeats import Heartbeats
 from tests.simulated.recovery.test_takeover import flows, on_machine, serving
 from tests.simulated.scenario import LONG_S
@@ -117,16 +117,16 @@ def test_a_busy_scheduler_is_replaced_only_after_a_minute():
 @pytest.mark.parametrize("deadly", [200, 300])
 def test_a_job_that_kills_each_scheduler_is_cancelled_and_the_others_go_on(deadly):
     story = Story(workers=3, has_stand_ins=True)
-    world, cluster, install = story.world, story.cluster, JobRegistry.install
+    world, cluster, install = story.world, story.cluster, Admission.install
     for job in (200, 300):
         story.submit(job, "corner")
 
-    def crash_over_the_job(registry, placement):
+    def crash_over_the_job(admission, placement, budget):
         if any(job.id == deadly for job in placement.running()):
             world.kill(cluster.scheduler)
-        return install(registry, placement)
+        return install(admission, placement, budget)
 
-    with mock.patch.object(JobRegistry, "install", crash_over_the_job):
+    with mock.patch.object(Admission, "install", crash_over_the_job):
         story.scheduler.seal()
         world.run(LONG_S)
     assert {job.id for job in cluster.scheduler.machine.placement.running()} == {100, 200, 300} - {deadly}

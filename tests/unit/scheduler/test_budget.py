@@ -75,7 +75,9 @@ def test_admitted_steps_fit_with_their_second_copies_after_a_machine_is_lost(mac
     credits = memory_plan.plan(before, demand).credits
     for lost in set(machines):
         left = [member for member in before.members if member.machine != lost]
-        survivors = assignment.arrange_for_backlog(before, left, demand, {}, [credits * demand.whole])
+        survivors = assignment.arrange_for_backlog(
+            before, left, demand, {}, [credits * demand.whole]
+        ).placement
         most = max(sum(w in survivors.holders(rank) for rank in range(RANKS)) for w in range(len(left)))
         if exposure := assignment.exposure(survivors):  # One worker cannot stand by for a whole machine.
             assert (exposure, machines.count("c")) == (1, 1)
@@ -175,7 +177,8 @@ def test_second_copies_lie_on_another_machine_though_it_has_less_memory(machines
 def test_they_stay_there_though_a_backlog_then_leaves_no_room_for_a_step():
     placement, demand = placed(limits=[600 * MB, 600 * MB, 400 * MB], machines="aab")
     backlog = [np.full(RANKS, 9 * MB)]
-    assert assignment.arrange_for_backlog(placement, placement.members, demand, {}, backlog).standbys[:2] == [
+    chosen = assignment.arrange_for_backlog(placement, placement.members, demand, {}, backlog)
+    assert chosen.placement.standbys[:2] == [
         2,
         2,
     ]

@@ -44,7 +44,7 @@ def test_a_recipe_keeps_as_many_checkpoints_as_fit_in_its_first_run_and_its_next
     registry.cancel(*registry.jobs)
     placement = registry.place(registry.amend(placement), 2, (cluster.members(), []), {}, set())
     registry.open(run := replace(run, id="next"))
-    registry.install(placement := registry.place(placement, 3, (cluster.members(), []), {}, set()))
+    placement = registry.place(placement, 3, (cluster.members(), []), {}, set())
     campaigns, offer = Campaigns(registry), compiled(run, cluster)
     campaigns.note_compiled(offer.compiled, offer.job, placement.members[0].id, placement.epoch)
     campaigns.serve(placement, ticks=0)

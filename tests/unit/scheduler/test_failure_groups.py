@@ -117,7 +117,7 @@ def test_a_small_rack_that_joins_gets_no_job_refused(sizes):
 def test_the_largest_job_fits_after_the_loss_of_any_rack_with_its_copies_on_two_machines(sizes, lost):
     before, budget = arranged(members := in_racks(*sizes), longest_lag(members))
     survivors, demand = [member for member in members if member.rack != lost], budget.reservations.demand
-    after = assignment.arrange_for_backlog(before, survivors, demand, {}, [])
+    after = assignment.arrange_for_backlog(before, survivors, demand, {}, []).placement
     assert memory_plan.plan(after, demand).fits
     assert all(one.machine != other.machine for one, other in pairs(after))
 

@@ -58,7 +58,7 @@ class Model:
     def arranged(self, members):
         backlog = self.ledger.backlog(self.run_state)
         present = Demand(RUN, list(self.claims.values()))
-        return assignment.arrange_for_backlog(self.placement, members, present, {}, backlog)
+        return assignment.arrange_for_backlog(self.placement, members, present, {}, backlog).placement
 
     def regroup(self):
         self.placement = self.arranged(self.members)

@@ -12,7 +12,10 @@ def test_they_stay_together_while_an_earlier_runs_steps_would_not_fit():
     members = [*placement.members, Member("small", "", "b", 0, 400 * MB)]
     backlog = [np.full(RANKS, 10 * MB)]
     assert assignment.arrange(placement, members, demand, {}).standbys[:2] == [2, 2]
-    assert assignment.arrange_for_backlog(placement, members, demand, {}, backlog).standbys[:2] == [1, 0]
+    assert assignment.arrange_for_backlog(placement, members, demand, {}, backlog).placement.standbys[:2] == [
+        1,
+        0,
+    ]
 
 
 def test_they_stay_together_if_a_lone_worker_of_the_same_size_could_not_hold_them_all():

@@ -90,7 +90,7 @@ def rehearse(recipes: Sequence[CompiledRecipe], run: Run, cluster: Cluster) -> R
     registry = JobRegistry()
     campaigns = Campaigns(registry)
     registry.open(run)
-    registry.install(placement := registry.place(Placement(), 1, (cluster.members(), []), {}, set()))
+    placement = registry.place(Placement(), 1, (cluster.members(), []), {}, set())
     for request, recipe, compiled, job in recipes:
         if not (reason := campaigns.propose(request, recipe, placement)):
             campaigns.note_compiled(compiled, job, placement.members[0].id, placement.epoch)

@@ -324,8 +324,9 @@ class Campaigns:
                 adopted = adoption.due(campaign.adopt, spec, history, offer.compiled.to_adopt, start)
             except ValueError as cause:
                 spec = error = str(cause)
-        request = Submit(job_id, campaign.priority, replace=True)
-        error = error or submission.submit(registry, request, offer.packed, placement, campaign.id)
+            else:
+                request = Submit(job_id, campaign.priority, replace=True)
+                error = submission.take_on(registry, request, spec, offer.packed, placement, campaign.id)
         segments = lineage.recent(history.segments)
         if not error:
             segments = [replace(each, unserved=False) if each.run == run.id else each for each in segments]

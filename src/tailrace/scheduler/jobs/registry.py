@@ -95,7 +95,7 @@ class JobRegistry:
         }
         self.admission = Admission(run_state)
         if self.run:  # The next placement has to know what the ledger holds.
-            self._budget_for(placement)
+            self._enter(placement, self._plan(placement))
 
     def may_make_way(self) -> bool:
         """Whether another run may take this one's place. That waits for no analysis' tasks."""
@@ -200,20 +200,6 @@ class JobRegistry:
             ):
                 self._end(job, "finished", watermarks)
 
-    def needs_new_epoch(self, placement: Placement) -> bool:
-        """Whether a change of the jobs makes it worth moving ranks or copies, which an amendment cannot."""
-        new = [self.jobs[job_id] for job_id in self.specs.keys() - {job.id for job in placement.jobs}]
-        if not new or (self.admission.run_state.cursors and all(job.is_peek for job in new)):
-            return False
-        demand, better = self.demand(), self._arrange(placement, placement.members)
-        if (better.primaries, better.standbys) == (placement.primaries, placement.standbys):
-            return False
-        now, then = memory_plan.plan(placement, demand), memory_plan.plan(better, demand)
-        if not self.admission.run_state.cursors or now.shortfall or 2 * now.credits < then.credits:
-            return True
-        most, least = (np.bincount(each.primaries, demand.loads()).max() for each in (placement, better))
-        return bool(most - least >= max(WORTHWHILE_BYTES, WORTHWHILE_SHARE * most))
-
     def may_separate_copies(self) -> bool:
         """Whether second copies that share a worker or a machine with the first would now fit on another."""
         if self._safer is None:
@@ -224,17 +210,45 @@ class JobRegistry:
         )
         return not is_ending and self._safer.hold(self.admission.ledger.backlog(self.admission.run_state))
 
-    def preview(self, placement: Placement) -> tuple[Placement, memory_plan.Budget]:
-        """Where a new epoch with the same workers would put the ranks, and the room that would leave."""
-        better = self._arrange(placement, placement.members)
-        return better, memory_plan.plan(better, self.demand())
+    def preview(
+        self, before: Placement, members: Sequence[Member] = ()
+    ) -> tuple[Placement, memory_plan.Budget]:
+        """Where a new epoch on these or the same workers would put the ranks, and the room it would leave."""
+        backlog = self.admission.ledger.backlog(self.admission.run_state)
+        demand = self.demand().with_results(self._result_bytes)
+        chosen = assignment.arrange_for_backlog(
+            before, members or before.members, demand, self.barred, backlog
+        )
+        return chosen.placement, memory_plan.budget_of(chosen)
 
-    def amend(self, before: Placement) -> Placement:
-        """The same placement with the present jobs."""
-        placement = self._with_jobs(before, list(range(len(before.members))))
-        if self.run:
-            self.admission.amend(placement, self._budget_for(placement))
+    def amend(self, before: Placement) -> Placement | None:
+        """The same placement with the present jobs.
+
+        It is None if a new job makes it worth moving ranks or copies, which takes a new epoch.
+        """
+        self._forget_old_jobs()
+        if self.run is None:
+            return self._with_jobs(before, range(len(before.members)), memory_plan.Budget())
+        if (budget := self._budget_in_place(before)) is None:
+            return None
+        placement = self._with_jobs(before, range(len(before.members)), budget)
+        self.admission.amend(placement, self._enter(placement, budget))
         return placement
+
+    def _budget_in_place(self, placement: Placement) -> memory_plan.Budget | None:
+        """The budget of the present jobs if ranks and copies stay where they are. None if they should not."""
+        new = [self.jobs[job_id] for job_id in self.specs.keys() - {job.id for job in placement.jobs}]
+        is_busy = bool(self.admission.run_state.cursors)
+        if not new or (is_busy and all(job.is_peek for job in new)):
+            return self._plan(placement)
+        better, then = self.preview(placement)
+        if (better.primaries, better.standbys) == (placement.primaries, placement.standbys):
+            return then if better.weights == placement.weights else self._plan(placement)
+        if not is_busy or (now := self._plan(placement)).shortfall or 2 * now.credits < then.credits:
+            return None
+        loads = self.demand().loads()
+        most, least = (np.bincount(option.primaries, loads).max() for option in (placement, better))
+        return None if most - least >= max(WORTHWHILE_BYTES, WORTHWHILE_SHARE * most) else now
 
     def follow_memory(self, placement: Placement) -> None:
         """Hands on the memory that has come free, and plans again if the results take more of it, or less."""
@@ -242,7 +256,7 @@ class JobRegistry:
         progress = self.admission.progress
         if progress and progress.pipelines.result_bytes != self._result_bytes:
             self._result_bytes = progress.pipelines.result_bytes
-            self.admission.amend(placement, self._budget_for(placement))
+            self.admission.amend(placement, self._enter(placement, self._plan(placement)))
 
     def place(
         self,
@@ -253,7 +267,7 @@ class JobRegistry:
         avoided: Set[tuple[str, str]],
         silent: Set[str] = frozenset(),
     ) -> Placement:
-        """The placement of a new epoch. `workers` has those that serve, and those on the bench.
+        """Begins a new epoch, and returns its placement. `workers` has those that serve, and the benched.
 
         Each `avoided` path names a machine of ranks, and the id of a worker that they do not reach.
         """
@@ -264,8 +278,6 @@ class JobRegistry:
         for machine, worker in avoided:
             if worker in places:
                 self.barred.setdefault(machine, set()).add(places[worker])
-        placement = self._arrange(before, members)
-        placement = replace(placement, epoch=epoch, benched=everyone[serving:])
         run_state, verdicts_unknown = self.admission.run_state, self.admission.verdicts_unknown
         for job in list(self.jobs.values()):
             if job.pipelines[0].draining:
@@ -277,18 +289,23 @@ class JobRegistry:
             self.table.put(job := replace(job, pipelines=pipelines))
             if job.state == "cancelling":
                 self._end(job, "cancelled", [pipeline.resume for pipeline in pipelines])
-        return self._with_jobs(placement, assignment.new_places(before, placement.members))
+        self._forget_old_jobs()
+        if self.run:
+            placement, budget = self.preview(before, members)
+        else:
+            placement, budget = assignment.arrange(before, members, None, self.barred), memory_plan.Budget()
+        placement = replace(placement, epoch=epoch, benched=everyone[serving:])
+        placement = self._with_jobs(placement, assignment.new_places(before, members), budget)
+        self.admission.install(placement, self._enter(placement, budget) if self.run else budget)
+        return placement
 
-    def install(self, placement: Placement) -> RunState:
-        return self.admission.install(
-            placement, self._budget_for(placement) if self.run else memory_plan.Budget()
-        )
+    def _plan(self, placement: Placement) -> memory_plan.Budget:
+        return memory_plan.plan(placement, self.demand().with_results(self._result_bytes))
 
-    def _budget_for(self, placement: Placement) -> memory_plan.Budget:
-        """Plans for the placement that comes into force, and enters that in the ledger."""
-        demand, self._safer = self.demand().with_results(self._result_bytes), None
-        budget = memory_plan.plan(placement, demand)
+    def _enter(self, placement: Placement, budget: memory_plan.Budget) -> memory_plan.Budget:
+        """Enters the budget of the placement that comes into force in the ledger, and returns it."""
         assert budget.reservations
+        demand, self._safer = budget.reservations.demand, None
         if len(placement.members) > 1 and assignment.exposure(placement):
             better = assignment.arrange(placement, placement.members, demand, self.barred)
             safer = memory_plan.plan(better, demand)
@@ -306,13 +323,6 @@ class JobRegistry:
             budget.reservations, placement.running(), newcomers, self.admission.run_state
         )
         return budget
-
-    def _arrange(self, before: Placement, members: Sequence[Member]) -> Placement:
-        """Spreads the ranks and the standbys, with room for the steps that are held."""
-        if self.run is None:
-            return assignment.arrange(before, members, None, self.barred)
-        backlog = self.admission.ledger.backlog(self.admission.run_state)
-        return assignment.arrange_for_backlog(before, members, self.demand(), self.barred, backlog)
 
     def own_jobs(self) -> list[JobEntry]:
         """The unfinished jobs of the present run."""
@@ -332,14 +342,17 @@ class JobRegistry:
         aborted = job.aborted if job.pipelines[0].draining else aborted
         self.table.put(replace(job, state=state, pipelines=pipelines, aborted=aborted))
 
-    def _with_jobs(self, placement: Placement, moved: Sequence[int | None]) -> Placement:
-        """Gives each pipeline its coordinators. `moved` has each earlier worker's new place."""
-        placement = replace(placement, jobs=self.unfinished(), campaigns=[*self.table.campaigns.values()])
-        for job_id in self.table.surplus_jobs(RETAINED_JOBS) - {
-            snapshot.job for snapshot in placement.snapshots()
-        }:
+    def _forget_old_jobs(self) -> None:
+        listed = Placement(jobs=self.unfinished(), campaigns=[*self.table.campaigns.values()])
+        with_states = {snapshot.job for snapshot in listed.snapshots()}
+        for job_id in self.table.surplus_jobs(RETAINED_JOBS) - with_states:
             if not self.jobs[job_id].holds_states:
                 self.table.remove(job_id)
+
+    def _with_jobs(
+        self, placement: Placement, moved: Sequence[int | None], budget: memory_plan.Budget
+    ) -> Placement:
+        """Gives each pipeline its coordinators. `moved` has each earlier worker's new place."""
         pipelines = [pipeline for job in self.jobs.values() for pipeline in job.pipelines]
         before = [[moved[k] for k in pipeline.coordinators] for pipeline in pipelines]
         chosen = assignment.coordinators(before, [not pipeline.ended for pipeline in pipelines], placement)
@@ -351,7 +364,7 @@ class JobRegistry:
             for pipeline in pipelines
             if pipeline.lender in coordinators
         }
-        at_once = memory_plan.Reservations(placement, self.demand()).at_once if self.specs else {}
+        at_once = dict(budget.reservations.at_once) if budget.reservations else {}
         at_once |= {n.id: min(n.room.at_once, at_once.get(n.id, 1)) for n in pipelines if n.room}
         for job in list(self.jobs.values()):
             placed = [
@@ -365,7 +378,8 @@ class JobRegistry:
             self.table.put_pipelines(job.id, placed)
         # Jobs that are over come first, so that the last of a name is the latest.
         jobs = sorted(self.jobs.values(), key=lambda job: not job.is_over)
-        placement = replace(placement, revision=self.table.revision, jobs=jobs)
+        campaigns = [*self.table.campaigns.values()]
+        placement = replace(placement, revision=self.table.revision, jobs=jobs, campaigns=campaigns)
         self.documents = {name: self.documents[name] for name in placement.documents()}
         return placement
 

@@ -39,22 +39,35 @@ class _Plan(NamedTuple):
     reserved: Reserved
 
 
-def submit(
-    registry: JobRegistry, request: Submit, packed: Payload, placement: Placement, campaign: int = 0
+def submit(registry: JobRegistry, request: Submit, packed: Payload, placement: Placement) -> str:
+    """Takes on the job in an analyst's document, or returns why not."""
+    spec = validation.open_job(packed, registry.open_run)
+    return spec if isinstance(spec, str) else take_on(registry, request, spec, packed, placement)
+
+
+def take_on(
+    registry: JobRegistry,
+    request: Submit,
+    spec: JobSpec,
+    packed: Payload,
+    placement: Placement,
+    campaign: int = 0,
 ) -> str:
-    """Takes a job on, or returns why not. `campaign` is the recipe that it was compiled from.
+    """Like `submit`, once the document has been checked. `campaign` is the recipe that it was compiled from.
 
     A job that has no room for the states of its earlier checkpoints keeps only the latest.
     """
-    if isinstance(spec := _validate(registry, request, packed), str):
-        return spec
+    if refusal := _why_not_beside_others(registry, request, spec):
+        return refusal
     if isinstance(plan := _plan(registry, request, spec, placement, campaign), str):
         if all(analysis.snapshots <= 1 for analysis in spec.analyses):
             return plan
         analyses = [replace(analysis, snapshots=min(1, analysis.snapshots)) for analysis in spec.analyses]
-        smaller = documents.pack(replace(spec, analyses=analyses))
+        smaller = replace(spec, analyses=analyses)
         # The first refusal is the one to give, since the limit that it names keeps all checkpoints.
-        return plan if submit(registry, request, smaller, placement, campaign) else ""
+        return (
+            plan if take_on(registry, request, smaller, documents.pack(smaller), placement, campaign) else ""
+        )
     job = _entry(registry, request, spec, plan, placement.epoch, campaign)
     for emptied in plan.emptied:
         registry.table.put(emptied)
@@ -62,21 +75,16 @@ def submit(
     return ""
 
 
-def _validate(registry: JobRegistry, request: Submit, packed: Payload) -> JobSpec | str:
-    """The job, or why it cannot run beside the others however much room there is."""
-    if isinstance(spec := validation.open_job(packed, registry.open_run), str):
-        return spec
+def _why_not_beside_others(registry: JobRegistry, request: Submit, spec: JobSpec) -> str:
+    """Why the job cannot run beside the others however much room there is. Empty if it can."""
     ids = range(request.job, request.job + len(spec.analyses))
     pipelines = (pipeline for job in registry.jobs.values() for pipeline in job.pipelines)
     if str(request.job) in registry.documents or any(pipeline.id in ids for pipeline in pipelines):
         return NUMBER_TAKEN
     if (registry.running(spec.name) or registry.table.active_campaign(spec.name)) and not request.replace:
         return NAME_TAKEN
-    return (
-        registry.why_not_steer([analysis.steers for analysis in spec.analyses])
-        or validation.why_too_many_listed([*registry.specs.values(), spec])
-        or spec
-    )
+    steers = [analysis.steers for analysis in spec.analyses]
+    return registry.why_not_steer(steers) or validation.why_too_many_listed([*registry.specs.values(), spec])
 
 
 def _plan(

@@ -94,11 +94,12 @@ def arrange_for_backlog(
     demand: Demand,
     barred: Mapping[str, Set[int]],
     backlog: Sequence[Bytes],
-) -> Placement:
+) -> memory_plan.Reservations:
     """Like `arrange`, but gives no worker more of the backlog than it has room for, if that can be avoided.
 
     The backlog was let in by other workers, which may have had more memory. If a smaller share does not
     help, the placement is the one that memory was reserved for, until `JobRegistry.may_separate_copies`.
+    Returns the jobs' reservations, which have the chosen placement.
     """
 
     def candidates() -> Iterator[Placement]:
@@ -114,9 +115,9 @@ def arrange_for_backlog(
     for placement in candidates():
         reservations = memory_plan.Reservations(placement, demand)
         if (holds := reservations.hold(backlog)) and reservations.fit(NOW):
-            return placement
-        tried.append((holds, placement))
-    return next((placement for holds, placement in tried if holds), tried[0][1])
+            return reservations
+        tried.append((holds, reservations))
+    return next((reservations for holds, reservations in tried if holds), tried[0][1])
 
 
 def _as_reserved(

@@ -49,7 +49,7 @@ class Reservations:
     """The reservations of one set of jobs under one placement."""
 
     def __init__(self, placement: Placement, demand: Demand, spread: type[Loads] = Loads) -> None:
-        self._placement, self.loads, self.demand = placement, spread(placement), demand
+        self.placement, self.loads, self.demand = placement, spread(placement), demand
         loads = self.loads
         self.nothing = loads.everywhere(0)
         self._prices: dict[tuple[Demand, frozenset[int]], Load] = {}
@@ -155,13 +155,13 @@ class Reservations:
         limit_bytes = (int(max(unmet)) // PRINTED_BYTES + 1) * PRINTED_BYTES
         members = [
             replace(member, memory_limit_bytes=max(limit_bytes, member.memory_limit_bytes or 0))
-            for member in self._placement.members
+            for member in self.placement.members
         ]
-        raised = Reservations(replace(self._placement, members=members), self.demand)
+        raised = Reservations(replace(self.placement, members=members), self.demand)
         return raised._sufficient_limit() or limit_bytes
 
     def _way_out(self) -> str:
-        if Reservations(self._placement, self.demand, LeastLoads).fit(AFTER_LOSS):
+        if Reservations(self.placement, self.demand, LeastLoads).fit(AFTER_LOSS):
             return "Add workers, raise their --memory-limit, or read less."
         return "More workers would not be enough. Raise their --memory-limit, or read less."
 
@@ -258,7 +258,12 @@ class Budget:
 
 def plan(placement: Placement, demand: Demand) -> Budget:
     """Works out what the jobs reserve on the workers, and how many steps the ranks' buffers hold."""
-    reservations, (slots, tightest_rank) = Reservations(placement, demand), demand.fewest_slots(demand.whole)
+    return budget_of(Reservations(placement, demand))
+
+
+def budget_of(reservations: Reservations) -> Budget:
+    placement, demand = reservations.placement, reservations.demand
+    slots, tightest_rank = demand.fewest_slots(demand.whole)
     beyond_ranks = _why_beyond_ranks(demand, slots, tightest_rank)
     shortfall = reservations.shortfall()
     if not shortfall and weights.crowds_out_second_copies(placement, demand):
