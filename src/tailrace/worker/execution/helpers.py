@@ -90,7 +90,7 @@ class HelperManager:
         """Whether some partition here still waits for the state that the pipeline starts from."""
         analysis = self._view.analyses.get(pipeline)
         is_lost = self._has_lost_state(self._resumer(pipeline)) and not self._is_unconfirmed(pipeline)
-        return bool(analysis and self._unseeded(analysis)) and not is_lost
+        return bool(analysis and self._lacks_a_seed(analysis)) and not is_lost
 
     def delays_start(self, pipeline: int) -> bool:
         """Whether the pipeline must wait for its earlier state before it starts.
@@ -321,26 +321,38 @@ class HelperManager:
             past = analysis.pipeline.past
             if past is None or (past.awaits and not past.can_read_ahead):
                 continue
-            if not (partitions := self._unseeded(analysis)):
+            if not self._lacks_a_seed(analysis):
                 continue
             if past.origin is None:
-                for partition in partitions:
+                for partition in [*self._unseeded(analysis)][::-1]:
                     self._seed(pipeline, partition, b"")
             elif view.run_state.complete or view.run_state.awaits_workers:
-                order = cm.Resume(-analysis.static_step, pipeline, partitions, past.origin, past.with_history)
-                yield self._resumption_key(pipeline, past), order
+                key = self._resumption_key(pipeline, past)
+                if isinstance(helper := self._helpers.get(key), _Resuming):
+                    yield key, helper.order
+                else:
+                    partitions = [*self._unseeded(analysis)][::-1]
+                    yield (
+                        key,
+                        cm.Resume(
+                            -analysis.static_step, pipeline, partitions, past.origin, past.with_history
+                        ),
+                    )
 
-    def _unseeded(self, analysis: Analysis) -> list[int]:
+    def _lacks_a_seed(self, analysis: Analysis) -> bool:
+        return next(self._unseeded(analysis), None) is not None
+
+    def _unseeded(self, analysis: Analysis) -> Iterator[int]:
+        """The partitions here that lack their starting state. The last comes first, as it is seeded last."""
         view, pipeline = self._view, analysis.pipeline
         cursor = view.cursor(pipeline.id)
         if pipeline.resume.state_version != RESUMED or (cursor and cursor.watermark.state_version != RESUMED):
-            return []
-        own = filter(analysis.spec.state_bytes.__contains__, view.partitions_of(pipeline))
-        return [
-            partition
-            for partition in own
-            if not self._replicas.get(m.Key(m.Kind.STATE, RESUMED, partition, pipeline.id))
-        ]
+            return
+        for partition in filter(
+            analysis.spec.state_bytes.__contains__, reversed(view.partitions_of(pipeline))
+        ):
+            if not self._replicas.get(m.Key(m.Kind.STATE, RESUMED, partition, pipeline.id)):
+                yield partition
 
     def _seed(self, pipeline: int, partition: int, state: Payload) -> None:
         """Stores a partition's starting state.

@@ -2,6 +2,7 @@
 
 from collections.abc import Iterator, Mapping
 from dataclasses import dataclass, field
+from functools import reduce
 
 from tailrace.protocol.control import endings
 from tailrace.protocol.control.jobs import FOREVER, MOST_STEPS
@@ -100,44 +101,54 @@ def count_votes(
     has the steps that the worker itself knows an earlier scheduler to have admitted.
     """
     offers = frozenset(offer.id for offer in run_state.schedule.offers)
-    yes, no = offers, frozenset[int]()
-    reached, low, since, stall_s, answered, adopted = 0, FOREVER, 0, 0.0, FOREVER, FOREVER
-    putting = active = left = False
-    failure = ""
-    for session in sessions.values():
-        status, reached = session.status, max(reached, session.reached)
-        if status:
-            reached, stall_s = max(reached, status.position), max(stall_s, status.stall_s)
-            failure, admitted = endings.graver(failure, status.failure), admitted | status.admitted
-        if session.end_marker:
-            reached = max(reached, session.end_marker.key.step)
-            failure = endings.graver(failure, session.end_marker.failure)
-        if session.has_left:
-            yes, left = yes & session.proven_votes, True
-            continue
-        active = True
-        own = status.adopted if status and session.link is not None else NO_REVISION
-        adopted = min(adopted, own)
-        if session.silent_ticks < TIMEOUTS.failover:
-            answered = min(answered, own)
-        if status:
-            yes, no, low = yes & status.yes, no | status.no, min(low, status.low)
-            since = max(since, status.since)
-            putting = putting or status.phase is m.RankPhase.PUTTING
-            left = left or status.phase is m.RankPhase.OVERDUE
-        else:
-            yes, low, putting = yes & session.proven_votes, 0, True
-    missing = {rank: session for rank, session in sessions.items() if session.end_marker is None}
-    disconnected = some_ranks({rank for rank, session in missing.items() if session.disconnected})
-    gone = some_ranks({rank for rank, session in missing.items() if session.gone})
-    crashed = any(session.disconnected and not session.was_cut_off for session in missing.values())
+    known = [session.status for session in sessions.values() if session.status]
+    markers = [session.end_marker for session in sessions.values() if session.end_marker]
+    active = [session for session in sessions.values() if not session.has_left]
+    voters = [session.status for session in active if session.status]
+    mute = [session for session in sessions.values() if session.status is None or session.has_left]
+    is_any_unheard = len(voters) < len(active)
+
+    # Most ranks say the same, so each set below has only a few members.
+    yes = offers.intersection(*{status.yes for status in voters}, *{session.proven_votes for session in mute})
+    no = frozenset[int]().union(*{status.no for status in voters})
+    admitted = admitted.union(*{status.admitted for status in known})
     admitted = admitted.intersection(offer.step for offer in run_state.schedule.offers)
-    slots = (session.status.slots for session in missing.values() if session.status)
+    positions = {session.reached for session in sessions.values()} | {status.position for status in known}
+    phases = {status.phase for status in voters}
+    adoptions = {
+        (
+            session.status.adopted if session.status and session.link is not None else NO_REVISION,
+            session.silent_ticks,
+        )
+        for session in active
+    }
+    adopted = min((revision for revision, _ in adoptions), default=FOREVER)
+    answered = min((revision for revision, ticks in adoptions if ticks < TIMEOUTS.failover), default=FOREVER)
+    failures = [
+        told.failure
+        for session in sessions.values()
+        for told in (session.status, session.end_marker)
+        if told and told.failure
+    ]
+
+    missing = {rank: session for rank, session in sessions.items() if session.end_marker is None}
+    disconnected = {rank for rank, session in missing.items() if session.disconnected}
+    slots = min({session.status.slots for session in missing.values() if session.status}, default=MOST_STEPS)
     return ProgressReport(
-        reached=reached,
-        low=low,
+        reached=max([0, *positions, *(marker.key.step for marker in markers)]),
+        low=0 if is_any_unheard else min([FOREVER, *{status.low for status in voters}]),
         votes=Votes(yes, no & offers, admitted),
-        contracts=ContractSummary(answered, adopted, since, min(slots, default=MOST_STEPS)),
-        ranks=RankSummary(putting, active, left, disconnected, gone, failure, crashed),
-        stall_s=stall_s,
+        contracts=ContractSummary(
+            answered, adopted, max({status.since for status in voters}, default=0), slots
+        ),
+        ranks=RankSummary(
+            is_any_unheard or m.RankPhase.PUTTING in phases,
+            bool(active),
+            len(active) < len(sessions) or m.RankPhase.OVERDUE in phases,
+            some_ranks(disconnected),
+            some_ranks({rank for rank, session in missing.items() if session.gone}),
+            reduce(endings.graver, failures, ""),
+            any(not sessions[rank].was_cut_off for rank in disconnected),
+        ),
+        stall_s=max([0.0, *{status.stall_s for status in known}]),
     )
