@@ -33,7 +33,7 @@ from tailrace.scheduler.leadership.log import Log
 from tailrace.scheduler.leadership.sides import may_be_cut_off
 from tailrace.scheduler.membership.absent_workers import AbsentWorkers
 from tailrace.scheduler.membership.applicants import Applicants, refusal_of
-from tailrace.scheduler.membership.rendezvous import Rendezvous, is_rank_of, lobby_addresses
+from tailrace.scheduler.membership.rendezvous import MOST_LOBBIES, Rendezvous, is_rank_of
 from tailrace.scheduler.membership.silent_ranks import SilentRanks
 from tailrace.scheduler.membership.workers import Membership, Worker, name_workers
 from tailrace.scheduler.phases import Appending, Running
@@ -148,7 +148,7 @@ class Scheduler(Machine):
                     obstacle = self.waiting_for
                 elif not registry.may_make_way():
                     obstacle = "the end of the run before it"
-        self.lobby_addresses = lobby_addresses(worker.member for worker in self.membership.workers.values())
+        self.lobby_addresses = self.membership.sample_addresses(MOST_LOBBIES)
         if self._rendezvous.keep_only(self.membership.workers):
             self._silent_ranks.is_run_forming = False  # A rank that waited at the lost worker may be alive.
         # Recordings outlive a cluster, and the time keeps its runs' ids apart from those of another.

@@ -86,6 +86,8 @@ class AbsentWorkers:
 
     def awaited(self, placement: Placement) -> list[Member]:
         """The living workers of the pairs of which neither serves."""
+        if not (self.pairs and (self._absent or placement.benched)):
+            return []
         serving = {member.id for member in placement.members}
         needed = {name for pair in self.pairs if serving.isdisjoint(pair) for name in pair}
         return [member for member in self.absent + placement.benched if member.id in needed]
@@ -144,11 +146,9 @@ class AbsentWorkers:
 
 def departed_workers(before: Placement, after: Placement) -> list[str]:
     """The names for `Placement.departed`. A new worker replaces its namesake, or else the first to go."""
-    old, new = (
-        {member.id: member.name for member in each.members + each.benched} for each in (before, after)
-    )
+    old, new = ({member.id: member for member in each.members + each.benched} for each in (before, after))
     departed = list(before.departed) if before.run in ("", after.run) else []
-    departed += [name for member_id, name in old.items() if member_id not in new]
-    joined = [name for member_id, name in new.items() if member_id not in old]
+    departed += [member.name for member_id, member in old.items() if member_id not in new]
+    joined = [member.name for member_id, member in new.items() if member_id not in old]
     strangers = sum(name not in departed for name in joined)
     return [name for name in departed if name not in joined][strangers:]

@@ -14,7 +14,6 @@ from itertools import chain
 
 from msgspec.structs import replace
 
-from tailrace.protocol.control.placement import Member
 from tailrace.protocol.state_machine import Link, Machine
 from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire import messages as m
@@ -211,8 +210,3 @@ class Rendezvous:
 
 def is_rank_of(run: Run, join: m.Join) -> bool:
     return join.rank < len(run.instances) and run.instances[join.rank] == join.instance
-
-
-def lobby_addresses(members: Iterable[Member]) -> list[str]:
-    """The workers that ranks are told of. Ids are random, so those lie on all machines and racks."""
-    return [member.address for member in sorted(members, key=lambda member: member.id)[:MOST_LOBBIES]]

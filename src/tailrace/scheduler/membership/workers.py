@@ -4,6 +4,7 @@ Workers only report silences. Whether one is long enough to be a cut is decided 
 both ends are known.
 """
 
+from bisect import bisect_left, insort
 from collections.abc import Collection, Iterable, Sequence
 from dataclasses import dataclass, field
 
@@ -51,18 +52,25 @@ class Membership:
         self.news: list[str] = []
         """Decisions in words, for the shell to log and clear."""
         self._by_id: dict[str, Worker] = {}
+        self._sorted_ids: list[str] = []
         self._troubled: dict[str, Worker] = {}
         """Those that report a silence or a delay. A tick looks at no others, and so costs little."""
         self._outages: dict[str, Outage] = {}
 
     def add(self, worker: Worker) -> None:
         self.workers[worker.link] = self._by_id[worker.member.id] = worker
+        insort(self._sorted_ids, worker.member.id)
         self.departed.discard(worker.member.id)
 
     def remove(self, link: Link) -> Worker:
         self.unreported.discard(link)
         self._troubled.pop(name := self.workers.pop(link).member.id, None)
+        del self._sorted_ids[bisect_left(self._sorted_ids, name)]
         return self._by_id.pop(name)
+
+    def sample_addresses(self, most: int) -> list[str]:
+        """Those of the workers with the lowest ids. Ids are random, so they lie on all machines and racks."""
+        return [self._by_id[name].member.address for name in self._sorted_ids[:most]]
 
     def note(self, worker: Worker, reach: Reach, ticks: int) -> None:
         if reach.measured_at >= worker.reach.measured_at:
@@ -85,6 +93,8 @@ class Membership:
 
         That is a few round trips, and early in an epoch also the time that the last took to install.
         """
+        if not self._troubled:
+            return 0
         epoch_ticks = ticks - self.installed_at
         return max(
             (
@@ -150,8 +160,9 @@ class Membership:
         placement: Placement,
         ticks: int,
     ) -> dict[str, str]:
+        no_outage = Outage()
         candidates = {
-            name: Candidate(worker.member, worker.leaving, worker.reach, self._outages.get(name, Outage()))
+            name: Candidate(worker.member, worker.leaving, worker.reach, self._outages.get(name, no_outage))
             for name, worker in self._by_id.items()
             if name in among
         }

@@ -3,7 +3,7 @@
 from bisect import bisect_left, bisect_right
 from collections import Counter
 from collections.abc import Callable, Hashable, Iterator, Mapping, Sequence, Set
-from itertools import pairwise
+from functools import cache
 from statistics import median
 from typing import TypeAlias
 
@@ -292,9 +292,14 @@ def _even_out(
         return
     size_of, by_owner = sizes.tolist().__getitem__, owners.argsort(kind="stable")
     starts = np.searchsorted(owners[by_owner], range(len(weights) + 1)).tolist()
-    held: list[list[int]] = [by_owner[start:end].tolist() for start, end in pairwise(starts)]
+
+    @cache
+    def held(worker: int) -> list[int]:
+        """The worker's own list of ranks. Most workers neither give nor take, and so never get one."""
+        return [*by_owner[starts[worker] : starts[worker + 1]].tolist()]
+
     while givers.item(heavy := int(givers.argmax())) - takers.item(takers.argmin()) > tolerance:
-        by_size = sorted(held[heavy], key=size_of)
+        by_size = sorted(held(heavy), key=size_of)
         # A slow worker without ranks has the least load but no room, so takers are compared with a rank more.
         light = int((takers + size_of(by_size[0]) / weights).argmin())
         gap, weight = givers.item(heavy) - takers.item(light), weights.item(light)
@@ -302,13 +307,13 @@ def _even_out(
             givers[heavy] = -np.inf
             continue
         # The best rank closes the gap. Of several, it is the one that lies furthest from the worker's others.
-        centre = median(held[heavy])
+        centre = median(held(heavy))
         rank = min(
-            sorted(_nearest_in_size(by_size, size_of, gap * weight / 2), key=held[heavy].index),
+            sorted(_nearest_in_size(by_size, size_of, gap * weight / 2), key=held(heavy).index),
             key=lambda rank: (abs(2 * size_of(rank) / weight - gap), -abs(rank - centre)),
         )
-        held[heavy].remove(rank)
-        held[light].append(rank)
+        held(heavy).remove(rank)
+        held(light).append(rank)
         owners[rank] = light
         for loads in givers, takers:
             loads[heavy] -= size_of(rank) / weights.item(heavy)
@@ -383,17 +388,23 @@ def coordinators(
         None if runs and worker is not None and placement.weights[worker] == NO_SPEED else worker
         for worker, runs in zip(kept, running, strict=True)
     ]
-    counts = Counter(kept)
-    first = Counter(worker for worker, runs in zip(kept, running, strict=True) if runs and worker is not None)
-    either = Counter(each for worker in first.elements() for each in placement.pair(worker))
+    # By worker: all pipelines that it coordinates, the running ones, and those together with second copies.
+    counts, first, either = np.zeros((3, len(placement.weights)), int)
+
+    def enter(worker: int, runs: bool) -> None:
+        counts[worker] += 1
+        first[worker] += runs
+        either[placement.pair(worker)] += runs
+
+    for worker, runs in zip(kept, running, strict=True):
+        if worker is not None:
+            enter(worker, runs)
     least_weight = min(1, max(placement.weights, default=0))
-    able = [worker for worker, weight in enumerate(placement.weights) if weight >= least_weight]
-    chosen, standbys = [], placement.standbys
+    able = np.flatnonzero(np.array(placement.weights) >= least_weight)[::-1]
+    chosen, standbys = [], np.array(placement.standbys, int)[able]
     for worker, runs in zip(kept, running, strict=True):
         if worker is None:
-            worker = min(reversed(able), key=lambda w: (first[w], either[w] + either[standbys[w]], counts[w]))
-            counts[worker] += 1
-            first[worker] += runs
-            either.update(placement.pair(worker) * runs)
+            worker = int(able[np.lexsort([counts[able], either[able] + either[standbys], first[able]])[0]])
+            enter(worker, runs)
         chosen.append(worker)
     return chosen

@@ -144,12 +144,12 @@ class Sealing:
         return {peer for name, peer in cuts if name in witnesses or name in others}
 
     def _missing(self, members: list[Member]) -> list[Member]:
-        reports = self._membership.reports()
-        return [member for member in members if member.id not in reports]
+        find = self._membership.find
+        return [member for member in members if not ((worker := find(member.id)) and worker.report)]
 
     def _silent(self, members: list[Member]) -> list[Member]:
         absent = {member.id for member in self._absences.absent}
-        return [member for member in self._missing(members) if member.id in absent]
+        return self._missing([member for member in members if member.id in absent])
 
     def _ahead_of(self, placement: Placement) -> list[Member]:
         """The workers of a later epoch that may have begun, if the log has one that no report tells of."""
