@@ -11,7 +11,7 @@ on measuring a cut for as long as it lasts, so nobody is put to work just to see
 """
 
 from collections import defaultdict
-from collections.abc import Collection, Mapping, Set
+from collections.abc import Collection, Iterable, Mapping, Set
 from typing import NamedTuple, TypeAlias
 
 from tailrace.protocol.control.failure_groups import groups_by_id, with_both_copies
@@ -88,10 +88,10 @@ def _cut_off(
     for one, other in cuts:
         opponents[one].add(other)
         opponents[other].add(one)
-    standings, sides = dict[str, Standing](), _sides(workers, opponents)
+    standings = dict[str, Standing]()
     sole_holders = {name for pair in last_copies if len(pair) == 1 or not pair & serving for name in pair}
     seniority = {name: -place for place, name in enumerate(workers)}
-    for side in set(sides.values()):
+    for side in _sides(workers, opponents):
         has_copies = any(pair <= side for pair in last_copies)
         machines = len({workers[name].member.machine for name in side})
         has_ranks = any(workers[name].reach.hears_ranks for name in side)
@@ -117,14 +117,16 @@ def _cut_off(
     return reasons
 
 
-def _sides(workers: Mapping[str, Candidate], opponents: Mapping[str, Set[str]]) -> dict[str, frozenset[str]]:
-    sides = {name: frozenset([name]) for name in workers}
+def _sides(workers: Mapping[str, Candidate], opponents: Mapping[str, Set[str]]) -> Iterable[set[str]]:
+    sides = {name: {name} for name in workers}
     for name, worker in workers.items():
         for peer in worker.reach.heard:
             if peer in sides and peer not in sides[name] and peer not in opponents[name]:
-                joined = sides[name] | sides[peer]
-                sides |= dict.fromkeys(joined, joined)
-    return sides
+                # Only the smaller side is gone through, or thousands of workers would take quadratic time.
+                smaller, larger = sorted([sides[name], sides[peer]], key=len)
+                larger |= smaller
+                sides |= dict.fromkeys(smaller, larger)
+    return {id(side): side for side in sides.values()}.values()
 
 
 def _needed(others: list[Member], last_copies: list[set[str]], placement: Placement) -> set[str]:
