@@ -70,3 +70,4 @@ so one machine's cores are the limit. And the scheduler took up to 3.5 s over an
 
 Those runs also reported wrong answers, and both kinds were mistakes in the benchmark's reference. It took `time_average` for a plain mean, and expected a derivative's lag of 8 MB to outlast the restart.
 We had missed them in smaller runs by reading only the timings.
+With the reference mended, three more runs at 11c3e4c1 each had 120 of 120 answers right, and skipped no step.
