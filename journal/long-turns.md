@@ -1,0 +1,57 @@
+# Shorter turns of the scheduler
+
+## The problem
+
+No event loop should block for over 0.2 s at 65,536 ranks. With ten jobs the scheduler did so in every submit, failover and takeover.
+Its plan of memory and its placement went through all ranks or workers in Python, and did that several times for one event.
+
+## What each step gained
+
+These are CPU seconds of the longest turn, from `python -m benchmarks.scale --ranks 65536 --parts events`. Each cell is the median of three runs, with their range.
+The machine was overloaded: compiling the ten jobs, which no step changed, took 11 to 15 s, against 7 earlier. So only ranges that do not overlap show a gain.
+
+| | Before | 1. No pass over all ranks | 2. Fewer plans | 3. No pass over all workers |
+|---|---|---|---|---|
+| The first submit | 0.64 (0.61-0.65) | 0.54 (0.50-0.59) | 0.69 (0.59-0.76) | 0.53 (0.51-0.57) |
+| The mean of the nine later ones | 0.57 (0.56-0.62) | 0.47 (0.43-0.49) | 0.37 (0.35-0.44) | 0.37 (0.32-0.39) |
+| A failover | 0.41 (0.28-0.47) | 0.23 (0.23-0.28) | 0.42 (0.25-0.42) | 0.18 (0.17-0.29) |
+| The loss of an eighth of the workers | 0.68 (0.39-0.71) | 0.50 (0.49-0.56) | 0.41 (0.40-0.43) | 0.24 (0.23-0.44) |
+| A new scheduler | 0.57 (0.49-0.80) | 0.86 (0.64-1.16) | 0.76 (0.76-0.95) | 0.48 (0.47-0.86) |
+| All of a new scheduler's turns | 1.1 (1.0-1.7) | 1.6 (1.3-2.1) | 1.9 (1.5-2.2) | 1.1 (1.0-1.9) |
+| An idle tick, ms | 5.7 (5.5-7.6) | 4.0 (3.9-4.4) | 8.2 (7.0-10.6) | 2.1 (2.0-3.1) |
+| Ten jobs in one turn | 0.56 (0.43-0.57) | 0.38 (0.35-0.40) | 0.37 (0.36-0.39) | 0.36 (0.23-0.37) |
+
+The last row gives a `ScriptedCluster` of 32 workers the 16,384 blocks and the ten jobs of `benchmarks.scale.bridges`, all at once.
+
+1. Evening out looked at each of a worker's ranks for every move. It now bisects their sizes. The weights are worked out with NumPy.
+   Of 3,000 random cases, 17 came out differently than before. The one that we traced was an exact tie between two ranks.
+2. A failover built `Reservations` three times, and a submit four. They now do so once and twice, because the reservations that choose a placement also give its budget.
+   For that, cancelled jobs end and old ones are forgotten before the ranks are placed, and not after. Whether a new job is worth a move now counts the results' measured sizes too.
+   A recipe's document was checked twice, and now is once.
+3. Each tick sorted all workers, and each new pipeline compared them all in Python.
+
+## A worker that is cut off
+
+An idle tick had been measured at 35 ms, in `Membership.would_change`. That runs only while a worker is benched, so the benchmark no longer shows it.
+Called by hand with one of 4,096 workers cut off, it took 0.44 s, on each tick of 0.1 s: finding the sides of the cut took quadratic time.
+It now takes 0.09 s, which is still far too much. With a retiring worker it takes 0.02 s, as before.
+
+## The workers
+
+In a profile of 2,048 real bridges on four workers, merging the ranks' votes was 31% of the stores' samples. Listing the partitions that wait for a resumed state was 14%.
+`count_votes` now merges distinct values, and agreed with the old one on 20,000 random cases. It takes 0.29 ms for 512 ranks (was 0.61), 29 us for 16 (was 42), and 16 us for one (was 9).
+The search for those partitions now stops at the first. Neither change has been timed in a whole run.
+
+## What was not built
+
+| Option | Why not |
+|---|---|
+| Start one recipe in each turn. | Each would be an amendment of its own, after which every rank works out its cut again. That is already 8% of the ranks' samples in a run of eight steps. |
+| Judge a new job on the present placement, and arrange the ranks only if it does not fit. | The job might then be moved to a placement on which it was never judged. |
+| Remember the arrangement from the submit until the new epoch. | It would have to be dropped on any change of jobs, workers or backlog. |
+| Speed up the compiler. | Its profile is flat: no line has more than 3.3%. |
+
+## What is left
+
+The first job moves about 4,300 ranks one at a time, and that is worked out three times. Moving many at once would place them differently.
+A later submit spends its time about evenly on checking the document, on two arrangements and on two plans. A new scheduler opens all jobs' reads in one turn.
