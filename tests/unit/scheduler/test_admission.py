@@ -11,6 +11,7 @@ from tailrace.protocol.control.progress_report import NO_REVISION, ProgressRepor
 from tailrace.protocol.control.run_state import LATE_OFFER, Cursor, RunState, Schedule, Skip
 from tailrace.scheduler.flow import skips
 from tailrace.scheduler.flow.admission import Admission
+from tailrace.scheduler.flow.batching import BATCH_S
 from tailrace.scheduler.flow.rate import FIRST_AHEAD
 from tailrace.scheduler.placement.memory_plan import MAX_CREDITS, Budget
 from tests.unit.machines import PUTTING, RUN, altered, job
@@ -120,6 +121,15 @@ def test_a_lower_job_is_offered_an_admitted_step_as_soon_as_it_has_room():
     assert (driven.schedule.admitted[-2:], driven.run_state.cursors[2].leased) == ([4, 5], [0, 1, 2, 3])
     driven.hear(watermarks={1: Watermark(4), 2: Watermark(1)})
     assert driven.offered == {4: [2]}
+
+
+def test_the_offer_that_a_step_brings_waits_for_a_batch_unless_the_next_step_lacks_its_verdict():
+    driven = Driven(job(1))
+    driven.step(4, committing=[1])
+    driven.hear(driven.offered)
+    assert driven.hear(reached=5) is None
+    assert driven.admission.publish(driven.now + BATCH_S).schedule.offers[0].step == 6
+    assert driven.hear(reached=6).schedule.reached == 6
 
 
 def test_an_open_offer_to_a_lower_job_keeps_no_step_from_a_higher_one():

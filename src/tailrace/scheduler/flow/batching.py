@@ -28,6 +28,8 @@ free would take a tenth of a small worker's time. Verdicts do not wait, because 
 class Batcher:
     def __init__(self, sent: RunState) -> None:
         self.sent, self._sent_at = sent, 0.0
+        self._stepped_at: float | None = None
+        """When the ranks were first seen to be further than the sent run state says."""
         self._runway_end = 0
         """The first step for which the ranks need a further run state."""
         self._backlog, self._offered_at = set[int](), 0.0
@@ -48,19 +50,23 @@ class Batcher:
         self, run_state: RunState, jobs: Sequence[JobEntry], now: float, rate: float, *, is_full: bool
     ) -> RunState | None:
         """Returns the run state with the next serial, if it is due. `rate` is in steps a second."""
-        sent, wait_s = self.sent, 0.0
+        sent, due_at = self.sent, now
         if run_state == sent:
             return None
+        if self._stepped_at is None and run_state.schedule.reached > sent.schedule.reached:
+            self._stepped_at = now
         if self._is_flooded(run_state, jobs, is_full):
             if self._offered_at < now and run_state.schedule.offers == sent.schedule.offers:
                 return None
-            wait_s = FLOODED_BATCH_S
+            due_at = self._sent_at + FLOODED_BATCH_S
         elif rate and not self._is_urgent(run_state, jobs):
             wait_s = min(BATCH_S, (self._runway_end - run_state.schedule.reached) / rate / 4)
-        if now - self._sent_at < wait_s:
+            # A batch begins with a step, so that the next round of votes does not delay that step's results.
+            due_at = (self._stepped_at or self._sent_at) + wait_s
+        if now < due_at:
             return None
         self.sent = replace(run_state, schedule=replace(run_state.schedule, serial=sent.schedule.serial + 1))
-        self._sent_at, self._runway_end = now, _runway_end(run_state, jobs)
+        self._sent_at, self._stepped_at, self._runway_end = now, None, _runway_end(run_state, jobs)
         return self.sent
 
     def _is_flooded(self, run_state: RunState, jobs: Sequence[JobEntry], is_full: bool) -> bool:
