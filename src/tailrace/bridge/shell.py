@@ -68,8 +68,6 @@ class RankShell(Shell[Rank]):
         self._alarm_due = 0.0
         self._quiet_until = 0.0
         """No piece leaves before this time, since it would slow the ranks that are still copying."""
-        self._summaries_alone_until = 0.0
-        """Until this time, the rank's report need not follow its summaries."""
         self._last_put = (0, -inf)
         """The latest step that had something to send, and when its put began."""
         self._catch_ups_asked = self._catch_ups_done = 0
@@ -246,27 +244,21 @@ class RankShell(Shell[Rank]):
             self.machine.finish(step, time, tiles)
         (last_step, last_began), self._last_put = self._last_put, (step, began)
         copy_s = copied_at - began
+        pause_s = max(copy_s, MIN_QUIET_S)
         if cut.has_summaries:
             step_s = (began - last_began) / max(1, step - last_step)
             alone_s = max(SUMMARY_QUIET_COPIES * copy_s, SUMMARY_QUIET_S)
-            self._summaries_alone_until = copied_at + min(alone_s, SUMMARY_QUIET_SHARE * step_s, MAX_QUIET_S)
-        pause_s = min(max(copy_s, MIN_QUIET_S), MAX_QUIET_S)
-        self._quiet_until = max(copied_at + pause_s, self._summaries_alone_until)
+            pause_s = max(pause_s, min(alone_s, SUMMARY_QUIET_SHARE * step_s))
+        self._quiet_until = copied_at + min(pause_s, MAX_QUIET_S)
 
-    def _send_summaries_ahead(self) -> bool:
-        """Sends a step with summaries, and puts the rest of the flush off. Returns whether it did.
-
-        A rank's report makes the scheduler offer another step, on which all ranks then vote. That would keep
-        the workers from the summaries.
-        """
+    def _send_piece_alone(self) -> bool:
+        """Sends the latest step without a flush, if it needs none. Returns whether it did."""
         self._finish_postponed()
-        delay_s = self._summaries_alone_until - perf_counter()
         with self._lock:
             session, step = self.machine.session, self.machine.position - 1
-            if delay_s < MIN_QUIET_S or self.machine.closing or not (session and session.send_ahead(step)):
+            if self.machine.closing or not (session and session.send_ahead(step)):
                 return False
             actions = self.machine.take_actions()
-            self.send_after(delay_s)
         self.carry_out(actions)
         return True
 
@@ -309,13 +301,13 @@ class RankShell(Shell[Rank]):
             os.read(self._alarm, 8)
             self._starvation.woke(perf_counter(), self._due)
             self._alarm_set = False
-            if not (self.postponed and self._send_summaries_ahead()):
+            if self._flush_due or not (self.postponed and self._send_piece_alone()):
                 self.flush()
 
     def _finish_catch_up(self, number: int, polled: bool = False) -> None:
         """Completes a `catch_up`, once the loop has polled its sockets and no work is left."""
         if not polled:
-            self._alarm_set = False  # A report that was to follow its summaries cannot wait now.
+            self._alarm_set = False  # The flush cannot wait for the alarm now.
             with self._lock:
                 self.machine.prepare_for_pause()
             self.flush()

@@ -132,11 +132,14 @@ def test_a_step_can_go_ahead_of_the_report_and_is_not_sent_again_with_it():
     assert report.position == 1
 
 
-@pytest.mark.parametrize("hindrance", ["no verdict", "awaited", "failover"])
+@pytest.mark.parametrize("hindrance", ["no verdict", "awaited", "failover", "vote owed"])
 def test_a_step_that_needs_more_than_sending_does_not_go_ahead_of_the_report(hindrance):
     driven = Driven(clauses=(WHOLE, PEAK))
     if hindrance != "no verdict":
         driven.hear("old", admitted(0))
+    if hindrance == "vote owed":
+        driven.hear("old", admitted(0, offers=[Offer(7, 0, (4,), revision=2)]))
+        driven.flush()
     driven.put()
     if hindrance == "awaited":
         driven.rank.outbox.awaited = 0

@@ -145,12 +145,16 @@ class RunSession:
     def send_ahead(self, step: int) -> bool:
         """Sends the step without the rank's report, and returns whether it did.
 
-        It does not if somebody waits for the verdict, or if the step needs anything but to be sent.
+        The piece itself tells the primary how far the rank has come. The report follows the primary's answer,
+        along with the vote for a further step. It does not wait if somebody waits for the verdict, or if
+        the step needs anything but to be sent.
         """
         outbox, links = self._outbox, self.links
         entry = outbox.entries.get(step)
+        if not (entry and entry.admitted and m.Kind.PIECE in entry.kinds and step > outbox.awaited):
+            return False
         has_offered = links.connected and self._offered_on == (self.assignment.epoch, links.bulk)
-        if not (has_offered and entry and entry.admitted and step > outbox.awaited):
+        if not has_offered or self.voter.owes_vote or self.buffers.contract.largest.particles:
             return False
         outbox.push()
         return True

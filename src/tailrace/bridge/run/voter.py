@@ -27,6 +27,8 @@ class Voter:
     def __init__(self, buffers: Buffers, outbox: Outbox) -> None:
         self.is_busy = False
         """Whether a vote for the next step only waits for a deferred task."""
+        self.owes_vote = False
+        """Whether some offer of a coming step has had to wait."""
         self._buffers, self._outbox = buffers, outbox
         self._promised: dict[int, frozenset[int]] = {}
         """By step: the readers of the offers that it has voted for. An entry outlasts the step's put."""
@@ -60,6 +62,7 @@ class Voter:
             else:
                 waiting.add(offer.step)
         self.is_busy = position in waiting and buffers.deferred_task is not None
+        self.owes_vote = bool(waiting)
         return Room(steps, slots)
 
     def votes(self, offers: Sequence[Offer], position: int) -> tuple[frozenset[int], frozenset[int]]:
