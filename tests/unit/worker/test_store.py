@@ -86,6 +86,42 @@ def test_the_messages_of_an_earlier_epoch_change_nothing(store):
     assert (stats.running, stats.version, stats.run_state.schedule.reached) == (True, (2, 1), 0)
 
 
+def admit_step_3_at_step_0(store):
+    store.follow([0, 1, 2], reached=0, offers=[3])
+    store.hear("rank1", rank_status(yes=[3]))
+    store.take("rank1", Schedule)
+    store.follow([0, 1, 2, 3], reached=0)
+
+
+@pytest.mark.parametrize("sends_pieces", [True, False])
+def test_a_rank_hears_of_an_admission_as_it_nears_the_step_with_no_further_run_state(store, sends_pieces):
+    admit_step_3_at_step_0(store)
+    heard = []
+    for step in range(3):
+        if sends_pieces:
+            store.put(step)
+        else:
+            store.hear("rank1", rank_status(step + 1))
+        heard.append([schedule.admitted for schedule in store.take("rank1", Schedule)])
+    assert heard == [[], [[0, 1, 2, 3]], []]
+
+
+@pytest.mark.parametrize(
+    "news", [{"reached": 1}, {"offers": [4]}, {"leased": [1, 2, 3]}, {"leased": [0, 1, 2]}], ids=str
+)
+def test_any_news_but_a_distant_admission_goes_to_the_ranks_at_once(store, news):
+    admit_step_3_at_step_0(store)
+    store.follow(**{"leased": [0, 1, 2, 3], "reached": 0} | news)
+    assert store.take("rank1", Schedule) == [store.machine.view.run_state.schedule]
+
+
+def test_a_rank_hears_at_once_that_a_distant_offer_has_failed_since_that_frees_a_buffer(store):
+    store.follow([0, 1, 2], reached=0, offers=[3])
+    store.hear("rank1", rank_status(yes=[3]))
+    store.follow([0, 1, 2], reached=0)
+    assert store.take("rank1", Schedule)[-1].offers == []
+
+
 def finish_step_0(state_at, state_bytes, value_bytes):
     store = DrivenStore(stateful=True, state_at=state_at)
     store.follow([0, 1], reached=2)

@@ -134,6 +134,24 @@ class Schedule(Message):
     def for_rank(self, rank: int) -> "Schedule":
         return replace(self, steering={}) if rank and self.steering else self
 
+    def matters_from(self, before: "Schedule") -> int:
+        """The first step for which a rank that has the schedule `before` needs this one.
+
+        That is 0, unless the only news is that coming steps have been admitted.
+        """
+        decided = {offer.step for offer in set(before.offers).difference(self.offers)}
+        first = min(decided, default=FOREVER)
+        only_admits = decided.issubset(self.admitted) and set(self.offers).issubset(before.offers)
+        return first if only_admits and self._up_to(first) == before._up_to(first) else 0
+
+    def _up_to(self, stop: int) -> "Schedule":
+        """Leaves out the serial, the offers, and the admitted steps from `stop` on."""
+        lists = {
+            name: [step for step in getattr(self, name) if step < stop]
+            for name in ("admitted", "leased", "uncommitted", "kept")
+        }
+        return replace(self, serial=0, offers=[], **lists)
+
     def is_past(self, step: int) -> bool:
         """Whether the step has been reached and has its verdict, so that no new pipeline can get it."""
         return step < self.reached and all(offer.step != step for offer in self.offers)

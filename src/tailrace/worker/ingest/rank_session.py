@@ -45,6 +45,8 @@ class RankSession:
     """
     proven_votes: frozenset[int] = frozenset()
     """The open offers that its replicated copies show it to have voted for. They count if it cannot speak."""
+    unheard_from: int = FOREVER
+    """The first step for which the rank needs a later schedule than it has been sent."""
     to_replicate: set[m.Key] = field(default_factory=set)
     received: list[m.Key] = field(default_factory=list)
     """The copies that are yet to be confirmed. Their `Got` goes with the next message, to save a wake-up."""

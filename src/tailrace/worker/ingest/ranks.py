@@ -9,6 +9,7 @@ from collections.abc import Iterable, Set
 
 from msgspec.structs import replace
 
+from tailrace.protocol.control.jobs import FOREVER
 from tailrace.protocol.control.progress_report import PipelineSummary, ProgressReport
 from tailrace.protocol.control.run_state import GivenUp
 from tailrace.protocol.state_machine import TICK_S, Ending, Link, Machine, Message, Payload
@@ -29,6 +30,11 @@ SMALL_BYTES = 4 << 20
 """The most ranks, and bytes per step, with which a default `put` waits for its verdict.
 
 In a larger run, the slowest rank would not be accepted within that wait.
+"""
+NOTICE_STEPS = 2
+"""A rank hears of a step's admission this many steps ahead at the latest.
+
+An earlier admission is not worth waking it for, and so goes with the next schedule that has other news.
 """
 
 
@@ -130,8 +136,10 @@ class Ranks:
             case m.RankStatus() if link == session.link and message.epoch == self._view.epoch:
                 before, session.status = session.status, message
                 self.has_news = self.has_news or is_news(self._sessions, before, message)
+                self._send_schedule_if_due(attach.rank, session)
             case m.Copy() if _is_well_formed(attach.rank, message):
                 self._take(session, message, payload)
+                self._send_schedule_if_due(attach.rank, session)
             case m.Have() if not self._view.is_sealed:
                 if message.excess:
                     self._excess.add(
@@ -189,11 +197,13 @@ class Ranks:
         if session := self._sessions.get(key.partition):
             self._replicate(session)
 
-    def announce(self) -> None:
+    def announce(self, news_from: int) -> None:
+        """Follows a new run state, whose schedule matters to the ranks from the step `news_from` on."""
         self._excess.follow_run_state()
         for rank, session in self._sessions.items():
             if not session.gone:
-                self._tell(session, self._view.run_state.schedule.for_rank(rank))
+                session.unheard_from = min(session.unheard_from, news_from)
+                self._send_schedule_if_due(rank, session)
                 self._replicate(session)
 
     def watch(self, heard: Set[Link], stale: bool) -> None:
@@ -335,6 +345,12 @@ class Ranks:
             else:
                 self._tell(session, self._assignment(rank))
                 self._tell(session, self._view.run_state.schedule.for_rank(rank))
+
+    def _send_schedule_if_due(self, rank: int, session: RankSession) -> None:
+        position = max(session.reached, session.status.position) if session.status else FOREVER
+        if session.unheard_from < min(position + NOTICE_STEPS, FOREVER):
+            session.unheard_from = FOREVER
+            self._tell(session, self._view.run_state.schedule.for_rank(rank))
 
     def _assignment(self, rank: int) -> m.Assignment:
         view = self._view
