@@ -168,9 +168,6 @@ class Shell(Generic[M]):
     def send(self, link: Link, to: Connection, message: Message, payload: Payload) -> None:
         to.send(message, payload)
 
-    def drain(self, link: Link, to: Connection) -> None:
-        to.drain()
-
     def hangup(self, link: Link) -> None:
         self._reread_contact(link)
         # Its scheduler may have been replaced while it was cut off, and still answer.
@@ -213,8 +210,8 @@ class Shell(Generic[M]):
                 self._log.warning("a connection is given up: %s", error)
                 if isinstance(action, Send | Dial):
                     self._fail(action.link, str(error))
-        for link, to in written.items():
-            self.drain(link, to)
+        for to in written.values():
+            to.drain()
         for action in actions:
             if type(action) is DeferredTask:
                 action.work()

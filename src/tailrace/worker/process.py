@@ -54,7 +54,6 @@ from tailrace.protocol.wire.messages import (
 )
 from tailrace.worker.cluster import stand_in_process
 from tailrace.worker.execution import cpu_shares, executors, memory_shares, scratch, starting
-from tailrace.worker.execution.batches import Batches
 from tailrace.worker.execution.executors import Executor
 from tailrace.worker.ingest.intake import LARGE_BYTES, Intake
 from tailrace.worker.ingest.link_test import PADDING, LinkTest
@@ -169,7 +168,6 @@ class _StoreShell(Shell[Store]):
         self._intake = Intake(self.connections)
         self._link_timer = LinkTimer(self._intake, self._test_link, machine.view)
         self._fillers = Fillers()
-        self._batches = Batches()
         self._executors: dict[Link, Executor] = {}
         self._step_timer = StepTimer(self._link_timer, machine.pipelines, self._executors)
         self._meter = Meter(machine, self._intake, self._executors)
@@ -332,13 +330,8 @@ class _StoreShell(Shell[Store]):
         if isinstance(message, tasks.Load | tasks.Begin) and link in self._executors:
             task_bytes = self._shares.task_bytes
             self._executors[link].allow(task_bytes, task_bytes // len(self._executors))
-        if isinstance(message, tasks.Arrived) and isinstance(payload, memoryview):
-            to.send(message, payload, self._arena.offset(payload))
-            if (executor := self._executors.get(link)) and executor.is_demoted:
-                self._batches.add(to, len(payload))
-                return
-        elif (
-            isinstance(message, Blob | tasks.Table)
+        if (
+            isinstance(message, tasks.Arrived | Blob | tasks.Table)
             and isinstance(payload, memoryview)
             and link in self._executors
         ):
@@ -356,11 +349,6 @@ class _StoreShell(Shell[Store]):
             to.send(replace(stats, memory_bytes=self._memory_bytes(), damaged_frames=self.damaged_frames))
         else:
             to.send(message, payload)
-        self._batches.end(to)
-
-    def drain(self, link: Link, to: Connection) -> None:
-        if not self._batches.is_open(to):
-            to.drain()
 
     def hangup(self, link: Link) -> None:
         super().hangup(link)

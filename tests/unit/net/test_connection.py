@@ -14,7 +14,6 @@ from tailrace.net.connection import Connection
 from tailrace.net.filling import Fillers
 from tailrace.protocol.state_machine import Ending
 from tailrace.protocol.wire.messages import Beat
-from tailrace.worker.execution.batches import BATCH_BYTES, Batches
 
 
 class Inbox(asyncio.Queue):
@@ -104,17 +103,3 @@ def test_a_window_lets_the_rate_double_on_a_link_with_a_long_round_trip():
     sockets.limit_window(receiver, 1e8)
     _, _, window_bytes = receiver.setsockopt.call_args.args
     assert window_bytes / 0.2 >= 2e8
-
-
-def test_a_batch_of_pieces_ends_when_it_is_full_or_when_no_more_come():
-    async def hand_over():
-        batches, executor, drained = Batches(), mock.Mock(), asyncio.Event()
-        executor.drain = drained.set
-        batches.add(executor, BATCH_BYTES)
-        assert not batches.is_open(executor)
-        batches.add(executor, 1)
-        assert batches.is_open(executor)
-        await asyncio.wait_for(drained.wait(), 30)
-        assert not batches.is_open(executor)
-
-    uvloop.run(hand_over())

@@ -14,7 +14,7 @@ from tailrace.net.activity import MOST_DEMOTION
 COSTLY_FACTOR = 1.25
 """An analysis is costly if a step takes this many times the CPU of the cheapest at its priority."""
 STILL_COSTLY_FACTOR = 1.05
-"""Replaces `COSTLY_FACTOR` for a demoted analysis, which looks cheaper as it gets its pieces in batches."""
+"""Replaces `COSTLY_FACTOR` for a demoted analysis, so that one near the line does not go back and forth."""
 COSTLY_DEMOTION = 10
 """The most by which costly analyses stand behind cheap ones. They keep a tenth of the core."""
 LEVEL_GAPS = 3
