@@ -13,6 +13,7 @@ A tile with more particles than its offer grants is only announced. The primary 
 
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, field
+from math import inf
 
 from msgspec.structs import replace
 
@@ -23,6 +24,7 @@ from tailrace.protocol.wire.messages import Copy, Have, Key, Kind, Lack, Replica
 
 HANDOVER_BYTES = 32 << 20
 """A rank that leaves hands over no further step while this much is on its way."""
+_TIMESTAMP_ALONE = frozenset([Kind.TIMESTAMP])
 
 
 @dataclass(slots=True)
@@ -129,9 +131,9 @@ class Outbox:
             entry.kinds = frozenset(key.kind for key in entry.copies)
             entry.unsent = [] if entry.sent else list(entry.copies)
 
-    def judge(self, schedule: Schedule) -> None:
-        """Applies the verdicts and the commits, and drops what has expired."""
-        for step, entry in list(self.entries.items()):
+    def judge(self, schedule: Schedule, first: float = -inf) -> None:
+        """Applies the verdicts and the commits to the steps from `first` on, and drops what has expired."""
+        for step, entry in [item for item in self.entries.items() if item[0] >= first]:
             entry.admitted = entry.admitted or step in schedule.admitted
             if entry.receipt and entry.unsent:
                 self._judge_tiles(step, entry, schedule)
@@ -163,9 +165,9 @@ class Outbox:
     def push(self) -> None:
         """Sends the admitted and the due steps in order, and has those replicated that need it."""
         for step, entry in sorted(self.entries.items()):
-            if (entry.admitted or step < self.due_before) and not entry.is_empty:
+            if entry.unsent and (entry.admitted or step < self.due_before) and not entry.is_empty:
                 self._send(entry, but_for=entry.undecided)
-            if step <= self.awaited or entry.receipt is None or entry.kinds == {Kind.TIMESTAMP}:
+            if step <= self.awaited or entry.receipt is None or entry.kinds == _TIMESTAMP_ALONE:
                 self.replicate([step])
 
     def supply(self, keys: list[Key]) -> None:

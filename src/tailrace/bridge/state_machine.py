@@ -206,7 +206,7 @@ class Rank(Machine):
             tiles = [(timestamp, b""), *tiles]
         self.outbox.fill(step, tiles or [(m.Copy(m.Key(m.Kind.EMPTY, step, self.join.rank)), b"")])
         if self.session and (tiles or step not in self.session.schedule.uncommitted):
-            self.outbox.judge(self.session.schedule)
+            self.outbox.judge(self.session.schedule, first=step)
 
     def prepare_for_pause(self) -> None:
         """Does now what would else wait for a tick or a verdict, as the thread may not run for a step."""
