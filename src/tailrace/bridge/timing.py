@@ -10,7 +10,7 @@ from tailrace.protocol.state_machine import TICK_S
 LONG_STEP_S = 4.0
 """With steps this long, a starved rank should wait: otherwise it resends a piece only in its next put."""
 TRIES, RETRY_STEPS = 3, 16
-"""Such a rank waits until this many steps in a row were late, and then once in this many steps."""
+"""A rank tries until this many steps in a row were late, and then once in this many steps."""
 
 
 class AcceptancePredictor:
@@ -20,7 +20,7 @@ class AcceptancePredictor:
         """After a late step, `put` waits again only once `needed` steps in a row were accepted in time."""
         self._needed = self._streak = needed
         self._late_streak = 0
-        self._step_s, self._last_deadline = 0.0, inf
+        self._step_s, self._last_timed = 0.0, (0, inf)
         self._timed: deque[tuple[Receipt, float]] = deque()
 
     @property
@@ -28,14 +28,19 @@ class AcceptancePredictor:
         return self._streak >= self._needed
 
     def is_worth_trying(self, step: int) -> bool:
-        """Whether a starved thread should wait after a late step, since it sees a verdict only by waiting.
+        """Whether a starved thread should wait after a late step, since it sees a verdict only by waiting."""
+        return self._step_s >= LONG_STEP_S and self.is_trial(step)
+
+    def is_trial(self, step: int) -> bool:
+        """Whether to find out if this step can be accepted in time, which takes second copies.
 
         All ranks try again in the same step, so that the others are not held up by one of them in each.
         """
-        return self._step_s >= LONG_STEP_S and (self._late_streak < TRIES or step % RETRY_STEPS == 0)
+        return self._late_streak < TRIES or step % RETRY_STEPS == 0
 
     def time(self, receipt: Receipt, deadline: float) -> None:
-        self._step_s, self._last_deadline = deadline - self._last_deadline, deadline
+        (last_step, last_deadline), self._last_timed = self._last_timed, (receipt.step, deadline)
+        self._step_s = (deadline - last_deadline) / max(1, receipt.step - last_step)
         self._timed.append((receipt, deadline))
 
     def review(self) -> None:

@@ -32,6 +32,16 @@ def test_after_late_verdicts_starved_ranks_wait_only_for_long_steps_and_all_in_t
     assert tried == expected
 
 
+def test_after_late_verdicts_only_some_steps_get_second_copies_until_one_is_prompt():
+    predictor, tried = AcceptancePredictor(4), []
+    for step in filter(predictor.is_trial, range(1, 36)):
+        tried.append(step)
+        predictor.time(Receipt(step, "accepted"), deadline=-1 if step < 20 else 1e12)
+        predictor.review()
+    assert tried == [1, 2, 3, 16, 32, 33, 34, 35]
+    assert predictor.is_prompt
+
+
 def test_a_worker_judges_by_the_sizes_until_it_has_timed_a_piece():
     clock = mock.Mock(return_value=5.0)
     intake = Intake({1: mock.Mock()}, clock)
