@@ -21,6 +21,7 @@ Each row compares two settings of one build, in two pairs of runs on a Zen 3. Th
 Both were [once dropped](transport.md#receiving). The threads were then judged by waiting puts, and the batches also held back the alert. Two
 smaller changes were not measured apart: `Got` now rides on the next message to the rank, and only the first rank to put a step and the last
 to vote for one cause a tally. Batches make an executor look cheaper, so its demotion flapped until the threshold got a hysteresis.
+The batches have [since been removed](control-plane.md).
 
 ## Result
 
