@@ -8,11 +8,11 @@ import re
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 from pathlib import Path
-from typing import Literal, NamedTuple
+from typing import Any, Literal, NamedTuple, TypeVar
 
 import msgspec
 from msgspec import Struct, field
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 from tailrace.campaign.partial.older_formats import with_kept_elements
 from tailrace.protocol import paths
@@ -20,6 +20,8 @@ from tailrace.protocol.arrays import boxes
 from tailrace.protocol.control.jobs import StateMap, StateSlot, StateSlots
 from tailrace.protocol.state import formats, snapshots
 from tailrace.protocol.state.snapshots import Clock, History, Moment, Segment, Signature, Snapshot, Times
+
+S = TypeVar("S", bound=Struct)
 
 FORMAT = 4
 _NO_INPUTS = "2e38e77b22c314a449e91fafed92a438"
@@ -79,9 +81,6 @@ class _Identity(Struct):
     sketched: tuple[tuple[int, ...], ...] = ()
 
 
-_SIGNATURE_FIELDS = [name for name in _Identity.__struct_fields__ if name in Signature.__struct_fields__]
-
-
 class _State(Struct):
     analysis: str
     signature: _Identity
@@ -139,44 +138,30 @@ class _Parts(formats.Versioned, frozen=True, omit_defaults=True):
     pages: list[boxes.Box] = []
 
 
+def _stored(kind: type[S], source: Struct, **converted: object) -> S:
+    """Each field that is not `converted` is the source's of the same name, which must exist."""
+    copied = {name: getattr(source, name) for name in kind.__struct_fields__ if name not in converted}
+    return kind(**copied, **converted)
+
+
+def _fields_of(stored: Struct, *left_out: str) -> dict[str, Any]:
+    return {name: value for name, value in asdict(stored).items() if name not in left_out}
+
+
 def encode_history(history: History) -> bytes:
     """Folders are stored by their names alone, so that the directory can be moved."""
     runs = [
-        _Run(
-            s.run,
-            s.first_step,
-            s.end,
-            s.follows,
-            s.clock.checkpoints,
-            s.clock.times,
-            s.arrays,
-            s.unserved,
-            s.launch,
-            s.simulation,
-            s.grid,
-            s.is_orphan,
-            s.is_dismissed,
-        )
-        for s in history.segments
+        _stored(_Run, run, checkpoints=run.clock.checkpoints, times=run.clock.times)
+        for run in history.segments
     ]
     states = [
-        _State(
-            analysis=each.analysis,
-            signature=_Identity(**{name: getattr(each.signature, name) for name in _SIGNATURE_FIELDS}),
-            line=each.line,
-            run=each.run,
-            job=each.job,
-            pipeline=each.pipeline,
-            state_version=each.state_version,
-            step=each.step,
-            is_checkpoint=each.is_checkpoint,
-            folder=Path(each.folder).name,
-            since=each.since,
-            remark=each.remark,
-            size_bytes=each.size_bytes,
-            times=(each.times.first, each.times.last),
+        _stored(
+            _State,
+            state,
+            signature=_stored(_Identity, state.signature, coverage=""),
+            folder=Path(state.folder).name,
         )
-        for each in history.snapshots
+        for state in history.snapshots
     ]
     return formats.with_checksum(formats.encode(_Manifest(FORMAT, _History(runs, states))))
 
@@ -185,40 +170,20 @@ def decode_history(text: bytes, path: Path, read_parts: Callable[[Path], Parts])
     manifest = formats.decode_checked(text, _Manifest, FORMAT, path)
     segments = [
         Segment(
-            run=each.run,
-            first_step=each.first_step,
-            end=each.end,
-            follows=each.follows,
-            clock=Clock(each.checkpoints, tuple(map(Moment._make, each.times))),
-            arrays=each.arrays,
-            unserved=each.unserved,
-            launch=each.launch,
-            simulation=each.simulation,
-            grid=each.grid,
-            is_orphan=each.is_orphan,
-            is_dismissed=each.is_dismissed,
+            **_fields_of(run, "checkpoints", "times"),
+            clock=Clock(run.checkpoints, tuple(map(Moment._make, run.times))),
         )
-        for each in manifest.history.segments
+        for run in manifest.history.segments
     ]
     states = [
         Snapshot(
-            analysis=each.analysis,
-            signature=_signature(each.signature),
-            line=each.line,
-            run=each.run,
-            job=each.job,
-            pipeline=each.pipeline,
-            state_version=each.state_version,
-            step=each.step,
-            is_checkpoint=each.is_checkpoint,
-            since=each.since,
-            remark=each.remark,
-            times=Times(*each.times),
+            **_fields_of(state, "signature", "times", "folder"),
+            signature=_signature(state.signature),
+            times=Times(*state.times),
             held=False,
-            folder=paths.text_of(path.parent / Path(each.folder).name),
-            size_bytes=each.size_bytes,
+            folder=paths.text_of(path.parent / Path(state.folder).name),
         )
-        for each in manifest.history.snapshots
+        for state in manifest.history.snapshots
     ]
     history = History(segments, states)
     if manifest.format == 1:
@@ -242,7 +207,7 @@ def decode_history(text: bytes, path: Path, read_parts: Callable[[Path], Parts])
 def _signature(stored: _Identity) -> Signature:
     from tailrace.analyses.pca.upgrade import present_shapes
 
-    signature = Signature(**{name: getattr(stored, name) for name in _SIGNATURE_FIELDS})
+    signature = Signature(**_fields_of(stored, "coverage"))
     inputs = "" if stored.inputs == _NO_INPUTS else stored.inputs
     return replace(signature, shapes=present_shapes(stored.shapes), inputs=inputs)
 
