@@ -6,7 +6,6 @@ from typing import Literal, NamedTuple, TypeAlias
 from msgspec import Struct
 from msgspec.structs import replace
 
-from tailrace.protocol import pythons
 from tailrace.protocol.control.jobs import COORDINATOR, Steps, Timestamp
 from tailrace.protocol.state.captures import CaptureIndex, Room
 from tailrace.protocol.state.snapshots import History, RestoreSource, Snapshot, Times, surviving, surviving_in
@@ -27,7 +26,6 @@ class Member(Struct, frozen=True):
     """None takes an equal share of the machine, and of each of its ceilings."""
     ceilings: dict[str, int] = {}
     """Its other limits on memory in bytes, such as control groups. All that name one share it."""
-    python: str = pythons.VERSION
     stand_in: str = ""
     """The address that it has reserved for a stand-in scheduler."""
     rack: str = ""
