@@ -86,6 +86,32 @@ def test_an_analyst_can_reduce_chunks_in_a_tree_and_reserve_memory_for_it():
     assert max(sim.compile(analysis).scratch_bytes.values()) == 16 * 1000
 
 
+def test_reduce_groups_gives_its_leaf_as_many_chunks_as_fit():
+    def counts(step):
+        chunk_bytes = step.blocks[0].nbytes
+        return tailrace.reduce_groups(
+            lambda *chunks: [len(chunks)], lambda *parts: np.concatenate(parts), step, 4 * chunk_bytes
+        )
+
+    sim = Simulation({"x": DATA}, (30,))
+    assert sorted(sim.values(sim["x"].map(counts))[0]) == [2] + [4] * 7
+
+
+def test_a_state_with_turnover_reserves_only_its_shares():
+    def spec_with(add):
+        def advance(total, step):
+            total = tailrace.map_chunks(add, total, step, chunks=step.chunks, dtype=step.dtype)
+            return total, total
+
+        analysis = tailrace.scan(advance, da.zeros_like, X)
+        np.testing.assert_allclose(SIM.values(analysis), DATA.cumsum(0))
+        return SIM.compile(analysis)
+
+    plain, marked = spec_with(np.add), spec_with(tailrace.with_turnover(np.add, renewed=0.25, held=0.5))
+    assert plain.state_bytes.total == DATA[0].nbytes
+    assert (marked.renewed_bytes.total, marked.state_bytes.total) == (DATA[0].nbytes / 4, DATA[0].nbytes / 2)
+
+
 @pytest.mark.parametrize("mark", [tailrace.without_copies, lambda function: function])
 def test_state_is_updated_in_place_only_by_a_function_that_asks_for_it(mark):
     class Copies(int):
