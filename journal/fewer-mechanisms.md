@@ -42,3 +42,14 @@ A cancelled job has none, so it ends at the first step that is not promised. It 
 
 To show that a step changed no behaviour, we compared the time, the ends and the type of every message in 36 to 45 seeds of the simulator, before and after.
 That covered the two state machines, the first two rows above, and the move of bookkeeping out of predicates. It takes about 20 s.
+
+## A second search, at 68,500 lines
+
+After the redesigns of 0.7.0 we expected much dead code, and Dask workarounds that templates had made needless. Both guesses were wrong.
+Searches for unused names, for parameters that no caller passes, and for attributes that mypy's types show to be unread found one attribute, one parameter and one field of a message.
+The corrections in `graph/dask` serve an analyst's `map` and `scan`, which templates did not replace.
+
+| Tried | Lines | Verdict |
+|---|---|---|
+| Copying the stored fields of runs and states by name | −35 | Kept. The stored names stay apart from ours, and a name that differs now raises. |
+| One function for the walks through fields, used in three places | +20 | Dropped. Each walk has its own rule for where it stops, which takes as many lines as the loop did. |
