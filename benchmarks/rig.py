@@ -101,7 +101,7 @@ class Analyst:
                 self.checker.errors.append(f"step {step}: {accepted} ranks accepted, {skipped} skipped")
             self.checker.check(step, accepted > 0, results[step])
             if skipped:
-                reasons.append(results[step]["alert"].reason)
+                reasons.append(next(iter(results[step].values())).reason)
         return Phase(played, played.accepted == ranks, arrived, reasons)
 
     def _next(self, analysis: str, step: int) -> tuple[Any, float]:

@@ -20,6 +20,7 @@ VARIANTS = 3
 THRESHOLD = 3.0
 COMPONENTS = 8
 STAMPS = 1009
+HEAVY_FACTOR = 10
 TILE_ROWS = 1 << 14
 TOLERANCE = 1e-5
 """Of values whose natural size is 1. Counts, peaks and indices must be exact."""
@@ -47,14 +48,18 @@ class Field:
     """Each chunk is the inside of an array with two ghost cells on every side."""
     wide: bool = False
     """The ranks hold these values in float64, and the job first casts them back."""
+    heavy: int = 0
+    """This many ranks have `HEAVY_FACTOR` chunks each. They are the first row of the grid of ranks."""
 
     @cached_property
     def edges(self) -> tuple[np.ndarray, np.ndarray]:
-        columns = max(n for n in range(1, isqrt(self.ranks) + 1) if self.ranks % n == 0)
+        columns = self.heavy or max(n for n in range(1, isqrt(self.ranks) + 1) if self.ranks % n == 0)
         rows = self.ranks // columns
         down = np.arange(rows + 1) * self.chunk[0]
         if self.uneven:
             down[1:] = np.linspace(down[-1] // 2, down[-1], rows)
+        if self.heavy:
+            down[1:] += (HEAVY_FACTOR - 1) * self.chunk[0]
         return down, np.arange(columns + 1) * self.chunk[1]
 
     @property
@@ -64,7 +69,8 @@ class Field:
     @property
     def step_bytes(self) -> int:
         """What the job reads."""
-        return 4 * self.ranks * self.chunk[0] * self.chunk[1] * len(self.features)
+        down, across = self.edges
+        return 4 * int(down[-1] * across[-1]) * len(self.features)
 
     def block(self, rank: int) -> tailrace.Block:
         down, across = self.edges

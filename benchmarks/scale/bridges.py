@@ -36,6 +36,10 @@ def recipe(name: str, arrays: Mapping[str, Any]) -> dict[str, Any]:
     return {name: ten_jobs()[name](arrays["x"])}
 
 
+def submit_recipe(client: tailrace.Client, name: str) -> Any:
+    return client.submit(partial(recipe, name), name=name, priority=int(name == "alert"))
+
+
 @contextmanager
 def watching_scheduler(cluster: tailrace.LocalCluster, figures: dict[str, Any]) -> Iterator[None]:
     is_over, answers_s, files = threading.Event(), [0.0], [0]
@@ -65,10 +69,7 @@ def measure(options: argparse.Namespace, stack: ExitStack) -> dict[str, Any]:
     cluster = stack.enter_context(tailrace.LocalCluster(options.workers, options.memory_limit))
     client = stack.enter_context(tailrace.Client(cluster.address))
     roles, figures = rig.roles_of(simulation, cluster), dict[str, Any]()
-    jobs = [
-        client.submit(partial(recipe, name), name=name, priority=int(name == "alert"))
-        for name in list(ten_jobs())[: options.jobs]
-    ]
+    jobs = [submit_recipe(client, name) for name in list(ten_jobs())[: options.jobs]]
     analyst = rig.Analyst(simulation, client)
 
     @contextmanager

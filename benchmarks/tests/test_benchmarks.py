@@ -33,6 +33,11 @@ def test_live_checks_every_answer_through_a_kill():
     assert figures["stall_ms"]["median"] > 0
 
 
+def test_the_target_machine_checks_each_job_with_a_heavy_rank():
+    figures = json.loads(benchmark(f"target {TINY} --heavy 1 --steps 2 --jobs alert average --json"))
+    assert (figures["answers"]["checked"], figures["answers"]["wrong"]) == (2 * 3, 0)
+
+
 def test_scale_of_steps_stores_figures_and_draws_them(tmp_path):
     results, image = tmp_path / "scale.json", tmp_path / "scale.png"
     benchmark(f"scale.steps {TINY} --steps 4 --period 0.25 --results {results} --image {image}")

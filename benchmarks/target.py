@@ -1,0 +1,123 @@
+"""One machine of the target: 512 ranks of 4.8 MB a second, 8 workers on 16 cores, and ten varied jobs.
+
+Four ranks have ten times the median, and the alert has a higher priority. Every result is compared with
+NumPy's. The ranks, the scheduler and the analyst share the cores that the workers leave, if there are any.
+It needs about 90 GB. A quarter of it is --ranks 128 --workers 2 --heavy 1.
+
+steps     by job, how many of the timed steps it analysed. The goal is all of them.
+cpu_s     for each step that all jobs analysed. The goal for the workers is 8. The stores are their main
+          processes, which receive the pieces and keep the second copies, and the executors are the rest.
+"""
+
+import argparse
+import os
+import sys
+from contextlib import ExitStack
+from typing import Any
+
+import numpy as np
+import psutil
+from threadpoolctl import threadpool_limits
+
+import tailrace
+from benchmarks import rig, usage
+from benchmarks.scale.bridges import submit_recipe
+from benchmarks.simulation import Pace, Simulation
+from benchmarks.workload import Checker, Field, Reference, ten_jobs
+from tailrace.net import loops
+
+CORES_PER_WORKER = 2
+
+
+class CheckerByJob(Checker):
+    """Under overload the jobs skip different steps, so each has its own right answers."""
+
+    def __init__(self, field: Field, reference: Reference) -> None:
+        super().__init__(field, reference)
+        self._checkers = {name: Checker(field, reference) for name in ten_jobs()}
+
+    def check(self, step: int, accepted: bool, results: dict[str, Any]) -> None:
+        if accepted and all(result.status == "skipped" for result in results.values()):
+            self.errors.append(f"step {step} was accepted, and every job skipped it")
+        for name, result in results.items():
+            checker = self._checkers[name]
+            checker.errors = self.errors
+            checker.check(step, accepted and result.status != "skipped", {name: result})
+            self.checked += 1
+            self.worst_error = max(self.worst_error, checker.worst_error)
+
+
+def parse() -> argparse.Namespace:
+    parser = rig.parser(__doc__)
+    add = parser.add_argument
+    add("--ranks", type=int, default=512)
+    add("--heavy", type=int, default=4, help="ranks with ten times the median; a divisor of --ranks, or 0")
+    add("--workers", type=int, default=8, help=f"with {CORES_PER_WORKER} cores each, which they share")
+    add("--chunk", type=int, nargs=3, default=(150, 125, 64), metavar="N", help="a rank's float32 block")
+    add("--processes", type=int, default=32, help="that play the ranks")
+    add("--jobs", nargs="+", choices=ten_jobs(), default=list(ten_jobs()))
+    add("--steps", type=int, default=20, help="timed steps")
+    add("--warm", type=int, default=5, help="untimed steps before them, one at a time")
+    add("--period", type=float, default=1.0, help="seconds a step")
+    add("--memory-limit", default="32GB", help="of each worker; the jobs reserve far more than they use")
+    options = parser.parse_args()
+    if options.ranks % (options.heavy or 1):
+        parser.error("--heavy must divide --ranks")
+    return options
+
+
+def measure(options: argparse.Namespace, stack: ExitStack) -> dict[str, Any]:
+    field = Field(options.ranks, tuple(options.chunk), options.seed, heavy=options.heavy)
+    cores, count = sorted(os.sched_getaffinity(0)), CORES_PER_WORKER * options.workers
+    workers_cores, other_cores = cores[:count], cores[count:] or cores
+    simulation = stack.enter_context(Simulation(field, [other_cores] * min(options.processes, options.ranks)))
+    usage.pin([os.getpid()], workers_cores)  # The workers and all their children inherit this.
+    cluster = stack.enter_context(tailrace.LocalCluster(options.workers, options.memory_limit))
+    usage.pin([os.getpid(), *cluster.scheduler.pids], other_cores)
+    stack.enter_context(threadpool_limits(1))
+    client = stack.enter_context(tailrace.Client(cluster.address))
+    analyst, roles = rig.Analyst(simulation, client), rig.roles_of(simulation, cluster)
+    analyst.checker = CheckerByJob(field, simulation.reference)
+
+    jobs = [submit_recipe(client, name) for name in options.jobs]
+    simulation.join(cluster.address)
+    simulation.wait_for_analysis()
+    for name, job in zip(options.jobs, jobs, strict=True):
+        if not job.analyses:
+            sys.exit(f"the job {name} has not started:\n{client.status()}")
+        analyst.follow(job)
+    for _ in range(options.warm):
+        analyst.play(Pace([options.period], wait=False))
+
+    before = _cpu_seconds(roles)
+    phase = analyst.play(Pace([options.period] * options.steps, wait=False))
+    used = {role: seconds - before[role] for role, seconds in _cpu_seconds(roles).items()}
+    analysed = {name: int(np.isfinite(moments).sum()) for name, moments in phase.arrived.items()}
+    return {
+        "setup": {"step_mb": round(field.step_bytes / 1e6), "steps": options.steps, "seed": options.seed},
+        "steps": analysed,
+        "stall_ms": rig.milliseconds(phase.played.slowest("stall")),
+        "alert_ms": rig.milliseconds(phase.delays_s("alert")) if "alert" in analysed else None,
+        "results_ms": rig.milliseconds(phase.delays_s(*analysed)),
+        "workers_mb": round(usage.memory({"workers": roles["workers"]})["workers"].pss_bytes / 1e6),
+        "cpu_s": {role: round(seconds / max(1, min(analysed.values())), 3) for role, seconds in used.items()},
+        "answers": analyst.answers(),
+    }
+
+
+def _cpu_seconds(roles: usage.Roles) -> dict[str, float]:
+    used = usage.cpu_seconds(roles)
+    stores = sum(sum(psutil.Process(pid).cpu_times()[:2]) for pid in roles["workers"])
+    return used | {"stores": stores, "executors": used["workers"] - stores}
+
+
+def main() -> None:
+    options = parse()
+    loops.raise_file_limit()
+    with ExitStack() as stack:
+        figures = measure(options, stack)
+    rig.report(figures, options.json)
+
+
+if __name__ == "__main__":
+    main()
