@@ -8,6 +8,7 @@ from numpy.typing import NDArray
 
 from tailrace.analyses.arguments import require_numbers
 from tailrace.executor.failures import ClockError
+from tailrace.executor.kernels.chains import DOUBLE, Chain
 from tailrace.executor.kernels.moments import precise
 from tailrace.graph import VirtualArray
 from tailrace.graph.api.array import built_in_scan
@@ -19,6 +20,11 @@ from tailrace.protocol.state.public_calls import check_version, public_call
 
 State: TypeAlias = tuple[Expression, Expression, Expression]
 """The first and the latest time, the mean so far, and the latest step."""
+
+_TRAPEZOID = Chain(
+    5, ((np.add, (1, 2)), (np.multiply, (5, 3)), (np.multiply, (0, 4)), (np.add, (6, 7))), DOUBLE
+)
+"""`(previous + step) * a + mean * b` in one pass, for the operands `mean, previous, step, a, b`."""
 
 
 @public_call
@@ -65,9 +71,12 @@ def _next_interval(times: NDArray[np.float64], time: float) -> tuple[NDArray[np.
 
 
 def _next_mean(mean: NDArray[Any], previous: NDArray[Any], step: NDArray[Any], share: float | None) -> Any:
+    """The result is read-only, so it is saved as a blob, which is neither packed nor kept by the executor."""
     if share is None:
-        return np.array(step, mean.dtype)
-    updated = np.add(previous, step, dtype=mean.dtype)
-    updated *= share / 2
-    updated += (1 - share) * mean
+        updated = np.array(step, mean.dtype)
+    elif mean.dtype == DOUBLE:
+        updated = _TRAPEZOID(mean, previous, step, share / 2, 1 - share)
+    else:
+        updated = np.asarray(np.add(previous, step, dtype=mean.dtype) * (share / 2) + (1 - share) * mean)
+    updated.flags.writeable = False
     return updated
