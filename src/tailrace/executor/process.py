@@ -9,11 +9,11 @@ import select
 import socket
 import threading
 import time
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Sequence
 from concurrent.futures import Future
 from contextlib import suppress
 from itertools import groupby
-from typing import cast
+from typing import TypeVar, cast
 
 import numpy as np
 import psutil
@@ -28,6 +28,7 @@ from tailrace.net.activity import IDLE, LOADING, SPOILED_STATUS, Activity
 from tailrace.net.stream.parsing import Reader
 from tailrace.protocol.state_machine import Message, Payload
 from tailrace.protocol.wire import tasks
+from tailrace.protocol.wire.blobs import Blob
 
 UNTOUCHED_BYTES = 104 << 20
 """The margin added to an executor's memory limit.
@@ -50,6 +51,10 @@ M_MMAP_THRESHOLD, M_TRIM_THRESHOLD = -3, -1
 INBOX_BYTES = 256 << 10
 JOIN_BYTES = 64 << 10
 """Payloads up to this size are copied into one write with their neighbours."""
+DEPOSIT_BYTES = 1 << 20
+"""A state or a shard of this size is written straight into the store's shared memory."""
+
+Answer = TypeVar("Answer", bound=Message)
 
 
 class MemoryLimit:
@@ -98,12 +103,13 @@ def main(store: socket.socket, arena_fd: int, activity_fd: int) -> None:
     arena = memoryview(mmap.mmap(arena_fd, 0, prot=mmap.PROT_READ))
     activity = Activity(activity_fd)
     inbox, runner, limit = Inbox(store, arena), Runner(activity), MemoryLimit(activity)
+    outbox = Outbox(store, inbox, arena_fd, arena)
     tables.host = tables.Host(arena_fd, arena, limit.allow_mappings)
     guards.around_apply = activity.applying
     gc.freeze()  # A full collection would walk all of Dask, and copy the pages that it shares.
     with suppress(ConnectionError):  # The store has hung up.
         while True:
-            _in_new_thread(lambda: _run_tasks(store, inbox, runner, activity, limit))
+            _in_new_thread(lambda: _run_tasks(outbox, inbox, runner, activity, limit))
 
 
 def set_up_after_fork() -> None:
@@ -137,7 +143,7 @@ def _in_new_thread(work: Callable[[], None]) -> None:
 
 
 def _run_tasks(
-    store: socket.socket, inbox: "Inbox", runner: Runner, activity: Activity, limit: MemoryLimit
+    outbox: "Outbox", inbox: "Inbox", runner: Runner, activity: Activity, limit: MemoryLimit
 ) -> None:
     """Returns when the executor is promoted, because only a new thread can be less nice than this one."""
     activity.take_over()
@@ -147,15 +153,15 @@ def _run_tasks(
             activity.mark(IDLE)
         _pass_on(inbox.take(wait=idle), runner, activity, limit)
         if outputs := runner.take():
-            send_frame(store, outputs)
+            outbox.send(outputs)
         if (step := runner.next_step()) is not None and not activity.is_promoted():
             if borrows := activity.must_borrow(limit.peaks.highest_bytes):
                 activity.mark(IDLE)
-                send_frame(store, [(tasks.Borrow(step, limit.peaks.highest_bytes), b"")])
-                inbox.await_loan()
+                outbox.send([(tasks.Borrow(step, limit.peaks.highest_bytes), b"")])
+                inbox.await_answer(tasks.Lent)
             activity.mark(step)
             if outputs := runner.work(_timer(BATCH_S)):
-                send_frame(store, outputs)
+                outbox.send(outputs)
                 has_finished = type(outputs[-1][0]) is tasks.Finished
                 outputs.clear()
                 if runner.is_overdrawn:
@@ -171,9 +177,7 @@ def _run_tasks(
                         os._exit(SPOILED_STATUS)
             if borrows:
                 peak_bytes = limit.peaks.highest_bytes or 0
-                send_frame(
-                    store, [(tasks.Repaid(peak_bytes if activity.must_borrow(peak_bytes) else 0), b"")]
-                )
+                outbox.send([(tasks.Repaid(peak_bytes if activity.must_borrow(peak_bytes) else 0), b"")])
     activity.step_down()
 
 
@@ -227,11 +231,12 @@ class Inbox:
         taken, self._frames = self._frames, []
         return cast(list[tuple[tasks.Input, Payload]], taken)
 
-    def await_loan(self) -> None:
-        """Waits for `Lent`. What comes meanwhile is kept for `take`."""
-        while not any(type(message) is tasks.Lent for message, _ in self._frames):
+    def await_answer(self, kind: type[Answer]) -> Answer:
+        """Waits for a message of this kind. What comes meanwhile is kept for `take`."""
+        while not (answers := [message for message, _ in self._frames if isinstance(message, kind)]):
             self._read()
-        self._frames = [frame for frame in self._frames if type(frame[0]) is not tasks.Lent]
+        self._frames = [frame for frame in self._frames if not isinstance(frame[0], kind)]
+        return answers[0]
 
     def _read(self) -> None:
         if (count := self._store.recv_into(self._reader.room())) == 0:
@@ -239,9 +244,47 @@ class Inbox:
         self._reader.filled(count)
 
 
+class Outbox:
+    """Sends to the store, and leaves large states in its shared memory. See `worker.execution.deposits`."""
+
+    def __init__(self, store: socket.socket, inbox: Inbox, arena_fd: int, arena: memoryview) -> None:
+        self._store, self._inbox, self._arena_fd, self._arena = store, inbox, arena_fd, arena
+
+    def send(self, outputs: Sequence[tuple[Message, Payload]]) -> None:
+        large = {
+            number: payload
+            for number, (message, payload) in enumerate(outputs)
+            if len(payload) >= DEPOSIT_BYTES and isinstance(message, Blob | tasks.Carried | tasks.ShardMade)
+        }
+        offsets = dict(zip(large, self._deposit([*large.values()]), strict=True)) if large else {}
+        parts: list[Payload] = []
+        for number, (message, payload) in enumerate(outputs):
+            offset = offsets.get(number, frames.INLINE)
+            parts += frames.head(message, len(payload), offset), payload if offset == frames.INLINE else b""
+        _write(self._store, parts)
+
+    def _deposit(self, payloads: list[Payload]) -> list[int]:
+        request = tasks.Allocate([(self._offset(payload), len(payload)) for payload in payloads])
+        send_frame(self._store, [(request, b"")])
+        offsets = self._inbox.await_answer(tasks.Allocated).offsets
+        for payload, offset in zip(payloads, offsets, strict=True):
+            if offset not in (frames.INLINE, self._offset(payload)):
+                written = 0
+                while written < len(payload):
+                    written += os.pwrite(self._arena_fd, memoryview(payload)[written:], offset + written)
+        return offsets
+
+    def _offset(self, payload: Payload) -> int:
+        offset = tables.address_of(payload) - tables.address_of(self._arena)
+        return offset if 0 <= offset < len(self._arena) else frames.INLINE
+
+
 def send_frame(store: socket.socket, outputs: Iterable[tuple[Message, Payload]]) -> None:
+    _write(store, (part for message, load in outputs for part in (frames.head(message, len(load)), load)))
+
+
+def _write(store: socket.socket, parts: Iterable[Payload]) -> None:
     children.end_if_forked()
-    parts = (part for each, load in outputs for part in (frames.head(each, len(load)), load))
     for large, run in groupby(parts, key=lambda part: len(part) > JOIN_BYTES):
         for data in run if large else [b"".join(run)]:
             store.sendall(data)

@@ -6,7 +6,7 @@ holds the GIL, and must not blame the peer for that.
 
 import asyncio
 import socket
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
 from functools import partial
 from math import inf
@@ -79,6 +79,8 @@ class Connection(asyncio.BufferedProtocol):
         """How often bytes were damaged on their way, in either direction, and so were sent again."""
         self.fillers: Fillers | None = None
         """Set it to have large payloads received in threads."""
+        self.shared: Callable[[int, int], memoryview] | None = None
+        """Set it before `adopt` if the peer leaves payloads in shared memory. See `frames.parse`."""
         self.gateway: Gateway | None = None
         """Set it at the accepting end to have analysts put through to workers."""
         self.dials_gateway = False
@@ -329,7 +331,7 @@ class Connection(asyncio.BufferedProtocol):
         self.fail(f"{address} cannot be reached: {cause}", Ending.REFUSED if is_refused else Ending.UNKNOWN)
 
     def _parse(self, transport: asyncio.Transport) -> Parser:
-        parser = frames.parse(self._deliver, self._allocate)
+        parser = frames.parse(self._deliver, self._allocate, self.shared)
         if self.token is not None:
             sockets.tune(self._socket)
             self._await_handshake(round(HANDSHAKE_TIMEOUT_S / CHECK_S))

@@ -54,6 +54,7 @@ from tailrace.protocol.wire.messages import (
 )
 from tailrace.worker.cluster import stand_in_process
 from tailrace.worker.execution import cpu_shares, executors, memory_shares, scratch, starting
+from tailrace.worker.execution.deposits import Deposits
 from tailrace.worker.execution.executors import Executor
 from tailrace.worker.ingest.intake import LARGE_BYTES, Intake
 from tailrace.worker.ingest.link_test import PADDING, LinkTest
@@ -168,6 +169,7 @@ class _StoreShell(Shell[Store]):
         self._intake = Intake(self.connections)
         self._link_timer = LinkTimer(self._intake, self._test_link, machine.view)
         self._fillers = Fillers()
+        self._deposits = Deposits(self._arena, self._make_room_and_take)
         self._executors: dict[Link, Executor] = {}
         self._step_timer = StepTimer(self._link_timer, machine.pipelines, self._executors)
         self._meter = Meter(machine, self._intake, self._executors)
@@ -253,6 +255,10 @@ class _StoreShell(Shell[Store]):
         if isinstance(message, tasks.Borrow | tasks.Repaid) and link in self._executors:
             self._hear_of_scratch(link, message)
             return
+        if isinstance(message, tasks.Allocate) and link in self._executors:
+            self.connections[link].send(self._deposits.allocate(self._executors[link], message))
+            self.connections[link].drain()
+            return
         if isinstance(message, Wait) and message.fatal:
             signal.raise_signal(signal.SIGTERM)
         elif isinstance(message, Wait) and message.reason != self._obstacle:
@@ -321,7 +327,9 @@ class _StoreShell(Shell[Store]):
             self._unstarted[link] = executors.not_started(error)
             return
         self._executors[link] = executor
-        self.spawn(self.connect(link, None, dialled=True).adopt(executor.socket))
+        connection = self.connect(link, None, dialled=True)
+        connection.shared = partial(self._deposits.collect, executor)
+        self.spawn(connection.adopt(executor.socket))
         self.spawn(executor.start())
 
     def send(self, link: Link, to: Connection, message: Message, payload: Payload) -> None:
@@ -368,6 +376,7 @@ class _StoreShell(Shell[Store]):
         self._meter.tick()
         self.follow_contact()
         super().tick()
+        self._deposits.release_abandoned()
         self._arena.tick(self._arena_room_bytes)
         self._arena.trim(self._idle_room_bytes)
         for link, executor in list(self._executors.items()):
@@ -462,12 +471,16 @@ class _StoreShell(Shell[Store]):
 
         A gigabyte of fresh pages can take seconds, which would block the event loop.
         """
-        if is_fresh := not self._arena.has_idle(size_bytes):
-            self._arena.trim(self._idle_room_bytes - size_bytes)
-        buffer = self._arena.take(size_bytes)
+        is_fresh = not self._arena.has_idle(size_bytes)
+        buffer = self._make_room_and_take(size_bytes)
         if is_fresh and size_bytes >= LARGE_BYTES:
             self._intake.hold_until(link, asyncio.ensure_future(fault_in(buffer)))
         return buffer
+
+    def _make_room_and_take(self, size_bytes: int) -> memoryview:
+        if not self._arena.has_idle(size_bytes):
+            self._arena.trim(self._idle_room_bytes - size_bytes)
+        return self._arena.take(size_bytes)
 
     def _test_link(self, address: str) -> LinkTest:
         test = LinkTest(self._intake, self.token)

@@ -162,7 +162,19 @@ class Repaid(Message):
     """What its next step will borrow, as far as that is known."""
 
 
+class Allocate(Message):
+    """Asks for buffers in the store's shared memory for some large payloads, and waits for `Allocated`."""
+
+    payloads: list[tuple[int, int]]
+    """For each: its offset in that memory, or INLINE if it lies elsewhere, and its size."""
+
+
+class Allocated(Message):
+    offsets: list[int]
+    """Where to write each payload. INLINE means that it has to go through the socket after all."""
+
+
 Input: TypeAlias = Table | Load | Begin | Arrived | Timestamp | Blob | Carry | Retain | Value
 Output: TypeAlias = Loaded | Value | Blob | Carried | ShardMade | Outcome | Finished
-AboutScratch: TypeAlias = Borrow | Lent | Repaid
+AboutMemory: TypeAlias = Borrow | Lent | Repaid | Allocate | Allocated
 """These pass between the two processes, and reach neither the runner nor the store's state machine."""

@@ -116,6 +116,11 @@ class Executor:
             return True
         return self._handle is not None and self._process.exitcode is not None
 
+    @property
+    def is_gone(self) -> bool:
+        """Whether it has been killed, and none of its threads can run any more."""
+        return self._death is not None and not (self._handle and self._handle.is_running())
+
     def own_bytes(self) -> int:
         """Memory that it shares neither with the store nor with the fork server, and that of its children."""
         grown_bytes = max(0, self._anonymous_bytes() - self._inherited_bytes)

@@ -6,6 +6,8 @@ import os
 from bisect import bisect_left
 from collections import Counter
 from ctypes import addressof, c_char
+from typing import cast
+from weakref import WeakValueDictionary
 
 import numpy as np
 
@@ -53,6 +55,8 @@ class Arena:
         """The stretches of the span that no buffer has, as sorted starts and ends."""
         self._pools: dict[int, Pool] = {}
         """By buffer size. The pool that was last taken from comes last."""
+        self._taken = WeakValueDictionary[int, Buffer]()
+        """The buffers in use, by offset."""
         self._fewest_idle: dict[int, int] = {}
         """By buffer size, the lowest recent number of idle buffers. That many were never needed."""
         self._wanted: Counter[Pool] = Counter()
@@ -83,7 +87,16 @@ class Arena:
         self._pools[pool.size_bytes] = self._pools.pop(pool.size_bytes)
         taken = pool.take(size_bytes)
         self._fewest_idle[pool.size_bytes] = min(self._fewest_idle.get(pool.size_bytes, 0), len(pool.idle))
+        if (offset := self.offset(taken)) != INLINE:
+            self._taken[offset] = cast(Buffer, taken.obj)
         return taken
+
+    def share(self, offset: int, size_bytes: int) -> memoryview | None:
+        """Another view of the buffer in use at this offset, unless a smaller buffer would hold as much."""
+        taken = self._taken.get(offset)
+        if taken is None or not size_bytes <= len(taken) <= self._pool(size_bytes).size_bytes:
+            return None
+        return taken.data[:size_bytes]
 
     async def prepare(self, sizes: list[int], steps: int, budget_bytes: int) -> None:
         """Faults in buffers for these steps and a reserve: a fresh page takes four times as long to fill."""

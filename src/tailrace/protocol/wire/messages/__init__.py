@@ -34,5 +34,5 @@ Wire: TypeAlias = (
     | campaign_messages.Wire
     | tasks.Input
     | tasks.Output
-    | tasks.AboutScratch
+    | tasks.AboutMemory
 )

@@ -1,0 +1,44 @@
+"""The buffers of the store's shared memory that executors write their large states into.
+
+Through a socket, a state would be copied twice, and once of those by the store's event loop. So an executor
+asks for buffers (`Allocate`), fills them, and sends only their offsets. It writes by a system call, and its
+mapping stays read-only, so a stray pointer in an analysis still cannot harm the store.
+"""
+
+from collections.abc import Callable
+
+from tailrace.errors import ClusterError
+from tailrace.net.frames import INLINE
+from tailrace.protocol.wire import tasks
+from tailrace.worker.execution.executors import Executor
+from tailrace.worker.storage.arena import Arena
+
+
+class Deposits:
+    def __init__(self, arena: Arena, take: Callable[[int], memoryview]) -> None:
+        """`take` returns an unused buffer of the given size."""
+        self._arena, self._take = arena, take
+        self._allocated: list[tuple[Executor, int, memoryview]] = []
+        """Each buffer that an executor may be writing to, with its offset."""
+
+    def allocate(self, executor: Executor, request: tasks.Allocate) -> tasks.Allocated:
+        """A payload that already fills a buffer, such as a piece that a state keeps, stays where it is."""
+        offsets = []
+        for present_offset, size_bytes in request.payloads:
+            buffer = self._arena.share(present_offset, size_bytes) or self._take(size_bytes)
+            offsets.append(offset := self._arena.offset(buffer))
+            if offset != INLINE:
+                self._allocated.append((executor, offset, buffer))
+        return tasks.Allocated(offsets)
+
+    def collect(self, executor: Executor, offset: int, size_bytes: int) -> memoryview:
+        """Returns a buffer that the executor says it has filled."""
+        for place, (writer, start, buffer) in enumerate(self._allocated):
+            if (writer, start, len(buffer)) == (executor, offset, size_bytes):
+                del self._allocated[place]
+                return buffer
+        raise ClusterError("the executor named shared memory that it had not allocated")
+
+    def release_abandoned(self) -> None:
+        """A process may write for a moment after it was killed, so its buffers wait until it is gone."""
+        self._allocated = [entry for entry in self._allocated if not entry[0].is_gone]
