@@ -4,7 +4,7 @@ import asyncio
 from contextlib import asynccontextmanager, suppress
 from types import SimpleNamespace
 
-from tailrace.net import bulk, contact, frames
+from tailrace.net import contact
 from tailrace.net.connection import Connection
 from tailrace.net.filling import Fillers
 from tailrace.protocol.state_machine import Use
@@ -67,7 +67,7 @@ async def wire(use=Use.PLAIN, up=None, down=None, name="peer", names=("peer",)):
 
     server = await asyncio.get_running_loop().create_server(accept, "127.0.0.1")
     middle = await asyncio.start_server(relay, "127.0.0.1")
-    dialler = bulk.dial(near, "token", use, frames.allocate)
+    dialler = Connection(near, "token", dialled=True, use=use)
     try:
         async with asyncio.timeout(PATIENCE_S):
             await dialler.open(contact.join(*middle.sockets[0].getsockname()), name)

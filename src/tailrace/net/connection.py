@@ -7,6 +7,7 @@ holds the GIL, and must not blame the peer for that.
 import asyncio
 import socket
 from collections.abc import Callable, Iterator, Sequence
+from contextlib import suppress
 from dataclasses import dataclass
 from functools import partial
 from math import inf
@@ -14,7 +15,7 @@ from time import perf_counter
 from typing import Protocol, cast
 
 from tailrace.errors import ClusterError
-from tailrace.net import _sender, contact, frames, handshake, powers, sockets
+from tailrace.net import _sender, bulk, contact, frames, handshake, powers, sockets
 from tailrace.net.filling import Fillers
 from tailrace.net.gateway import Gateway
 from tailrace.net.handshake import Purpose
@@ -81,6 +82,8 @@ class Connection(asyncio.BufferedProtocol):
         """Set it to have large payloads received in threads."""
         self.shared: Callable[[int, int], memoryview] | None = None
         """Set it before `adopt` if the peer leaves payloads in shared memory. See `frames.parse`."""
+        self.may_lend: Callable[[Payload], bool] | None = None
+        """Set it to have the payloads that it allows written by a thread, and without a copy."""
         self.gateway: Gateway | None = None
         """Set it at the accepting end to have analysts put through to workers."""
         self.dials_gateway = False
@@ -90,6 +93,8 @@ class Connection(asyncio.BufferedProtocol):
         self._dialled, self._use = dialled, use
         self._allocate = allocate
         self._transport: asyncio.Transport | None = None
+        self._writer: bulk.BulkWriter | None = None
+        """Once there is one, it writes everything in the transport's place."""
         self._reader: Reader | None = None
         """It takes what the socket brings."""
         self._segments: Segments | None = None
@@ -147,7 +152,7 @@ class Connection(asyncio.BufferedProtocol):
         self._latest[type(message)] = message
 
     def drain(self, delay_s: float = 0.0) -> None:
-        """Starts writing what has been sent. Only a BulkConnection heeds the delay."""
+        """Starts writing what has been sent. Only a `BulkWriter` heeds the delay."""
         transport = self._transport
         if not (self.proven and transport) or transport.is_closing():
             return
@@ -198,6 +203,8 @@ class Connection(asyncio.BufferedProtocol):
     def close(self) -> None:
         """Drops whatever is unsent, and tells the listener nothing more."""
         self._listener = None
+        if self._writer:
+            self._writer.close([*(self._segments.unconfirmed if self._segments else ()), *self._unsent])
         self._queue.clear()
         self._unsent.clear()
         self._latest.clear()
@@ -269,6 +276,8 @@ class Connection(asyncio.BufferedProtocol):
     def _digest(self, size_bytes: int) -> None:
         """Parses what has come, and has a thread receive the rest if that is a large payload."""
         assert self._reader
+        if self._writer:
+            self._writer.release()  # The peer may have confirmed a payload, whose buffer is then free.
         try:
             self._reader.filled(size_bytes)
         except ClusterError as error:
@@ -353,7 +362,9 @@ class Connection(asyncio.BufferedProtocol):
         elif self._dialled and self._use is Use.SCHEDULER_LINK:
             sockets.limit_retries(self._socket)
         self.proven = True
-        self._start_writing()
+        if self._dialled and self._use is Use.BULK:
+            self._start_writer(bulk.has_own_pages)
+        self.drain()
         if self._listener:
             self._listener.opened()
         yield from parser
@@ -377,11 +388,19 @@ class Connection(asyncio.BufferedProtocol):
         else:
             self.fail("the peer did not finish the handshake")
 
-    def _start_writing(self) -> None:
-        self.drain()
+    def _start_writer(self, may_lend: Callable[[Payload], bool]) -> None:
+        sockets.retry_promptly(self._socket)
+        self._writer = bulk.BulkWriter(self._fd, may_lend)
 
     def _write(self, bodies: list[Payload], delay_s: float) -> None:
         assert self._transport
+        # A writer can take over only once the transport has nothing left, or it would overtake that.
+        if self.may_lend and self._segments and not (self._writer or self._transport.get_write_buffer_size()):
+            with suppress(ClusterError):  # Without a file to spare, the transport goes on writing.
+                self._start_writer(self.may_lend)
+        if self._writer and self._segments:
+            self.traffic.bytes_out += self._writer.write(self._segments, bodies, delay_s)
+            return
         parts: list[Payload] = []
         for body in bodies:
             if self._segments:
@@ -402,6 +421,8 @@ class Connection(asyncio.BufferedProtocol):
             self._listener.received(message, payload)
 
     def _end(self, ending: Ending) -> None:
+        if self._writer and self._writer.error:
+            ending = sockets.ending_of_error(self._writer.error)
         if not self.proven:
             self._give_up(REJECTED)
         else:

@@ -10,7 +10,7 @@ from itertools import count
 from typing import Any, Generic, TypeVar
 
 from tailrace.errors import ClusterError
-from tailrace.net import bulk, connection, frames
+from tailrace.net import connection, frames
 from tailrace.net.connection import Connection
 from tailrace.net.contact import Contact
 from tailrace.net.locator import LONGEST_PAUSE_S, Locator
@@ -154,7 +154,9 @@ class Shell(Generic[M]):
 
     def dial(self, link: Link, address: str, use: Use) -> None:
         token = self._locator.known.token if self._locator.known else self.token
-        made = bulk.dial(_Listener(self, link), token, use, partial(self.allocate, link))
+        made = Connection(
+            _Listener(self, link), token, dialled=True, use=use, allocate=partial(self.allocate, link)
+        )
         self.connections[link] = made
         if use is Use.SCHEDULER_LINK:
             self._watched_link = link

@@ -20,6 +20,7 @@ from tailrace.errors import ClusterError
 from tailrace.net import contact, loops
 from tailrace.net.connection import Connection
 from tailrace.net.filling import Fillers
+from tailrace.net.frames import INLINE
 from tailrace.net.locator import Locator
 from tailrace.net.shell import Shell
 from tailrace.net.system import hosts, limits
@@ -333,6 +334,8 @@ class _StoreShell(Shell[Store]):
         self.spawn(executor.start())
 
     def send(self, link: Link, to: Connection, message: Message, payload: Payload) -> None:
+        if isinstance(message, Blob | Copy) and self._may_lend(payload):
+            to.may_lend = self._may_lend
         if isinstance(message, Order):
             self._priorities[link] = memory_shares.priority_of(message, self.machine.view.placement)
         if isinstance(message, tasks.Load | tasks.Begin) and link in self._executors:
@@ -476,6 +479,14 @@ class _StoreShell(Shell[Store]):
         if is_fresh and size_bytes >= LARGE_BYTES:
             self._intake.hold_until(link, asyncio.ensure_future(fault_in(buffer)))
         return buffer
+
+    def _may_lend(self, payload: Payload) -> bool:
+        """Whether a socket may read this payload in place, until the peer confirms it or the link closes.
+
+        If a peer reads it after that, and the buffer has been used again, the checksum rejects it.
+        """
+        is_large = len(payload) >= REUSED_STATE_BYTES
+        return is_large and isinstance(payload, memoryview) and self._arena.offset(payload) != INLINE
 
     def _make_room_and_take(self, size_bytes: int) -> memoryview:
         if not self._arena.has_idle(size_bytes):

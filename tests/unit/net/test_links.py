@@ -18,7 +18,7 @@ import pytest
 
 import tailrace
 from tailrace.errors import ClusterError
-from tailrace.net import bulk, connection, contact, frames, handshake, loops, sockets
+from tailrace.net import connection, contact, frames, handshake, loops, sockets
 from tailrace.net.calls import Caller
 from tailrace.net.locator import Locator
 from tailrace.net.shell import Shell
@@ -50,7 +50,7 @@ class Link:
 
     def __init__(self, use, *, token="token", listening=True):
         self.events = queue.Queue()
-        self.connection = bulk.dial(self, "token", use, frames.allocate)
+        self.connection = connection.Connection(self, "token", dialled=True, use=use)
         with socket.socket() as server:
             server.bind(("127.0.0.1", 0))
             if listening:
@@ -126,7 +126,7 @@ def test_nor_do_both_failed_handshakes_of_a_link_between_workers():
     assert link.next() is Ending.REFUSED
     with socket.create_server(("127.0.0.1", 0)) as server:
         server.settimeout(WAIT_S)
-        dialler = bulk.dial(link, "token", Use.PLAIN, frames.allocate)
+        dialler = connection.Connection(link, "token", dialled=True, use=Use.PLAIN)
         loops.call(dialler.open(contact.join(*server.getsockname())))
         for _ in range(2):
             server.accept()[0].close()
@@ -248,7 +248,7 @@ def test_a_control_link_is_dialled_again_if_the_process_forked_while_it_was_conn
     link = Link(Use.PLAIN, listening=False)
     assert link.next() is Ending.REFUSED
     with socket.create_server(("127.0.0.1", 0)) as server:
-        control_link = bulk.dial(link, "token", Use.CONTROL_LINK, frames.allocate)
+        control_link = connection.Connection(link, "token", dialled=True, use=Use.CONTROL_LINK)
         loops.call(control_link.open(contact.join(*server.getsockname())))
         assert link.next() is Ending.UNKNOWN
 
