@@ -10,6 +10,7 @@ from tailrace.analyses.arguments import require_numbers
 from tailrace.executor.failures import ClockError
 from tailrace.executor.kernels.chains import DOUBLE, Chain
 from tailrace.executor.kernels.moments import precise
+from tailrace.executor.packing import read_only
 from tailrace.graph import VirtualArray
 from tailrace.graph.api.array import built_in_scan
 from tailrace.graph.blockwise.calls import Chunking, called, mapped
@@ -22,9 +23,9 @@ State: TypeAlias = tuple[Expression, Expression, Expression]
 """The first and the latest time, the mean so far, and the latest step."""
 
 _TRAPEZOID = Chain(
-    5, ((np.add, (1, 2)), (np.multiply, (5, 3)), (np.multiply, (0, 4)), (np.add, (6, 7))), DOUBLE
+    5, ((np.add, (1, 0)), (np.multiply, (5, 3)), (np.multiply, (2, 4)), (np.add, (6, 7))), DOUBLE
 )
-"""`(previous + step) * a + mean * b` in one pass, for the operands `mean, previous, step, a, b`."""
+"""`(previous + step) * a + mean * b` in one pass, for the operands `step, previous, mean, a, b`."""
 
 
 @public_call
@@ -57,7 +58,7 @@ def _advance(state: State, now: tuple[Expression, Expression]) -> tuple[State, E
     interval = called(_next_interval, times, time)
     times = mapped(itemgetter(0), interval, like=Chunking.of(times))
     mean = mapped(_next_mean, mean, previous, step, called(itemgetter(1), interval), like=Chunking.of(mean))
-    return (times, mean, step), mean
+    return (times, mapped(read_only, mean, like=Chunking.of(mean)), step), mean
 
 
 def _next_interval(times: NDArray[np.float64], time: float) -> tuple[NDArray[np.float64], float | None]:
@@ -71,12 +72,11 @@ def _next_interval(times: NDArray[np.float64], time: float) -> tuple[NDArray[np.
 
 
 def _next_mean(mean: NDArray[Any], previous: NDArray[Any], step: NDArray[Any], share: float | None) -> Any:
-    """The result is read-only, so it is saved as a blob, which is neither packed nor kept by the executor."""
     if share is None:
-        updated = np.array(step, mean.dtype)
-    elif mean.dtype == DOUBLE:
-        updated = _TRAPEZOID(mean, previous, step, share / 2, 1 - share)
-    else:
-        updated = np.asarray(np.add(previous, step, dtype=mean.dtype) * (share / 2) + (1 - share) * mean)
-    updated.flags.writeable = False
-    return updated
+        return np.array(step, mean.dtype)
+    if mean.dtype == DOUBLE:
+        return _TRAPEZOID(step, previous, mean, share / 2, 1 - share)
+    updated = np.add(previous, step, dtype=mean.dtype)
+    updated *= share / 2
+    updated += (1 - share) * mean
+    return np.asarray(updated)

@@ -11,6 +11,7 @@ from itertools import accumulate
 from typing import Any, Literal, NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
 from tailrace.executor import bytecode
 from tailrace.executor.copies.tables import address_of
@@ -65,6 +66,13 @@ def pack_state(value: Any, old: PackedState, step: int) -> PackedState:
         return list(blobs).index(name)
 
     return PackedState(_pack(value, "the state of a scan", old.packed, make_blob), blobs)
+
+
+def read_only(array: NDArray[Any]) -> NDArray[Any]:
+    """In a state, such an array is a blob: it is not packed, and goes to a second worker only once."""
+    view = array.view()
+    view.flags.writeable = False
+    return view
 
 
 def pack_shard(dtype: str, places: Sequence[Box], chunks: Sequence[Any]) -> tuple[list[Part], Payload]:

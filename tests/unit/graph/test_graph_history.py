@@ -216,6 +216,16 @@ def test_a_time_average_is_the_trapezoidal_rule_over_the_used_steps(f, dtype):
     np.testing.assert_allclose(actual, [values[0], *means], atol=1e-12)
 
 
+def test_a_function_may_overwrite_the_time_average_that_it_is_given():
+    def doubled(block):
+        block *= 2
+        return block
+
+    sim = Simulation({"x": np.ones((3, 20_000))}, (2,))
+    values = sim.values(time_average(sim["x"]).map(lambda mean: mean.map_blocks(doubled, dtype=float)))
+    np.testing.assert_allclose(values, 2)
+
+
 def test_a_time_average_fails_only_while_time_is_behind():
     sim = Simulation({"x": np.array([[9.0], [2], [4], [99], [6]])}, times=[1, 1, 2, 0, 3])
     results = sim.run(time_average(sim["x"])[:, 0])

@@ -17,6 +17,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from tailrace.analyses.pca.svd import Bookkeeping
+from tailrace.executor.packing import read_only
 from tailrace.simd import _native
 
 TILE_FEATURES = 4096
@@ -160,13 +161,6 @@ def within_range(entries: NDArray[Any]) -> NDArray[Any]:
     They lie under a weight of 0, at features that are vastly larger than those that count.
     """
     return np.where(abs(entries) < LARGEST_ENTRY, entries, 0)
-
-
-def read_only(array: NDArray[Any]) -> NDArray[Any]:
-    """Such an array of a scan's state is copied to a second worker once, and not on each step."""
-    view = array.view()
-    view.flags.writeable = False
-    return view
 
 
 def _tiles(features: range) -> Iterator[slice]:
