@@ -29,3 +29,21 @@ def test_lags_windows_and_averages_outlive_a_worker():
         results["fluctuation"][-1], (phi[-1] - np.trapezoid(phi, times, axis=0) / times[-1]).std()
     )
     assert_allclose(results["leased"], [phi[n - 8 : n].mean(0).max() for n in range(8, 13)], rtol=1e-5)
+
+
+def test_states_of_several_megabytes_a_rank_outlive_a_worker():
+    phi = np.random.default_rng(0).standard_normal((8, 3, 600_000), np.float32)
+    times = np.arange(8.0) ** 1.5
+    with tailrace.LocalCluster(workers=3) as cluster, tailrace.Client(cluster.address) as client:
+        with run(cluster, {"phi": phi}, {"phi": (3,)}) as ranks:
+            x = client.array("phi")
+            total = tailrace.scan(lambda total, step: (total + step,) * 2, np.zeros_like, x)
+            job = client.submit({"mean": tailrace.time_average(x), "total": total})
+            ranks.put(4, times)
+            cluster.workers[0].kill()
+            ranks.put(4, times)
+        results = {name: values(rows) for name, rows in published(job).items()}
+    assert_allclose(
+        results["mean"][-1], np.trapezoid(phi.astype(float), times, axis=0) / times[-1], atol=1e-12
+    )
+    np.testing.assert_array_equal(results["total"], phi.cumsum(axis=0))

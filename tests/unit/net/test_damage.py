@@ -120,6 +120,26 @@ def test_a_link_of_any_use_stays_open_and_counts_a_flip_in_each_direction(use, o
     uvloop.run(exchange())
 
 
+@pytest.mark.parametrize("offset", [50, 1_000_003, 20 << 20])
+def test_frames_keep_their_order_through_a_flip_as_a_link_begins_to_lend_its_payloads(offset):
+    states = [random.Random(number).randbytes(6 << 20) for number in range(4)]
+
+    async def exchange():
+        async with wire(up=Direction(HANDSHAKE_BYTES + offset)) as link:
+            link.dialler.send(Beat())
+            link.dialler.drain()
+            await link.far.get()
+            for pair in (states[:2], states[2:]):
+                for state in pair:
+                    link.dialler.send(Beat(), state)
+                    link.dialler.drain()
+                    link.dialler.may_lend = lambda body: len(body) > 1 << 20
+                assert [await link.far.get() for _ in pair] == [(Beat(), state) for state in pair]
+            assert link.dialler._writer and link.accepted[0].damaged_frames == 1
+
+    uvloop.run(exchange())
+
+
 @pytest.mark.parametrize("way", ["up", "down"])
 @pytest.mark.parametrize("offset", [3, 9, GREETING.size - 1, HANDSHAKE_BYTES - 1])
 def test_a_worker_does_not_lose_its_link_to_a_peer_over_a_damaged_handshake(way, offset):

@@ -25,6 +25,7 @@ from tailrace.analyses.pca.svd import FEW_PROBES, Bookkeeping
 from tailrace.analyses.pca.weighting import Inputs
 from tailrace.analyses.values import PCA
 from tailrace.executor.kernels.moments import precise
+from tailrace.executor.packing import read_only
 from tailrace.graph import VirtualArray
 from tailrace.graph.api import tiling
 from tailrace.graph.api.array import built_in_scan
@@ -241,7 +242,7 @@ def _origin(
 ) -> NDArray[Any]:
     if not is_partial:
         return basis.uniform(origin.dtype.type(0), origin.shape)
-    return basis.read_only(origin if samples else _finite(points, origin.dtype))
+    return read_only(origin if samples else _finite(points, origin.dtype))
 
 
 def _restored(offsets: NDArray[Any], origin: NDArray[Any], is_partial: bool) -> NDArray[Any]:

@@ -73,11 +73,14 @@ class Arena:
         self._ticks = 0
         self._small: dict[int, int] = {}
         """By offset, the huge pages that new buffers touch, and the tick from which to ask for each."""
+        self._due: list[int] = []
+        """The offsets that the thread is working through."""
         self._collapsing: Future[None] | None = None
 
     def close(self) -> None:
         """The memory goes back to the system with the last buffer that refers to it."""
         self._wanted.clear()  # That ends any `prepare`.
+        self._due.clear()
         os.close(self.fd)
 
     @property
@@ -136,13 +139,13 @@ class Arena:
                 self._fewest_idle[size_bytes] = len(pool.idle)
         self.release_idle(needless_only=self.resident_bytes <= budget_bytes)
         if self._small and (self._collapsing is None or self._collapsing.done()):
-            due = [offset for offset, tick in self._small.items() if tick <= self._ticks]
+            self._due = [offset for offset, tick in self._small.items() if tick <= self._ticks]
             self._small = {offset: tick for offset, tick in self._small.items() if tick > self._ticks}
-            self._collapsing = _collapser.submit(self._collapse, due)
+            self._collapsing = _collapser.submit(self._collapse)
 
-    def _collapse(self, offsets: list[int]) -> None:
+    def _collapse(self) -> None:
         """Runs in a thread, so no piece waits for it. A page that is partly unused would take more memory."""
-        for offset in offsets:
+        for offset in self._due:
             if not any(start < offset + HUGE_PAGE_BYTES and offset < end for start, end in self._unused[:]):
                 huge_pages.collapse(self._origin + offset)
 
