@@ -12,8 +12,6 @@ LEAST_BYTES = 2 << 20
 """Less than this is received sooner by the event loop itself."""
 THREADS = 3
 WAKE_BYTES = 1 << 20
-STRETCH_BYTES = 256 << 10
-"""The most that one read takes. It is then still in the core's own cache when its checksum is computed."""
 POLL_TIMEOUT_MS = 10
 """A thread gives the socket back to the event loop if `WAKE_BYTES` take longer than this to come."""
 LONGEST_HOLD_S = 0.05
@@ -60,20 +58,17 @@ def _receive(own: socket.socket, buffer: memoryview, note_read: Callable[[int], 
         poll.register(own, select.POLLIN)
         own.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, WAKE_BYTES)
         try:
-            size_bytes = 0
-            while filled < len(buffer) and time.monotonic() < deadline:
-                is_drained = size_bytes < STRETCH_BYTES
-                if is_drained and (len(buffer) - filled < WAKE_BYTES or not poll.poll(POLL_TIMEOUT_MS)):
-                    break
-                try:
-                    size_bytes = own.recv_into(buffer[filled : filled + STRETCH_BYTES])
-                except BlockingIOError:
-                    size_bytes = 0
-                    continue
-                if not size_bytes:
+            while (
+                len(buffer) - filled >= WAKE_BYTES
+                and time.monotonic() < deadline
+                and poll.poll(POLL_TIMEOUT_MS)
+            ):
+                if not (size_bytes := own.recv_into(buffer[filled:])):
                     break
                 filled += size_bytes
                 note_read(size_bytes)
+        except BlockingIOError:
+            pass
         except OSError as error:
             return error
         finally:
