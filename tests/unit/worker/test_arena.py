@@ -9,7 +9,6 @@ from tailrace.worker.storage.arena import (
     RELEASE_BYTES,
     RESERVE_BYTES,
     RESERVE_STEPS,
-    SETTLED_TICKS,
     Arena,
     fault_in,
 )
@@ -97,19 +96,3 @@ def test_trimming_keeps_one_step_of_the_sizes_that_were_used_last(arena):
     assert (arena.resident_bytes, arena.has_idle(2 * PIECE_BYTES)) == (4 * PIECE_BYTES, False)
     arena.trim(0)
     assert arena.resident_bytes == PIECE_BYTES
-
-
-def test_huge_pages_keep_the_contents_take_no_more_memory_and_are_given_back(arena):
-    size_bytes = 5 << 19
-    contents = [os.urandom(size_bytes) for _ in range(3)]
-    pieces = [arena.take(size_bytes) for _ in contents]
-    for number, content in enumerate(contents):
-        pieces[number][:] = content
-    for _ in range(SETTLED_TICKS):
-        arena.tick(PLENTY_BYTES)
-        arena._collapsing.result()
-    assert arena.resident_bytes == 3 * size_bytes
-    del pieces[1], contents[1]
-    rest(arena)
-    assert arena.resident_bytes == 2 * size_bytes
-    assert [*map(bytes, pieces)] == contents

@@ -5,7 +5,6 @@ import mmap
 import os
 from bisect import bisect_left
 from collections import Counter
-from concurrent.futures import Future, ThreadPoolExecutor
 from ctypes import addressof, c_char
 from typing import cast
 from weakref import WeakValueDictionary
@@ -14,16 +13,12 @@ import numpy as np
 
 from tailrace.errors import ClusterError
 from tailrace.net.frames import INLINE
-from tailrace.net.system import huge_pages
 from tailrace.net.system.memfd import memfd
-from tailrace.net.system.pages import HUGE_PAGE_BYTES
 from tailrace.net.system.pool import Buffer, Pool
 
 IDLE_TICKS = 300
 RELEASE_BYTES = 64 << 20
 """About the most that one tick gives back. A gigabyte would hold the event loop up for half a second."""
-SETTLED_TICKS = 10
-"""A buffer that has lasted this long is moved into huge pages."""
 RESERVE_STEPS = 6
 RESERVE_BYTES = 96 << 20
 """Bounds on the spare buffers that are faulted in ahead of need.
@@ -32,8 +27,6 @@ When steps are short, a piece stays for several steps after its analysis, until 
 store that had to fault in fresh pages meanwhile would fall behind, and then need still more. At least one
 step is kept in reserve, however large the pieces are.
 """
-
-_collapser = ThreadPoolExecutor(1, "tailrace-pages")
 
 
 async def fault_in(buffer: memoryview) -> None:
@@ -49,8 +42,8 @@ class Arena:
         """
         self.fd = memfd("tailrace-pieces")
         try:
-            os.ftruncate(self.fd, span_bytes + HUGE_PAGE_BYTES)
-            self._map = huge_pages.map_aligned(self.fd, mmap.PROT_READ | mmap.PROT_WRITE)
+            os.ftruncate(self.fd, span_bytes)
+            self._map = mmap.mmap(self.fd, span_bytes)
         except (OSError, ValueError):
             raise ClusterError(
                 f"a worker cannot reserve {span_bytes >> 20} MiB of address space for shared memory. "
@@ -71,16 +64,10 @@ class Arena:
         self._needless: Counter[Pool] = Counter()
         """How many idle buffers are still to be given back."""
         self._ticks = 0
-        self._small: dict[int, int] = {}
-        """By offset, the huge pages that new buffers touch, and the tick from which to ask for each."""
-        self._due: list[int] = []
-        """The offsets that the thread is working through."""
-        self._collapsing: Future[None] | None = None
 
     def close(self) -> None:
         """The memory goes back to the system with the last buffer that refers to it."""
         self._wanted.clear()  # That ends any `prepare`.
-        self._due.clear()
         os.close(self.fd)
 
     @property
@@ -138,16 +125,6 @@ class Arena:
                 )
                 self._fewest_idle[size_bytes] = len(pool.idle)
         self.release_idle(needless_only=self.resident_bytes <= budget_bytes)
-        if self._small and (self._collapsing is None or self._collapsing.done()):
-            self._due = [offset for offset, tick in self._small.items() if tick <= self._ticks]
-            self._small = {offset: tick for offset, tick in self._small.items() if tick > self._ticks}
-            self._collapsing = _collapser.submit(self._collapse)
-
-    def _collapse(self) -> None:
-        """Runs in a thread, so no piece waits for it. A page that is partly unused would take more memory."""
-        for offset in self._due:
-            if not any(start < offset + HUGE_PAGE_BYTES and offset < end for start, end in self._unused[:]):
-                huge_pages.collapse(self._origin + offset)
 
     def release_idle(self, *, needless_only: bool = False) -> None:
         """Gives idle buffers back to the system, up to about `RELEASE_BYTES` of them."""
@@ -176,7 +153,7 @@ class Arena:
     def _release(self, pool: Pool) -> None:
         size_bytes = pool.size_bytes
         if (offset := self.offset(pool.idle.popleft().data)) != INLINE:
-            huge_pages.give_back(self._origin + offset, size_bytes)
+            self._map.madvise(mmap.MADV_REMOVE, offset, size_bytes)
             self._free(offset, size_bytes)
         self._fewest_idle[size_bytes] = min(self._fewest_idle.get(size_bytes, 0), len(pool.idle))
 
@@ -199,8 +176,6 @@ class Arena:
             return np.empty(size_bytes, np.uint8)
         start, end = self._unused[place]
         self._unused[place : place + 1] = [(start + size_bytes, end)] if start + size_bytes < end else []
-        touched = range(start - start % HUGE_PAGE_BYTES, start + size_bytes, HUGE_PAGE_BYTES)
-        self._small |= dict.fromkeys(touched, self._ticks + SETTLED_TICKS)
         return self._all[start : start + size_bytes]
 
     def _free(self, start: int, size_bytes: int) -> None:
