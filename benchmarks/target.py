@@ -2,7 +2,7 @@
 
 Four ranks have ten times the median, and the alert has a higher priority. Every result is compared with
 NumPy's. The ranks, the scheduler and the analyst share the cores that the workers leave, if there are any.
-It needs about 90 GB. A quarter of it is --ranks 128 --workers 2 --heavy 1.
+A quarter of it, in which the workers take 12 GB, is --ranks 128 --workers 2 --heavy 1.
 
 steps     by job, how many of the timed steps it analysed. The goal is all of them.
 cpu_s     for each step that all jobs analysed. The goal for the workers is 8. The stores are their main
@@ -59,7 +59,7 @@ def parse() -> argparse.Namespace:
     add("--steps", type=int, default=20, help="timed steps")
     add("--warm", type=int, default=5, help="untimed steps before them, one at a time")
     add("--period", type=float, default=1.0, help="seconds a step")
-    add("--memory-limit", default="32GB", help="of each worker; the jobs reserve far more than they use")
+    add("--memory-limit", default="64GB", help="of each worker; the jobs reserve far more than they use")
     options = parser.parse_args()
     if options.ranks % (options.heavy or 1):
         parser.error("--heavy must divide --ranks")
@@ -84,7 +84,7 @@ def measure(options: argparse.Namespace, stack: ExitStack) -> dict[str, Any]:
     simulation.wait_for_analysis()
     for name, job in zip(options.jobs, jobs, strict=True):
         if not job.analyses:
-            sys.exit(f"the job {name} has not started:\n{client.status()}")
+            sys.exit(f"the job {name} has not started, perhaps for lack of --memory-limit")
         analyst.follow(job)
     for _ in range(options.warm):
         analyst.play(Pace([options.period], wait=False))
