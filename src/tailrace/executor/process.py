@@ -25,7 +25,6 @@ from tailrace.executor.peaks import Peaks
 from tailrace.executor.runner import UNPLANNED_BYTES, Runner
 from tailrace.net import frames
 from tailrace.net.activity import IDLE, LOADING, SPOILED_STATUS, Activity
-from tailrace.net.stream.parsing import Reader
 from tailrace.protocol.state_machine import Message, Payload
 from tailrace.protocol.wire import tasks
 from tailrace.protocol.wire.blobs import Blob
@@ -219,10 +218,11 @@ class Inbox:
         self._poll = select.poll()
         self._poll.register(store, select.POLLIN)
         self._frames: list[tuple[Message, Payload]] = []
-        parser = frames.parse(
-            lambda *frame: self._frames.append(frame), shared=lambda at, size: arena[at : at + size]
+        self._reader = frames.FrameReader(
+            lambda *frame: self._frames.append(frame),
+            shared=lambda at, size: arena[at : at + size],
+            inbox_bytes=INBOX_BYTES,
         )
-        self._reader = Reader(parser, INBOX_BYTES)
 
     def take(self, *, wait: bool) -> list[tuple[tasks.Input, Payload]]:
         """The frames that have arrived. With `wait`, there is at least one."""

@@ -6,7 +6,7 @@ holds the GIL, and must not blame the peer for that.
 
 import asyncio
 import socket
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Generator, Iterator, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
 from functools import partial
@@ -17,10 +17,11 @@ from typing import Protocol, cast
 from tailrace.errors import ClusterError
 from tailrace.net import _sender, bulk, contact, frames, handshake, powers, sockets
 from tailrace.net.filling import Fillers
+from tailrace.net.frames import FrameReader
 from tailrace.net.gateway import Gateway
-from tailrace.net.handshake import Purpose
+from tailrace.net.handshake import HandshakeReader, Purpose
 from tailrace.net.stream import segments
-from tailrace.net.stream.parsing import Parser, Reader
+from tailrace.net.stream.parsing import READ_BYTES, Reader
 from tailrace.net.stream.segments import Segments
 from tailrace.net.stream.tls import Tls
 from tailrace.net.system import hosts
@@ -76,12 +77,10 @@ class Connection(asyncio.BufferedProtocol):
         self.greeted_at = -inf
         """When the latest bytes of the handshake were read, by `perf_counter`."""
         self.traffic = Traffic()
-        self.damaged_frames = 0
-        """How often bytes were damaged on their way, in either direction, and so were sent again."""
         self.fillers: Fillers | None = None
         """Set it to have large payloads received in threads."""
         self.shared: Callable[[int, int], memoryview] | None = None
-        """Set it before `adopt` if the peer leaves payloads in shared memory. See `frames.parse`."""
+        """Set it before `adopt` if the peer leaves payloads in shared memory. See `FrameReader`."""
         self.may_lend: Callable[[Payload], bool] | None = None
         """Set it to have the payloads that it allows written by a thread, and without a copy."""
         self.gateway: Gateway | None = None
@@ -91,6 +90,8 @@ class Connection(asyncio.BufferedProtocol):
         self._held = self._filling = False
         self._listener: Listener | None = listener
         self._dialled, self._use = dialled, use
+        self._allowed: set[type[Message]] = set()
+        """The kinds of message that the peer has sent, and was allowed to."""
         self._allocate = allocate
         self._transport: asyncio.Transport | None = None
         self._writer: bulk.BulkWriter | None = None
@@ -181,9 +182,14 @@ class Connection(asyncio.BufferedProtocol):
         sockets.keep_probing(self._socket)
 
     @property
+    def damaged_frames(self) -> int:
+        """How often bytes were damaged on their way, in either direction, and so were sent again."""
+        return self._segments.damaged if self._segments else 0
+
+    @property
     def is_in_transfer(self) -> bool:
         """Whether a payload has partly come over the network."""
-        return self.token is not None and self._reader is not None and self._reader.is_in_payload
+        return self.token is not None and self._reader is not None and self._reader.unfilled is not None
 
     def limit_window(self, bytes_per_s: float) -> None:
         """Keeps a peer that can send at this rate from filling the network's queues."""
@@ -232,7 +238,10 @@ class Connection(asyncio.BufferedProtocol):
             self._transport.abort()
             return
         self._transport.set_write_buffer_limits(BACKLOG_BYTES)
-        self._reader = Reader(self._parse(self._transport), note_filled=self._note_filled)
+        if self.token is None:
+            self._begin(FrameReader(self._deliver, self._allocate, self.shared, READ_BYTES))
+        else:
+            self._reader = HandshakeReader(self._shake_hands(self.token, self._transport))
 
     def connection_lost(self, exc: Exception | None) -> None:
         if self._deserves_second_dial:
@@ -269,10 +278,6 @@ class Connection(asyncio.BufferedProtocol):
             self.greeted_at = perf_counter()
         self.traffic.bytes_in += size_bytes
 
-    def _note_filled(self, stretch: memoryview) -> None:
-        if checker := self._segments:
-            checker.note_filled(stretch)
-
     def _digest(self, size_bytes: int) -> None:
         """Parses what has come, and has a thread receive the rest if that is a large payload."""
         assert self._reader
@@ -282,11 +287,9 @@ class Connection(asyncio.BufferedProtocol):
             self._reader.filled(size_bytes)
         except ClusterError as error:
             self._give_up(str(error))
-        if self._segments:
-            self.damaged_frames = self._segments.damaged
-            if self._segments.owes_header or self._tls:
-                self.drain()
-        if self.fillers and self._reader.is_in_payload and not (self._held or self._is_closing()):
+        if self._segments and (self._segments.owes_header or self._tls):
+            self.drain()
+        if self.fillers and self._reader.unfilled and not (self._held or self._is_closing()):
             self._fill_in_thread(self.fillers, self._reader)
 
     def _fill_in_thread(self, fillers: Fillers, reader: Reader) -> None:
@@ -339,24 +342,28 @@ class Connection(asyncio.BufferedProtocol):
         is_refused = not other and all([await sockets.answers_with_reset(each, port) for each in targets])
         self.fail(f"{address} cannot be reached: {cause}", Ending.REFUSED if is_refused else Ending.UNKNOWN)
 
-    def _parse(self, transport: asyncio.Transport) -> Parser:
-        parser = frames.parse(self._deliver, self._allocate, self.shared)
-        if self.token is not None:
-            sockets.tune(self._socket)
-            self._await_handshake(round(HANDSHAKE_TIMEOUT_S / CHECK_S))
-            shake = partial(handshake.shake, self.token.encode(), transport.write, dialled=self._dialled)
-            if self.dials_gateway:
-                yield from shake([Purpose(self.names[0], Use.GATEWAY)])
-            mark, (name, self._use) = yield from shake(self._purposes())
-            self._cancel_timer()
-            if self.gateway and self._use is Use.GATEWAY:
-                self.gateway.forward(self._fd, name)
-                raise ClusterError(f"the peer has been put through to {name}")
-            if self._use in powers.ENCRYPTED:
-                self._tls = Tls(self.token, name, self._unsent, dialled=self._dialled)
-                parser = self._tls.decrypt(self._inner_reader(parser))
-            self._segments = Segments(mark, self._inner_reader(parser))
-            parser = self._segments.parse(self._unsent)
+    def _shake_hands(self, token: str, transport: asyncio.Transport) -> Generator[int, Payload, Reader]:
+        sockets.tune(self._socket)
+        self._await_handshake(round(HANDSHAKE_TIMEOUT_S / CHECK_S))
+        shake = partial(handshake.shake, token.encode(), transport.write, dialled=self._dialled)
+        if self.dials_gateway:
+            yield from shake([Purpose(self.names[0], Use.GATEWAY)])
+        mark, (name, self._use) = yield from shake(self._purposes())
+        self._cancel_timer()
+        if self.gateway and self._use is Use.GATEWAY:
+            self.gateway.forward(self._fd, name)
+            raise ClusterError(f"the peer has been put through to {name}")
+        self._inner_readers = [FrameReader(self._deliver, self._allocate)]
+        if self._use in powers.ENCRYPTED:
+            self._tls = Tls(token, name, self._inner_readers[0], self._unsent, dialled=self._dialled)
+            self._inner_readers.append(self._tls)
+        self._segments = checker = Segments(mark, self._inner_readers[-1], self._unsent)
+        self._begin(checker)
+        return checker
+
+    def _begin(self, reader: Reader) -> None:
+        """Opens the link for frames."""
+        self._reader = reader
         if self._dialled and self._use is Use.CONTROL_LINK:
             sockets.make_control_link(self._socket)
         elif self._dialled and self._use is Use.SCHEDULER_LINK:
@@ -367,7 +374,6 @@ class Connection(asyncio.BufferedProtocol):
         self.drain()
         if self._listener:
             self._listener.opened()
-        yield from parser
 
     def _purposes(self) -> Iterator[Purpose]:
         for name in self.names or [contact.join(*self._socket.getsockname()[:2])]:
@@ -375,10 +381,6 @@ class Connection(asyncio.BufferedProtocol):
             yield from (Purpose(name, use) for use in ([self._use] if self._dialled else served))
         if self.gateway:
             yield from (Purpose(address, Use.GATEWAY) for address in self.gateway.addresses())
-
-    def _inner_reader(self, parser: Parser) -> Reader:
-        self._inner_readers.append(reader := Reader(parser, inbox_bytes=0))
-        return reader
 
     def _await_handshake(self, checks_left: int) -> None:
         if checks_left:
@@ -414,8 +416,10 @@ class Connection(asyncio.BufferedProtocol):
             self._transport.writelines(parts)
 
     def _deliver(self, message: Message, payload: Payload) -> None:
-        if not (self._dialled or powers.may_send(self._use, type(message))):
-            raise ClusterError(f"the peer may not send {type(message).__name__} on this link")
+        if type(message) not in self._allowed:
+            if not (self._dialled or powers.may_send(self._use, type(message))):
+                raise ClusterError(f"the peer may not send {type(message).__name__} on this link")
+            self._allowed.add(type(message))
         self.traffic.messages_in += 1
         if self._listener:
             self._listener.received(message, payload)

@@ -8,7 +8,7 @@ import numpy as np
 from msgspec import msgpack
 
 from tailrace.errors import ClusterError
-from tailrace.net.stream.parsing import READ_BYTES, Parser
+from tailrace.net.stream.parsing import READ_BYTES, Reader
 from tailrace.protocol.state_machine import Message, Payload
 from tailrace.protocol.wire.documents import plain_text
 from tailrace.protocol.wire.messages import Wire
@@ -44,40 +44,65 @@ def allocate(message: Message, size_bytes: int) -> memoryview:
     return np.empty(size_bytes, np.uint8).data
 
 
-def parse(
-    deliver: Callable[[Message, Payload], None],
-    allocate: Allocate = allocate,
-    shared: Callable[[int, int], memoryview] | None = None,
-) -> Parser:
-    """Delivers frames for ever, and raises ClusterError for one that it cannot take.
+class FrameReader(Reader):
+    """Delivers each frame of a stream, and raises ClusterError for one that it cannot take."""
 
-    `shared(offset, size_bytes)` finds a payload in shared memory, where the two ends have any.
-    """
-    while True:
-        yield from _parse_one(deliver, allocate, shared)  # Its end lets go of the payload.
+    def __init__(
+        self,
+        deliver: Callable[[Message, Payload], None],
+        allocate: Allocate = allocate,
+        shared: Callable[[int, int], memoryview] | None = None,
+        inbox_bytes: int = 0,
+    ) -> None:
+        """`shared(offset, size_bytes)` finds a payload in shared memory, where the two ends have any."""
+        super().__init__(inbox_bytes)
+        self._deliver, self._allocate, self._shared = deliver, allocate, shared
+        self._long_message: tuple[memoryview, int, int] | None = None
+        """While a long message is coming: its buffer, and its payload's size and offset."""
+        self._frame: tuple[Message, memoryview] | None = None
+        """The frame whose payload is coming."""
 
+    def _parse(self, ready: memoryview) -> int:
+        if len(ready) < PREFIX.size:
+            return 0
+        message_bytes, payload_bytes, offset = PREFIX.unpack_from(ready)
+        if message_bytes > MAX_MESSAGE_BYTES or payload_bytes > MAX_PAYLOAD_BYTES:
+            raise ClusterError(f"the peer sent an oversized frame ({message_bytes} + {payload_bytes} bytes)")
+        if message_bytes > READ_BYTES:
+            try:
+                self.unfilled = np.empty(message_bytes, np.uint8).data
+            except MemoryError:
+                raise _no_memory(message_bytes + payload_bytes) from None
+            self._long_message = (self.unfilled, payload_bytes, offset)
+            return PREFIX.size
+        head_bytes: int = PREFIX.size + message_bytes
+        if len(ready) < head_bytes:
+            return 0
+        self._take_message(ready[PREFIX.size : head_bytes], payload_bytes, offset)
+        return head_bytes
 
-def _parse_one(
-    deliver: Callable[[Message, Payload], None],
-    allocate: Allocate,
-    shared: Callable[[int, int], memoryview] | None,
-) -> Parser:
-    message_bytes, payload_bytes, offset = PREFIX.unpack((yield PREFIX.size))
-    if message_bytes > MAX_MESSAGE_BYTES or payload_bytes > MAX_PAYLOAD_BYTES:
-        raise ClusterError(f"the peer sent an oversized frame ({message_bytes} + {payload_bytes} bytes)")
-    payload: Payload = b""
-    try:
-        if message_bytes <= READ_BYTES:
-            message = decode((yield message_bytes))
+    def _take_message(self, encoded: memoryview, payload_bytes: int, offset: int) -> None:
+        message = decode(encoded)
+        if self._shared and offset != INLINE:
+            self._deliver(message, self._shared(offset, payload_bytes))
+        elif not payload_bytes:
+            self._deliver(message, b"")
         else:
-            yield (encoded := np.empty(message_bytes, np.uint8).data)
-            message = decode(encoded)
-        if shared and offset != INLINE:
-            payload = shared(offset, payload_bytes)
-        elif payload_bytes:
-            yield (payload := allocate(message, payload_bytes))
-    except MemoryError:
-        raise ClusterError(
-            f"there is no memory for a frame of {message_bytes + payload_bytes} bytes"
-        ) from None
-    deliver(message, payload)
+            try:
+                self.unfilled = self._allocate(message, payload_bytes)
+            except MemoryError:
+                raise _no_memory(len(encoded) + payload_bytes) from None
+            self._frame = (message, self.unfilled)
+
+    def _finish(self) -> None:
+        """It lets go of the buffer, which an idle link would otherwise keep in use."""
+        frame, long_message = self._frame, self._long_message
+        self._frame = self._long_message = None
+        if frame:
+            self._deliver(*frame)
+        elif long_message:
+            self._take_message(*long_message)
+
+
+def _no_memory(size_bytes: int) -> ClusterError:
+    return ClusterError(f"there is no memory for a frame of {size_bytes} bytes")

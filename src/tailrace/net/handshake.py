@@ -15,6 +15,7 @@ from typing import NamedTuple
 
 from tailrace import __version__
 from tailrace.errors import ClusterError
+from tailrace.net.stream.parsing import READ_BYTES, Reader
 from tailrace.net.stream.segments import MARK_BYTES
 from tailrace.protocol.state_machine import Payload, Use
 
@@ -28,6 +29,27 @@ class Purpose(NamedTuple):
     name: str
     """That of the end which was dialled."""
     use: Use
+
+
+class HandshakeReader(Reader):
+    """Runs a handshake that yields how many bytes it needs next, and returns the reader of what follows."""
+
+    def __init__(self, handshake: Generator[int, Payload, Reader]) -> None:
+        super().__init__(READ_BYTES)
+        self._handshake = handshake
+        self._need: int | Reader = next(handshake)
+
+    def _parse(self, ready: memoryview) -> int:
+        if isinstance(need := self._need, Reader):
+            need.feed(ready)
+            return len(ready)
+        if len(ready) < need:
+            return 0
+        try:
+            self._need = self._handshake.send(ready[:need])
+        except StopIteration as end:
+            self._need = end.value
+        return need
 
 
 def shake(

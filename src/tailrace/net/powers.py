@@ -5,8 +5,6 @@ out for analysts, and between a worker and the scheduler. The other links carry 
 not encrypted. So they may carry only what their use needs.
 """
 
-from functools import cache
-
 from tailrace.protocol.state_machine import SCHEDULER, Message, Use
 from tailrace.protocol.wire import campaign_messages as campaigns
 from tailrace.protocol.wire import messages as m
@@ -39,7 +37,6 @@ def uses_under(name: str, *, is_scheduler: bool) -> list[Use]:
     return [Use.PLAIN, Use.LOOKUP, *ENCRYPTED, *(() if is_scheduler else _RANK_TO_WORKER)]
 
 
-@cache
 def may_send(use: Use, kind: type[Message]) -> bool:
     """Whether the dialler of a link for this use may send this kind of message."""
     if use in _RANK_TO_WORKER:

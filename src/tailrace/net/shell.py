@@ -2,9 +2,10 @@
 
 import asyncio
 import logging
+import threading
 import time
 from collections.abc import Coroutine, Sequence
-from contextlib import AbstractContextManager, nullcontext
+from contextlib import AbstractContextManager
 from functools import partial
 from itertools import count
 from typing import Any, Generic, TypeVar
@@ -64,7 +65,7 @@ class Shell(Generic[M]):
         """Where that link leads, once it has been looked up."""
         self._unproven: set[Link] = set()
         """The links to the scheduler that have not passed the handshake."""
-        self._lock = lock or nullcontext()
+        self._lock = lock or threading.RLock()
         self._log = logger
         self._watched_link: Link | None = None
         """A worker's latest link to the scheduler."""

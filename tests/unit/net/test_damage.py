@@ -11,7 +11,6 @@ from hypothesis import strategies as st
 from tailrace.net import frames
 from tailrace.net.handshake import GREETING, PROOF_BYTES
 from tailrace.net.stream import segments
-from tailrace.net.stream.parsing import Reader
 from tailrace.net.system import pages
 from tailrace.protocol.state_machine import Use
 from tailrace.protocol.wire.messages import Beat, Wait
@@ -25,9 +24,8 @@ class End:
 
     def __init__(self):
         self.sent, self.got, self.unsent, self.in_flight = [], [], [], bytearray()
-        checked = Reader(frames.parse(lambda message, load: self.got.append((message, bytes(load)))), 0)
-        self.segments = segments.Segments(b"the mark", checked)
-        self.reader = Reader(self.segments.parse(self.unsent), note_filled=self.segments.note_filled)
+        checked = frames.FrameReader(lambda message, load: self.got.append((message, bytes(load))))
+        self.segments = segments.Segments(b"the mark", checked, self.unsent)
 
     def send(self, payload):
         self.sent.append((message := Wait(str(len(self.sent))), payload))
@@ -40,11 +38,11 @@ class End:
                 self.in_flight += self.segments.header_for(body) + segments.checksum(body) + body
 
     def read(self, peer, most_bytes):
-        room = self.reader.room()
+        room = self.segments.room()
         size_bytes = min(most_bytes, len(room), len(peer.in_flight))
         room[:size_bytes] = peer.in_flight[:size_bytes]
         del peer.in_flight[:size_bytes]
-        self.reader.filled(size_bytes)
+        self.segments.filled(size_bytes)
         self.write()
 
 

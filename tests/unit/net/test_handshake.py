@@ -11,7 +11,6 @@ import tailrace
 from tailrace.errors import ClusterError
 from tailrace.net import frames, handshake, powers
 from tailrace.net.stream import certificates, segments, tls
-from tailrace.net.stream.parsing import Reader
 from tailrace.protocol.state_machine import SCHEDULER, Use
 from tailrace.protocol.wire import messages as m
 from tests.system import PATIENCE_S
@@ -137,13 +136,12 @@ def test_tls_refuses_an_impostor_who_would_trust_the_true_certificate(known, imp
     else:
         tls._context(*known, False).load_verify_locations(cadata=certificate)
     from_honest, from_impostor = [], []
-    honest = tls.Tls("token", "head", from_honest, dialled=not impostor_dials)
-    impostor = tls.Tls(*known, from_impostor, dialled=impostor_dials)
-    to_honest, to_impostor = (Reader(end.decrypt(Reader(frames.parse(print)))) for end in (honest, impostor))
+    honest = tls.Tls("token", "head", frames.FrameReader(print), from_honest, dialled=not impostor_dials)
+    impostor = tls.Tls(*known, frames.FrameReader(print), from_impostor, dialled=impostor_dials)
     with pytest.raises(ClusterError, match="CERTIFICATE_VERIFY_FAILED"):
         while from_honest or from_impostor:
-            to_impostor.feed(from_honest.pop(0) if from_honest else b"")
-            to_honest.feed(from_impostor.pop(0) if from_impostor else b"")
+            impostor.feed(from_honest.pop(0) if from_honest else b"")
+            honest.feed(from_impostor.pop(0) if from_impostor else b"")
     assert not honest.is_ready
     tls._context.cache_clear()
 

@@ -22,7 +22,6 @@ from tailrace.net import connection, contact, frames, handshake, loops, sockets
 from tailrace.net.calls import Caller
 from tailrace.net.locator import Locator
 from tailrace.net.shell import Shell
-from tailrace.net.stream.parsing import Reader
 from tailrace.net.stream.segments import OVERHEAD_BYTES, Segments, checksum
 from tailrace.net.system import pages
 from tailrace.net.system.pool import Pool
@@ -70,9 +69,8 @@ class Link:
             assert self.next() == "opened"
             self.heard = []
             """The frames that the peer has read."""
-            checked = Reader(frames.parse(lambda *frame: self.heard.append(frame)))
-            self.segments = Segments(end.value.value[0], checked)
-            self.reader = Reader(self.segments.parse([]), note_filled=self.segments.note_filled)
+            checked = frames.FrameReader(lambda *frame: self.heard.append(frame))
+            self.segments = Segments(end.value.value[0], checked, [])
 
     def answer(self, body):
         """Sends a segment from the peer, which confirms all that it has read."""
@@ -80,7 +78,7 @@ class Link:
 
     def read_until(self, message):
         while message not in [heard for heard, _ in self.heard]:
-            self.reader.filled(self.peer.recv_into(self.reader.room()))
+            self.segments.filled(self.peer.recv_into(self.segments.room()))
 
     def next(self):
         return self.events.get(timeout=WAIT_S)
@@ -270,7 +268,7 @@ def test_bulk_goes_out_after_its_delay_while_another_thread_holds_the_gil():
     receive = ctypes.PyDLL(None).recv  # A function that is called through PyDLL keeps the GIL.
     assert receive(link.peer.fileno(), room, ctypes.c_size_t(len(room)), socket.MSG_WAITALL) == len(room)
     assert time.monotonic() - began >= 0.3
-    link.reader.feed(room.raw)
+    link.segments.feed(room.raw)
     assert [(message, bytes(load)) for message, load in link.heard] == [(Beat(), payload.tobytes())]
     link.answer(frames.head(Beat(), 0))
     assert link.next() == Beat()
@@ -381,7 +379,7 @@ def test_borrowed_pages_are_used_again_only_once_the_peer_has_returned_them():
     assert sent.endswith(expected)
     link.answer(frames.head(Beat(), 0))
     assert link.next() == Beat() and not pool.idle
-    link.reader.feed(sent)
+    link.segments.feed(sent)
     link.answer(b"")
     eventually(lambda: pool.idle)
     link.segments._received += 1

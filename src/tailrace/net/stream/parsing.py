@@ -1,80 +1,63 @@
-"""Feeding a stream of bytes to a parser that is written as a generator. This module does no I/O."""
+"""The base of the readers of a stream's layers: handshake, segments, TLS and frames. It does no I/O."""
 
-from collections.abc import Callable, Generator
-from typing import TypeAlias
+from abc import ABC, abstractmethod
 
 from tailrace.protocol.state_machine import Payload
 
 READ_BYTES = 16 << 10
-"""The most that a parser should ask to be given. For more, it supplies a buffer."""
-
-Need: TypeAlias = int | memoryview | bytes | None
-"""A number of bytes to be given, a buffer to be filled, or a mark before which everything is dropped.
-
-None asks for whatever has come.
-"""
-Parser: TypeAlias = Generator[Need, Payload, None]
+"""A reader waits for a unit of up to this size to come whole. For a larger one it supplies a buffer."""
 
 
-class Reader:
+class Reader(ABC):
     """Receive into `room()` and then call `filled`, or else `feed` it bytes that lie elsewhere.
 
     Small frames are read many at a time. A large payload is received straight into its final place.
     """
 
-    def __init__(
-        self,
-        parser: Parser,
-        inbox_bytes: int = READ_BYTES,
-        note_filled: Callable[[memoryview], None] = lambda stretch: None,
-    ) -> None:
-        """`note_filled` sees each stretch of a parser's buffer as soon as that has been filled."""
+    def __init__(self, inbox_bytes: int) -> None:
+        """A reader that is only ever fed by another needs no inbox."""
         self.stopped = False
         """Once the owner sets it, nothing more is parsed."""
-        self._parser, self._note_filled = parser, note_filled
+        self.unfilled: memoryview | None = None
+        """The rest of the buffer that is being filled, if there is one."""
         self._inbox = memoryview(bytearray(inbox_bytes))
         self._unparsed = b""
-        self._need = next(parser)
 
-    @property
-    def is_in_payload(self) -> bool:
-        """Whether the rest of a payload has yet to come."""
-        return isinstance(self._need, memoryview)
+    @abstractmethod
+    def _parse(self, ready: memoryview) -> int:
+        """Handles the unit with which `ready` begins. Returns how many bytes it used, or 0 if it needs more.
+
+        It may set `unfilled`. The next bytes then go there, and `_finish` is called once that is full.
+        """
+
+    def _finish(self) -> None:
+        raise NotImplementedError
 
     def room(self) -> memoryview:
-        return self._need if isinstance(self._need, memoryview) else self._inbox
+        return self._inbox if self.unfilled is None else self.unfilled
 
     def filled(self, size_bytes: int) -> None:
-        if isinstance(self._need, memoryview):
-            self.advance(size_bytes)
-            self.feed(b"")
-        else:
+        if self.unfilled is None:
             self.feed(self._inbox[:size_bytes])
+            return
+        self.advance(size_bytes)
+        if not (self.unfilled or self.stopped):
+            self.unfilled = None
+            self._finish()
 
     def advance(self, size_bytes: int) -> None:
-        """Like `filled` within a payload, but the parser does not run. So another thread may call it."""
-        assert isinstance(self._need, memoryview)
-        self._note_filled(self._need[:size_bytes])
-        self._need = self._need[size_bytes:]
+        """Like `filled` within a buffer, but nothing is passed on. So another thread may call it."""
+        assert self.unfilled is not None
+        self.unfilled = self.unfilled[size_bytes:]
 
     def feed(self, data: Payload) -> None:
         ready = memoryview(self._unparsed + data if self._unparsed else data)
-        while not self.stopped:
-            need, used_bytes = self._need, 0
-            if need is None:
-                need = max(1, len(ready))
-            if isinstance(need, int):
-                if len(ready) < need:
-                    break
-                used_bytes = need
-            elif isinstance(need, memoryview):
-                taken_bytes = min(len(need), len(ready))
-                need[:taken_bytes], ready = ready[:taken_bytes], ready[taken_bytes:]
-                self.advance(taken_bytes)
-                if taken_bytes < len(need):
-                    break
-            elif (used_bytes := bytes(ready).find(need)) < 0:
-                ready = ready[-len(need) :]  # The mark may have begun in these.
+        while ready and not self.stopped:
+            if self.unfilled is not None:
+                used_bytes = min(len(self.unfilled), len(ready))
+                self.unfilled[:used_bytes] = ready[:used_bytes]
+                self.filled(used_bytes)
+            elif not (used_bytes := self._parse(ready)):
                 break
-            self._need, ready = self._parser.send(ready[:used_bytes]), ready[used_bytes:]
+            ready = ready[used_bytes:]
         self._unparsed = ready.tobytes()

@@ -17,19 +17,21 @@ The link stays open, so the state machines notice only a delay.
 
 import struct
 from collections import deque
-from collections.abc import Generator
+from typing import NamedTuple
 
 from xxhash import xxh3_64, xxh3_64_digest
 
 from tailrace.errors import ClusterError
-from tailrace.net.stream.parsing import READ_BYTES, Need, Parser, Reader
+from tailrace.net.stream.parsing import READ_BYTES, Reader
 from tailrace.protocol.state_machine import Payload
 
 MARK_BYTES = 8
 CHECKSUM_BYTES = 8
 FIELDS = struct.Struct("<IQIQI")
 """The segment's round, number and size, and then its sender's counts of received and of damaged segments."""
-OVERHEAD_BYTES = MARK_BYTES + FIELDS.size + 2 * CHECKSUM_BYTES
+HEADER_BYTES = MARK_BYTES + FIELDS.size
+CHECKSUMS = struct.Struct(f"{CHECKSUM_BYTES}s{CHECKSUM_BYTES}s")
+OVERHEAD_BYTES = HEADER_BYTES + CHECKSUMS.size
 MAX_BODY_BYTES = 64 << 20
 """A body leaves only once its checksum is known, which takes about 3 ms at this size."""
 COPIED_BYTES = 16 << 10
@@ -64,22 +66,35 @@ def take_bodies(parts: list[Payload]) -> list[Payload]:
     return [*bodies, b"".join(run)] if run else bodies
 
 
-class Segments:
+class _LargeBody(NamedTuple):
+    buffer: memoryview
+    is_in_place: bool
+    """Whether the buffer is the next reader's own."""
+    running_checksum: xxh3_64
+    expected_checksum: bytes
+
+
+class Segments(Reader):
     """Both directions of one link."""
 
-    def __init__(self, mark: bytes, reader: Reader) -> None:
-        """`mark` is random, and the same at both ends. `reader` gets the bodies that have been checked."""
+    def __init__(self, mark: bytes, reader: Reader, unsent: list[Payload]) -> None:
+        """`mark` is random, and the same at both ends. `reader` gets the bodies that have been checked.
+
+        What must be sent again is put at the front of `unsent`.
+        """
+        super().__init__(READ_BYTES)
+        self.owes_header = False
+        """Whether the peer waits for a segment, even if that has an empty body."""
         self.unconfirmed: deque[Payload] = deque()
         """The bodies that the peer may yet ask for, oldest first."""
-        self._mark, self._reader = mark, reader
+        self._mark, self._reader, self._unsent = mark, reader, unsent
         self._round = self._confirmed = 0
         """The peer's counts of damaged and of received segments."""
         self._damaged = self._received = 0
         self._failed_tries = 0
         self._bytes_to_confirm = 0
-        self._has_news = False
-        """Whether the peer has yet to hear of damage, or of a new round."""
-        self._running_checksum: xxh3_64 | None = None
+        self._seeks_mark = False
+        self._large_body: _LargeBody | None = None
 
     @property
     def damaged(self) -> int:
@@ -90,77 +105,94 @@ class Segments:
     def is_hopeless(self) -> bool:
         return self._failed_tries >= HOPELESS_TRIES
 
-    @property
-    def owes_header(self) -> bool:
-        """Whether the peer waits for a segment, even if that has an empty body."""
-        return self._has_news or self._bytes_to_confirm > COPIED_BYTES
-
     def header_for(self, body: Payload) -> bytes:
         """Makes the body the next segment. The caller sends the header, `checksum(body)` and the body."""
         number = self._confirmed + len(self.unconfirmed)
         header = self._mark + FIELDS.pack(self._round, number, len(body), self._received, self._damaged)
-        self._has_news, self._bytes_to_confirm = False, 0
+        self.owes_header, self._bytes_to_confirm = False, 0
         if body:
             self.unconfirmed.append(body)
         return header + checksum(header)
 
-    def note_filled(self, stretch: memoryview) -> None:
-        """Takes each stretch of a large body as it comes, while it is still in the processor's cache."""
-        assert self._running_checksum
-        self._running_checksum.update(stretch)
+    def advance(self, size_bytes: int) -> None:
+        """Hashes each stretch of a large body as it comes, while it is still in the processor's cache."""
+        assert self._large_body and self.unfilled is not None
+        self._large_body.running_checksum.update(self.unfilled[:size_bytes])
+        super().advance(size_bytes)
 
-    def parse(self, unsent: list[Payload]) -> Parser:
-        """Reads the peer's segments for ever. What must be sent again is put at the front of `unsent`."""
-        while True:
-            start = bytes((yield OVERHEAD_BYTES))
-            header, checksums = start[: -2 * CHECKSUM_BYTES], start[-2 * CHECKSUM_BYTES :]
-            if checksum(header) != checksums[:CHECKSUM_BYTES]:
-                self._note_damage()
-                yield self._mark
-                continue
-            its_round, number, size_bytes, received, damaged = FIELDS.unpack_from(header, MARK_BYTES)
-            self._note_answer(received, damaged, unsent)
-            if its_round != self._damaged:
-                yield self._mark
-            elif number == self._received and (yield from self._take(size_bytes, checksums[CHECKSUM_BYTES:])):
-                self._failed_tries = 0
-            else:  # A wrong number means that the search has passed over a header whose mark was damaged.
-                self._note_damage()
-                yield self._mark
+    def _parse(self, ready: memoryview) -> int:
+        if self._seeks_mark and (dropped_bytes := self._seek_mark(ready)):
+            return dropped_bytes
+        if len(ready) < OVERHEAD_BYTES:
+            return 0
+        header_checksum, body_checksum = CHECKSUMS.unpack_from(ready, HEADER_BYTES)
+        if checksum(ready[:HEADER_BYTES]) != header_checksum:
+            self._note_damage()
+            return OVERHEAD_BYTES
+        its_round, number, size_bytes, received, damaged = FIELDS.unpack_from(ready, MARK_BYTES)
+        self._note_answer(received, damaged)
+        if its_round != self._damaged:
+            self._seeks_mark = True
+        elif number != self._received:  # The search has passed over a header whose mark was damaged.
+            self._note_damage()
+        elif size_bytes > READ_BYTES:
+            self._await_large_body(size_bytes, body_checksum)
+        else:
+            if len(body := ready[OVERHEAD_BYTES : OVERHEAD_BYTES + size_bytes]) < size_bytes:
+                return 0
+            if self._accept(size_bytes, checksum(body), body_checksum):
+                self._reader.feed(body)
+            return OVERHEAD_BYTES + len(body)
+        return OVERHEAD_BYTES
 
-    def _take(self, size_bytes: int, expected: bytes) -> Generator[Need, Payload, bool]:
-        """Receives a body, and passes it on if it is intact. Returns whether it is."""
+    def _seek_mark(self, ready: memoryview) -> int:
+        """Returns how many bytes lie before the next mark, which may have begun in the last few."""
+        place = bytes(ready).find(self._mark)
+        self._seeks_mark = place < 0
+        return max(0, len(ready) - MARK_BYTES) if self._seeks_mark else place
+
+    def _await_large_body(self, size_bytes: int, expected: bytes) -> None:
         if size_bytes > MAX_BODY_BYTES:
             raise ClusterError(f"the peer sent an oversized segment ({size_bytes} bytes)")
-        is_in_place = READ_BYTES < size_bytes <= len(self._reader.room())
-        if size_bytes <= READ_BYTES:
-            found = checksum(body := (yield size_bytes))
+        room = self._reader.room()
+        is_in_place = size_bytes <= len(room)
+        self.unfilled = room[:size_bytes] if is_in_place else memoryview(bytearray(size_bytes))
+        self._large_body = _LargeBody(self.unfilled, is_in_place, xxh3_64(), expected)
+
+    def _finish(self) -> None:
+        assert self._large_body
+        (body, is_in_place, running_checksum, expected), self._large_body = self._large_body, None
+        if not self._accept(len(body), running_checksum.digest(), expected):
+            return
+        if is_in_place:
+            self._reader.filled(len(body))
         else:
-            self._running_checksum = xxh3_64()
-            body = self._reader.room()[:size_bytes] if is_in_place else memoryview(bytearray(size_bytes))
-            yield body
-            found = self._running_checksum.digest()
-        if found == expected and body:
+            self._reader.feed(body)
+
+    def _accept(self, size_bytes: int, found: bytes, expected: bytes) -> bool:
+        """Counts a body with these checksums as received or as damaged. Returns whether it is intact."""
+        if found != expected:
+            self._note_damage()
+            return False
+        self._failed_tries = 0
+        if size_bytes:
             self._received += 1
             self._bytes_to_confirm += OVERHEAD_BYTES + size_bytes
-            if is_in_place:
-                self._reader.filled(size_bytes)
-            else:
-                self._reader.feed(body)
-        return found == expected
+            self.owes_header |= self._bytes_to_confirm > COPIED_BYTES
+        return True
 
     def _note_damage(self) -> None:
         self._damaged += 1
         self._failed_tries += 1
-        self._has_news = True
+        self.owes_header = self._seeks_mark = True
 
-    def _note_answer(self, received: int, damaged: int, unsent: list[Payload]) -> None:
+    def _note_answer(self, received: int, damaged: int) -> None:
         if received - self._confirmed > len(self.unconfirmed):
             raise ClusterError("the peer confirmed a segment that it was never sent")
         while self._confirmed < received:
             self.unconfirmed.popleft()
             self._confirmed += 1
         if damaged != self._round:
-            self._round, self._has_news = damaged, True
-            unsent[:0] = self.unconfirmed
+            self._round, self.owes_header = damaged, True
+            self._unsent[:0] = self.unconfirmed
             self.unconfirmed.clear()

@@ -10,7 +10,7 @@ from contextlib import suppress
 from functools import lru_cache
 
 from tailrace.errors import ClusterError
-from tailrace.net.stream.parsing import Parser, Reader
+from tailrace.net.stream.parsing import Reader
 from tailrace.net.system.memfd import memfd
 from tailrace.protocol.state_machine import Payload
 
@@ -20,12 +20,15 @@ BATCH_BYTES = 256 << 10
 CACHED_CONTEXTS = 1024
 
 
-class Tls:
-    def __init__(self, token: str, name: str, unsent: list[Payload], *, dialled: bool) -> None:
-        """The records for the peer are appended to `unsent`."""
+class Tls(Reader):
+    def __init__(
+        self, token: str, name: str, reader: Reader, unsent: list[Payload], *, dialled: bool
+    ) -> None:
+        """`reader` gets the contents of the peer's records. Those for the peer are appended to `unsent`."""
+        super().__init__(inbox_bytes=0)
         self.is_ready = False
         """Whether the handshake has passed, so that `encrypt` may be called."""
-        self._unsent = unsent
+        self._reader, self._unsent = reader, unsent
         self._incoming, self._outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
         context = _context(token, name, dialled)
         self._session = context.wrap_bio(self._incoming, self._outgoing, server_side=not dialled)
@@ -37,19 +40,18 @@ class Tls:
                 self._session.write(part[start : start + BATCH_BYTES])
                 self._unsent.append(self._outgoing.read())
 
-    def decrypt(self, reader: Reader) -> Parser:
-        """Gives the reader the contents of the peer's records, for ever."""
-        while True:
-            self._incoming.write((yield None))
-            try:
-                if not self.is_ready:
-                    self._shake()
-                while self.is_ready and self._incoming.pending and (text := self._session.read(RECORD_BYTES)):
-                    reader.feed(text)
-            except ssl.SSLWantReadError:
-                continue
-            except ssl.SSLError as error:
-                raise ClusterError(f"somebody has changed the traffic on its way ({error.reason})") from None
+    def _parse(self, ready: memoryview) -> int:
+        self._incoming.write(ready)
+        try:
+            if not self.is_ready:
+                self._shake()
+            while self.is_ready and self._incoming.pending and (text := self._session.read(RECORD_BYTES)):
+                self._reader.feed(text)
+        except ssl.SSLWantReadError:
+            pass
+        except ssl.SSLError as error:
+            raise ClusterError(f"somebody has changed the traffic on its way ({error.reason})") from None
+        return len(ready)
 
     def _shake(self) -> None:
         with suppress(ssl.SSLWantReadError):
