@@ -17,7 +17,7 @@ from numpy.typing import ArrayLike
 
 from tailrace.bridge import exits
 from tailrace.bridge.arrays.arguments import PutArguments
-from tailrace.bridge.arrays.blocks import all_blocks, blocks_of, checked_declaration
+from tailrace.bridge.arrays.blocks import all_blocks, blocks_of, checked_declaration, owned_blocks
 from tailrace.bridge.launch import is_named, place_in_launch, simulation_name
 from tailrace.bridge.particles.declaration import Particles
 from tailrace.bridge.particles.limits import PutLimits
@@ -102,7 +102,8 @@ class Bridge:
             raise ValueError(f"buffer_bytes must be a number of bytes, not {buffer_bytes}")
         if not (isfinite(put_timeout) and put_timeout > 0):
             raise ValueError(f"put_timeout must be a positive number of seconds, not {put_timeout}")
-        blocks = checked_declaration(arrays, index(rank), index(size))
+        declared = checked_declaration(arrays, index(rank), index(size))
+        blocks = owned_blocks(declared)
         self.rank, self.size, self.put_timeout = index(rank), index(size), float(put_timeout)
         statics = [block for block in all_blocks(blocks).values() if block.static]
         static_bytes = sum(prod(b.shape) * np.dtype(b.dtype).itemsize for b in statics)
@@ -132,7 +133,7 @@ class Bridge:
             ),
             blocks,
         )
-        self._arguments = PutArguments(blocks, index(first_step))
+        self._arguments = PutArguments(declared, index(first_step))
         self._lock = threading.RLock()  # A signal handler may call `close` while its thread is inside `put`.
         self._copying: int | None = None
         """The step that `put` is copying under the lock."""

@@ -39,6 +39,16 @@ class PartIndex:
         return [held[n] for n in np.flatnonzero(overlap.all(axis=1))]
 
     @cached_property
+    def summaries(self) -> dict[tuple[str, Box, str, SummarySpec], tuple[int, int]]:
+        """The tile and the offset of each summary."""
+        return {
+            (part.array, part.box, part.narrowed, part.summary): (tile, part.offset)
+            for tile, held in enumerate(self.tiles)
+            for part in held
+            if part.summary
+        }
+
+    @cached_property
     def _by_array(self) -> dict[str, tuple[list[tuple[int, Part]], NDArray[Any]]]:
         """Each array's parts, and their boxes as one NumPy array."""
         found: dict[str, list[tuple[int, Part]]] = {}
@@ -124,11 +134,10 @@ class SummaryReader:
 
     def view(self, parts: PartIndex, payloads: list[Payload]) -> BoxSummary | None:
         """The summary, if the rank has made it."""
-        for held, payload in zip(parts.tiles, payloads, strict=True):
-            for part in held:
-                if (part.array, part.box, part.narrowed, part.summary) == self._wanted:
-                    return BoxSummary.unpack(payload, part.offset, self._shape)
-        return None
+        if (place := parts.summaries.get(self._wanted)) is None:
+            return None
+        tile, offset = place
+        return BoxSummary.unpack(payloads[tile], offset, self._shape)
 
     def read(self, parts: PartIndex, payloads: list[Payload]) -> BoxSummary:
         return self.view(parts, payloads) or summarise(self._elements.read(parts, payloads), self._spec)

@@ -51,6 +51,8 @@ class OpenBridge:
     """What was staged for a put that failed. The next put takes it, unless it is given anew."""
     receipts: deque[Receipt] = field(default_factory=lambda: deque(maxlen=KEPT_RECEIPTS))
     lent: dict[str, Values] = field(default_factory=dict)
+    lent_at: dict[tuple[str, int], NDArray[Any]] = field(default_factory=dict)
+    """The same arrays by name and address, but for the empty ones."""
     failure: str = ""
 
     def add(self, step: dict[str, Values], array: CArray, copy: bool = False) -> None:
@@ -64,12 +66,13 @@ class OpenBridge:
         if len(given) >= len(memories):
             raise _miscounted(name, len(given) + 1, len(memories))
         memory = memories[len(given)]
-        lent = [each for each in self.lent.get(name, ()) if each.ctypes.data == array.data and each.size]
-        view = lent[0] if lent and not layout else structs.view(name, array, memory)  # A loan has no ghosts.
+        lent = None if layout else self.lent_at.get((name, array.data))
+        view = structs.view(name, array, memory) if lent is None else lent  # A loan has no ghosts.
         if copy:
             view = np.copy(view)
         is_stack = view.ndim == len(memory.shape) + 1
-        step[name] = given + ([view[..., number] for number in range(view.shape[-1])] if is_stack else [view])
+        given += [view[..., number] for number in range(view.shape[-1])] if is_stack else [view]
+        step[name] = given
 
     def is_given_whole(self, name: str, arrays: list[CArray]) -> bool:
         """Whether these arrays have all blocks of the name, one by one or as a stack."""
@@ -143,6 +146,7 @@ class Calls:
         if name not in opened.lent:
             lent = opened.bridge.buffer(name)
             opened.lent[name] = lent if isinstance(lent, list) else [lent]
+            opened.lent_at |= {(name, array.ctypes.data): array for array in opened.lent[name] if array.size}
         held = len(opened.lent[name])
         if not (0 <= number[0] < held if number else held == 1):
             raise ValueError(
@@ -160,7 +164,7 @@ class Calls:
         for name, values in opened.left_over.items():
             if name not in step and not opened.is_given_whole(name, arrays[:length] if length else []):
                 step[name] = values
-        opened.left_over = dict(step)
+        opened.left_over = {name: list(values) for name, values in step.items()}
         for index in range(length):
             opened.add(step, arrays[index])
         receipt = opened.bridge.put(
@@ -170,6 +174,7 @@ class Calls:
             checkpoint=bool(wait & CHECKPOINT),
         )
         opened.lent.clear()
+        opened.lent_at.clear()
         opened.left_over.clear()
         opened.receipts.append(receipt)
         return _fill_receipt(out, receipt)

@@ -39,6 +39,7 @@ class CBlock(Structure):
         ("units", c_char_p),
         ("axes", CAxis * MAX_DIMS),
         ("is_column", c_int),
+        ("nodal", c_int * MAX_DIMS),
     )
 
 
@@ -96,9 +97,11 @@ def declared(block: CBlock) -> tuple[Block, Memory]:
         raise ValueError(f"the global_shape of {name!r} has more axes than its ndim, {block.ndim}")
     if any(cells < 0 for cells in ghosts):
         raise ValueError(f"{name!r} has a negative number of ghost cells: {ghosts}")
-    labels = _labels(name, block)
+    options = _labels(name, block)
+    if any(block.nodal):
+        options["nodal"] = [bool(flag) for flag in block.nodal[: block.ndim]]
     try:
-        checked = Block(global_shape, start, shape, dtype, block.every or 1, block.is_static, **labels)
+        checked = Block(global_shape, start, shape, dtype, block.every or 1, block.is_static, **options)
     except ValueError as error:
         raise ValueError(f"{name!r}, with start counted from 0: {error}") from None
 
@@ -198,5 +201,8 @@ def _element_type(name: str, item: CBlock | CLayout) -> np.dtype[Any]:
             "integers, single or double precision reals or complex numbers, or logical(c_bool)"
         )
     if not 0 <= item.ndim <= MAX_DIMS:
-        raise ValueError(f"{name!r} must have at most {MAX_DIMS} axes, and as many in global_shape and start")
+        raise ValueError(
+            f"{name!r} must have at most {MAX_DIMS} axes, and as many in global_shape and start, "
+            "and in nodal if that is given"
+        )
     return DTYPES[item.dtype]

@@ -179,9 +179,61 @@ def test_blocks_that_do_not_fit_are_refused(cluster, client, spans, static, mess
     eventually(lambda: client.status().waiting_for == "a simulation")
 
 
+def test_a_rank_holds_over_a_thousand_scattered_blocks(cluster, client):
+    field = np.random.default_rng(1).random((96, 96))
+    cells = [np.s_[i : i + 2, j : j + 2] for i in range(0, 96, 2) for j in range(0, 96, 2)]
+    order = np.random.default_rng(2).permutation(len(cells))
+    held = [[cells[number] for number in numbers] for numbers in np.split(order, 2)]
+    declared = [
+        {"x": [Block(field.shape, (i.start, j.start), (2, 2), float) for i, j in own]} for own in held
+    ]
+    with ranks(cluster, declared) as bridges:
+        x = client.array("x")
+        job = client.submit({"mean": x.mean(axis=1), "alert": tailrace.alert(x, above=0.5)})
+        assert all(bridge.wait_for_analysis(60) for bridge in bridges)
+        for bridge, own in zip(bridges, held, strict=True):
+            bridge.put({"x": [field[index] for index in own]})
+    results = published(job)
+    assert_allclose(values(results["mean"]), [field.mean(axis=0)])
+    assert values(results["alert"])[0].index == np.unravel_index(field.argmax(), field.shape)
+
+
+@pytest.mark.parametrize("make", [lambda bridge, arrays: arrays, in_buffers])
+@pytest.mark.parametrize("nodal", [(True, False), (False, True), (True, True)])
+def test_a_shared_face_has_the_value_of_the_block_that_starts_there(cluster, client, nodal, make):
+    """Each block is filled with its own number. A rank without cells has only the array's last faces."""
+    shape, r = np.add(SHAPE, nodal), np.linspace(0, 1, 9 + nodal[0])
+    held = [*HELD[:3], [np.s_[9:9, 8:8]]]
+    owners, declared, numbers = np.zeros(SHAPE), [], iter(range(1, 100))
+    for cells in held:
+        blocks = []
+        for rows, columns in cells:
+            owners[rows, columns] = next(numbers)
+            start, lengths = (rows.start, columns.start), np.add(WALL[rows, columns].shape, nodal)
+            coords = {"r": r[rows.start : rows.start + lengths[0]] if columns.start else r}
+            blocks.append(Block(shape, start, lengths, float, dims=("r", "z"), coords=coords, nodal=nodal))
+        declared.append({"phi": blocks})
+    with ranks(cluster, declared) as bridges:
+        job = client.submit({"phi": client.array("phi")})
+        assert all(bridge.wait_for_analysis(60) for bridge in bridges)
+        numbers = iter(range(1, 100))
+        for bridge, arrays in zip(bridges, declared, strict=True):
+            filled = [np.full(own.shape, next(numbers), float) for own in arrays["phi"]]
+            bridge.put({"phi": make(bridge, filled)})
+    expected = np.pad(owners, [(0, int(flag)) for flag in nodal], "edge")
+    assert_array_equal(values(published(job)["phi"]), [expected])
+    assert_array_equal(job.labels("phi")[""].coords["r"], r)
+
+
+@pytest.mark.parametrize("nodal", [True, (True,), (0, 2), "rz"])
+def test_nodal_needs_a_flag_for_each_axis(nodal):
+    with pytest.raises(ValueError, match="True or False for each axis"):
+        Block(SHAPE, (0, 0), SHAPE, float, nodal=nodal)
+
+
 def test_a_list_holds_a_limited_number_of_blocks_and_nothing_else(cluster):
-    blocks = [Block((65,), (start,), (1,), "f4") for start in range(65)]
-    with pytest.raises(ValueError, match="64 blocks of an array at most"):
+    blocks = [Block((16_385,), (start,), (1,), "f4") for start in range(16_385)]
+    with pytest.raises(ValueError, match="16,384 blocks of an array at most"):
         tailrace.Bridge(cluster.address, rank=0, size=1, arrays={"x": blocks})
     with pytest.raises(TypeError, match="lists of them"):
         tailrace.Bridge(cluster.address, rank=0, size=1, arrays={"x": [blocks[0], WALL]})

@@ -27,6 +27,12 @@ class PutArguments:
             key: {column.name: np.dtype(column.dtype) for column in block.columns}
             for key, block in self._blocks.items()
         }
+        self._owned_parts = {
+            key: tuple(map(slice, owned_shape))
+            for key, block in self._blocks.items()
+            if (owned_shape := block.owned().shape) != block.shape
+        }
+        """For the nodal blocks that hold a neighbour's face: the index of what is left without it."""
         self._has_lists = any(isinstance(held, list) for held in declared.values())
         self._scratch: dict[BlockKey, Pool] = {}
         self._lent: dict[BlockKey, NDArray[Any]] = {}
@@ -52,7 +58,7 @@ class PutArguments:
                 raise ValueError(f"{name!r} has shape {array.shape}, but its block has shape {block.shape}")
             if array.dtype is not self._dtypes[name] and array.dtype != self._dtypes[name]:
                 raise TypeError(f"{name!r} has dtype {array.dtype}, but its block has dtype {block.dtype}")
-            checked[name] = array
+            checked[name] = array[self._owned_parts[name]] if name in self._owned_parts else array
         if len(checked) < len(self._blocks):
             for name, block in self._blocks.items():
                 due = step == self._first_step if block.static else step % block.every == 0
@@ -83,14 +89,14 @@ class PutArguments:
                 yield Listed(name, number), values
 
     def lend(self, name: BlockKey, order: Literal["C", "F"], room: memoryview | None) -> NDArray[Any]:
-        """An array in the next step's piece, or in scratch memory if that has no `room` for the block.
+        """An array in the next step's piece, or in scratch memory if that has no `room` for the whole block.
 
         Its memory is not used again while the simulation holds any view of it.
         """
         shape, dtype = self._blocks[name].shape, self._dtypes[name]
         if name in self._lent and self._lent[name].flags["C" if order == "C" else "F"]:
             return self._lent[name]
-        if room is None:
+        if room is None or name in self._owned_parts:
             size_bytes = prod(shape) * dtype.itemsize
             room = self._scratch.setdefault(name, Pool(size_bytes, _untouched)).take(size_bytes)
         self._lent[name] = np.frombuffer(room, dtype, prod(shape)).reshape(shape, order=order)
@@ -151,8 +157,10 @@ def _checked_columns(name: str, dtypes: dict[str, np.dtype[Any]], given: Any) ->
 
 
 def _covers(array: NDArray[Any], lent: NDArray[Any]) -> bool:
-    """Whether an array of the block's shape is the lent one, or a contiguous view of all of it."""
-    return array is lent or (array.flags.forc and _address(array) == _address(lent))
+    """Whether an array is the lent one, or a contiguous view of all of it."""
+    return array is lent or (
+        array.flags.forc and array.size == lent.size and _address(array) == _address(lent)
+    )
 
 
 def _untouched(size_bytes: int) -> Buffer:

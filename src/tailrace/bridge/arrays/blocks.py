@@ -6,8 +6,8 @@ from typing import Any, NamedTuple, TypeAlias
 from tailrace.bridge.particles.declaration import Particles
 from tailrace.protocol.arrays.declaration import Block, Declaration, as_list, check_name
 
-MOST_BLOCKS = 64
-"""The most blocks of one array on one rank. Working out a contract compares each with every other."""
+MOST_BLOCKS = 16_384
+"""The most blocks of one array on one rank. Each costs `put` a few microseconds."""
 
 
 class Listed(NamedTuple):
@@ -40,11 +40,19 @@ def checked_declaration(arrays: Mapping[str, Any], rank: int, size: int) -> dict
         check_name(name)
         if (count := len(as_list(held))) > MOST_BLOCKS:
             raise ValueError(
-                f"a rank may hold {MOST_BLOCKS} blocks of an array at most, and this one has {count:,} "
+                f"a rank may hold {MOST_BLOCKS:,} blocks of an array at most, and this one has {count:,} "
                 f"of {name!r}: join neighbouring blocks, or declare the blocks' number as an axis"
             )
         declared[str(name)] = held
     return declared
+
+
+def owned_blocks(declared: Declaration) -> Declaration:
+    """The declaration as the cluster sees it, in which no two blocks share a face."""
+    return {
+        name: [block.owned() for block in held] if isinstance(held, list) else held.owned()
+        for name, held in declared.items()
+    }
 
 
 def blocks_of(declared: Declaration, name: str) -> dict[BlockKey, Block]:

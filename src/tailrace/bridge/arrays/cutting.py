@@ -9,7 +9,7 @@ from typing import Any, NamedTuple, TypeAlias
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from tailrace.bridge.arrays.blocks import BlockKey, all_blocks, array_name, blocks_of, first_blocks
+from tailrace.bridge.arrays.blocks import BlockKey, blocks_of, first_blocks
 from tailrace.bridge.particles.cutting import ParticleCut
 from tailrace.protocol.arrays import boxes, index_lists
 from tailrace.protocol.arrays.declaration import Block, Declaration, as_list
@@ -76,11 +76,7 @@ class Cut:
         """The room that the piece takes, with padding."""
         self.whole_blocks: dict[BlockKey, int] = {}
         """For each block that lies in the piece as one part: its offset."""
-        self.deferrable = {
-            key
-            for key, block in all_blocks(declared).items()
-            if array_name(key) in self.arrays and _may_wait(block, array_name(key), divided)
-        }
+        self.deferrable = {key for name in self.arrays for key in _deferrable(declared, name, divided)}
         """The blocks that `put` can put off if lent: a pipeline gets all of one, or none gets any."""
         counts = Counter(pipeline for tile in every_tile for pipeline in tile.readers)
         self._extents: dict[int, _Extent] = {}
@@ -152,22 +148,29 @@ def _by_block(reads: list[Read], declared: Declaration) -> Iterator[tuple[BlockK
     """The reads, grouped by array and by form. One that spans several blocks is divided among them."""
     for form, wanted in documents.by_form(reads).items():
         held = blocks_of(declared, form.array)
-        for key, block in held.items():
-            for box in sorted(wanted) if len(held) == 1 else boxes.within(sorted(wanted), block.box):
+        outers = [block.box for block in held.values()]
+        by_block = [sorted(wanted)] if len(held) == 1 else boxes.within_each(wanted, outers)
+        for (key, block), inside in zip(held.items(), by_block, strict=True):
+            for box in inside:
                 yield key, block, form.read(box)
 
 
-def _may_wait(block: Block, name: str, divided: Sequence[Tile]) -> bool:
-    given: Counter[tuple[int, str]] = Counter()
-    """By pipeline and type: how many of the block's elements it gets. Its tiles do not overlap."""
+def _deferrable(declared: Declaration, name: str, divided: Sequence[Tile]) -> set[BlockKey]:
+    held = blocks_of(declared, name)
+    outers = [block.box for block in held.values()]
+    given: Counter[tuple[BlockKey, int, str]] = Counter()
+    """By block, pipeline and type: how many elements the pipeline gets. Its tiles do not overlap."""
     has_elements = False
     for readers, reads in divided:
         for form, found in documents.by_form(read for read in reads if read.array == name).items():
             has_elements |= not form.summary
             if not (form.summary or form.lists):
-                count = sum(map(boxes.size, boxes.within(found, block.box)))
-                given.update({(pipeline, form.narrowed): count for pipeline in readers})
-    return not has_elements or prod(block.shape) in given.values()
+                for key, inside in zip(held, boxes.within_each(found, outers), strict=True):
+                    count = sum(map(boxes.size, inside))
+                    given.update({(key, pipeline, form.narrowed): count for pipeline in readers})
+    if not has_elements:
+        return set(held)
+    return {key for (key, _, _), count in given.items() if count == prod(held[key].shape)}
 
 
 class RankContract:

@@ -114,7 +114,8 @@ def _joined(reads: Sequence[Read]) -> list[Read]:
     summaries = dict.fromkeys(read for read in reads if read.summary)
     forms = documents.by_form(read for read in reads if not read.summary)
     elements = [form.read(box) for form, found in sorted(forms.items()) for box in _union(found)]
-    return elements + [read for read in summaries if pushdown.in_place_of(read, elements) is read]
+    sent = documents.ReadIndex(elements)
+    return elements + [read for read in summaries if pushdown.in_place_of(read, sent) is read]
 
 
 def _union(read: set[Box]) -> list[Box]:

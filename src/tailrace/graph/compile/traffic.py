@@ -8,7 +8,6 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from tailrace.protocol.arrays import boxes
 from tailrace.protocol.arrays.declaration import Layout
 from tailrace.protocol.control.jobs import AnalysisSpec, Read
 from tailrace.protocol.wire import documents, pushdown, tiles
@@ -99,10 +98,9 @@ def _part_of(tile: tiles.Tile, wanted: Mapping[int, list[Read]]) -> Iterator[Rea
     if wanted.keys() >= set(tile.readers):
         yield from tile.reads
         return
-    own = documents.by_form(read for pipeline in tile.readers for read in wanted.get(pipeline, ()))
+    own = documents.ReadIndex(read for pipeline in tile.readers for read in wanted.get(pipeline, ()))
     for read in tile.reads:
-        found = own.get(form := documents.form_of(read), set())
-        if read.box in found:
+        if read in own:
             yield read
         elif not read.summary:
-            yield from map(form.read, boxes.disjoint(boxes.within(found, read.box)))
+            yield from map(documents.form_of(read).read, own.common_boxes(read))

@@ -58,7 +58,7 @@ typedef struct tailrace_axis {
 } tailrace_axis;
 
 /* One rank's part of an array. The fields after `shape` may be left zero. A rank that holds several
- * blocks of an array, up to 64, declares each under the same name.
+ * blocks of an array, up to 16,384, declares each under the same name.
  *
  * Particles are declared column by column, alike on every rank. A column has `is_column`, a dtype, and a
  * name such as "e/x", which is the column "x" of the particles "e". It may have `every` and `units`. */
@@ -75,6 +75,9 @@ typedef struct tailrace_block {
     const char *units;                 /* Of the values. */
     tailrace_axis axes[TAILRACE_MAX_DIMS];
     int is_column;
+    /* Along an axis with a 1 here, neighbours both hold their common face, and both count it in `shape`.
+     * The value of the block that starts there is the one that is sent. */
+    int nodal[TAILRACE_MAX_DIMS];
 } tailrace_block;
 
 /* Where elements lie, for memory that is padded, interleaved or not row-major. */

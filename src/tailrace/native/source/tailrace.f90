@@ -47,7 +47,7 @@ module tailrace
     integer(c_int) :: every = 0, is_static = 0
     type(c_ptr) :: units = c_null_ptr
     type(c_axis) :: axes(MAX_DIMS)
-    integer(c_int) :: is_column = 0
+    integer(c_int) :: is_column = 0, nodal(MAX_DIMS) = 0
   end type
 
   type, bind(c) :: c_layout
@@ -196,13 +196,14 @@ contains
 
   ! One rank's part of an array. `mold` gives its type and shape, and is not read. `start` is the
   ! number of global cells before it on each axis, as in MPI_Type_create_subarray. A rank that holds
-  ! several blocks of an array declares each under the same name.
-  function block_like(name, mold, global_shape, start, every, static, units) result(block)
+  ! several blocks of an array declares each under the same name. Along a `nodal` axis, neighbours both
+  ! hold their common face, and the value of the block that starts there counts.
+  function block_like(name, mold, global_shape, start, every, static, units, nodal) result(block)
     character(*), intent(in) :: name
     type(*), target :: mold(..)
     integer, intent(in) :: global_shape(:), start(:)
     integer, intent(in), optional :: every
-    logical, intent(in), optional :: static
+    logical, intent(in), optional :: static, nodal(:)
     character(*), intent(in), optional :: units
     type(tailrace_block) :: block
     type(c_layout) :: layout
@@ -220,6 +221,10 @@ contains
       block%fields%start(:n) = start
     else
       block%fields%ndim = -1  ! tailrace_open reports it.
+    end if
+    if (present(nodal)) then
+      if (size(nodal) /= block%fields%ndim) block%fields%ndim = -1
+      if (block%fields%ndim > 0) block%fields%nodal(:n) = merge(1_c_int, 0_c_int, nodal)
     end if
     if (present(every)) block%fields%every = int(every, c_int)
     if (present(static)) block%fields%is_static = merge(1_c_int, 0_c_int, static)
@@ -266,13 +271,10 @@ contains
     integer(c_int64_t), intent(in), optional :: buffer_bytes
     integer, intent(out), optional :: stat
     integer, intent(in), optional :: first_step
-    type(c_block) :: fields(ubound(blocks, 1))
+    type(c_block), allocatable :: fields(:)
     type(c_options) :: options
-    integer :: i
 
-    do i = 1, ubound(blocks, 1)
-      call point_to(blocks(i), fields(i))
-    end do
+    call point_to_all(blocks, fields)
     if (present(put_timeout)) options%put_timeout_s = put_timeout
     if (present(buffer_bytes)) options%buffer_bytes = buffer_bytes
     if (present(first_step)) options%first_step = first_step
@@ -485,6 +487,18 @@ contains
     allocate(character(size(letters)) :: message)
     if (size(letters) > 0) message = transfer(letters, message)
   end function
+
+  ! The result is on the heap, since thousands of blocks would overflow the stack.
+  subroutine point_to_all(blocks, fields)
+    type(tailrace_block), intent(in), target :: blocks(:)
+    type(c_block), allocatable, intent(out) :: fields(:)
+    integer :: i
+
+    allocate(fields(size(blocks)))
+    do i = 1, size(blocks)
+      call point_to(blocks(i), fields(i))
+    end do
+  end subroutine
 
   subroutine point_to(block, fields)
     type(tailrace_block), intent(in), target :: block

@@ -58,6 +58,14 @@ def within(boxes: Iterable[Box], outer: Box) -> list[Box]:
     return [shared for box in boxes if (shared := intersect(box, outer)) is not None]
 
 
+def within_each(boxes: Collection[Box], outers: Collection[Box]) -> list[list[Box]]:
+    """Like `within` for each of the outer boxes, and in order, but without comparing every pair."""
+    if min(len(boxes), len(outers)) <= FEW:
+        return [within(sorted(boxes), outer) for outer in outers]
+    index = Index(boxes)
+    return [within(index.near(outer), outer) for outer in outers]
+
+
 def locate(inner: Box, outer: Box) -> tuple[slice, ...]:
     """The index that picks `inner` from an array that holds exactly `outer`."""
     return tuple(
@@ -89,14 +97,16 @@ def disjoint(boxes: Iterable[Box]) -> list[Box]:
     """The union of `boxes`, with each element in one box. The largest stay whole."""
     union: list[Box] = []
     for group in _apart(set(boxes)):
-        whole: list[Box] = []  # Subtracting their fragments instead would take minutes for ten strided boxes.
+        # The boxes so far, each with its turn. Subtracting their fragments instead can take minutes.
+        whole: dict[Box, int] = {}
+        index = Index(group) if len(group) > FEW else None
         for box in sorted(group, key=lambda box: (-size(box), box)):
             fresh = [box]
-            for taken in whole:
+            for taken in sorted(whole.keys() & index.near(box), key=whole.__getitem__) if index else whole:
                 fresh = [rest for part in fresh for rest in subtract(part, taken)]
             if fresh:
                 union += fresh
-                whole.append(box)
+                whole[box] = len(whole)
     return union
 
 
@@ -142,7 +152,7 @@ def hull(boxes: Iterable[Box]) -> Box:
 class Index:
     """Some boxes, among which those that meet another box are found without comparing each.
 
-    A set of them is an integer with a bit for each. It takes memory that is quadratic in their number.
+    A set of them is an integer with a bit for each. One such set is kept for each distinct edge.
     """
 
     def __init__(self, boxes: Iterable[Box]) -> None:
@@ -155,17 +165,23 @@ class Index:
 
     def meeting(self, box: Box) -> Iterator[Box]:
         """Those that have an element in common with `box`, in order."""
+        return (other for other in self.near(box) if intersect(box, other) is not None)
+
+    def near(self, box: Box) -> Iterator[Box]:
+        """Those whose bounds overlap the bounds of `box`, in order."""
         near = self._all
-        for (start, stop, _), (starts, started, stops, stopped) in zip(box, self._axes, strict=True):
+        for (start, stop, _), (starts, started, stops, stopped) in zip(box, self._axes, strict=False):
             near &= started[bisect_left(starts, stop)] & ~stopped[bisect_right(stops, start)]
         while near:
             lowest = near & -near
             near ^= lowest
-            if intersect(box, other := self._boxes[lowest.bit_length() - 1]) is not None:
-                yield other
+            yield self._boxes[lowest.bit_length() - 1]
 
 
 def _ranked(values: Iterable[int]) -> tuple[list[int], list[int]]:
-    """The values in order, and for each n the places of the n lowest, as the bits of an integer."""
-    ordered = sorted((value, 1 << place) for place, value in enumerate(values))
-    return [value for value, _ in ordered], list(accumulate((bit for _, bit in ordered), or_, initial=0))
+    """The distinct values in order, and for each n the places of the n lowest, as the bits of an integer."""
+    places: dict[int, int] = {}
+    for place, value in enumerate(values):
+        places[value] = places.get(value, 0) | 1 << place
+    ordered = sorted(places)
+    return ordered, list(accumulate(map(places.__getitem__, ordered), or_, initial=0))

@@ -7,6 +7,7 @@ from typing import Any, TypeAlias
 
 import numpy as np
 from msgspec import Struct
+from msgspec.structs import replace
 
 from tailrace.protocol.arrays import boxes, coordinates
 from tailrace.protocol.arrays.boxes import Box
@@ -35,6 +36,8 @@ class Block(Struct):
     """By axis name: the coordinates of the whole axis, or of this block. Only what must be sent is kept."""
     units: Any = None
     """The unit of the values, or a dict of units by axis name and by the array's own name."""
+    nodal: Any = None
+    """For each axis, whether neighbours both hold their common face. The block that starts there owns it."""
     digests: dict[str, coordinates.Digest] | None = None
     """By axis name: what stands for this block's coordinates. It is filled in from `coords`."""
     columns: tuple[Column, ...] = ()
@@ -61,7 +64,25 @@ class Block(Struct):
             raise ValueError(f"the global shape {self.global_shape} needs more than 2**63 bytes")
         if not 1 <= self.every < 2**63 or (self.static and self.every != 1):
             raise ValueError(f"`every` must be from 1 to 2**63 - 1, and 1 for a static array: {self}")
+        if self.nodal is not None:
+            if np.shape(self.nodal) != (len(self.shape),) or not set(self.nodal) <= {False, True}:
+                raise ValueError(f"`nodal` must have True or False for each axis, not {self.nodal!r}: {self}")
+            self.nodal = tuple(map(bool, self.nodal))
         self._check_labels()
+
+    def owned(self) -> "Block":
+        """The part of the block that counts, which lacks the nodal faces at which a neighbour starts."""
+        return self if self.nodal is None else replace(self, shape=self._owned_shape(), nodal=None)
+
+    def _owned_shape(self) -> tuple[int, ...]:
+        shape = list(self.shape)
+        for axis, is_nodal in enumerate(self.nodal or ()):
+            start, length = self.start[axis], self.global_shape[axis]
+            # The array's last face goes with the last cell. A block of that face alone has no cell.
+            has_last_cell = start + shape[axis] == length and shape[axis] >= min(2, length)
+            if is_nodal and shape[axis] and not has_last_cell:
+                shape[axis] -= 1
+        return tuple(shape)
 
     def _check_labels(self) -> None:
         self.dims = None if self.dims is None else coordinates.checked_dims(self.dims, len(self.shape))
@@ -85,9 +106,10 @@ class Block(Struct):
                 values, unit = coordinates.unpacked(name, given[name])
                 if unit is not None:
                     self.units = coordinates.checked_units({name: unit} | (self.units or {}))
-                if all(self.shape):
+                if all(owned_shape := self._owned_shape()):
                     span = slice(*self.box[axis])
                     share = coordinates.own_share(name, values, self.global_shape[axis], span)
+                    share = share[: owned_shape[axis]]
                     self.digests[name] = coordinates.digest(share)
                     if not any(self.start[:axis] + self.start[axis + 1 :]):
                         self.coords[name] = share

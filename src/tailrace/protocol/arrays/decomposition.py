@@ -5,7 +5,7 @@ it is asked to.
 """
 
 from collections.abc import Iterable
-from functools import cached_property
+from functools import cached_property, lru_cache
 from math import prod
 from typing import Any, TypeAlias
 
@@ -13,7 +13,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from tailrace.protocol.arrays.boxes import Box
+from tailrace.protocol.arrays.boxes import Box, Index
 
 Integers: TypeAlias = NDArray[np.int64]
 INTEGER = np.dtype("<i8")
@@ -60,6 +60,10 @@ class Decomposition:
     def boxes_of(self, rank: int) -> list[Box]:
         return self._boxes(slice(*self.ranks.searchsorted((rank, rank + 1))))
 
+    def boxes_meeting(self, rank: int, box: Box) -> list[Box]:
+        """The rank's boxes that have an element of this one. Many questions about one rank are quick."""
+        return list(_index_of(self, rank).meeting(box))
+
     def rank_boxes(self) -> list[tuple[int, Box]]:
         return list(zip(self.ranks.tolist(), self._boxes(slice(None)), strict=True))
 
@@ -83,6 +87,11 @@ class Decomposition:
         strides = [1] * self.starts.shape[1]
         corners = zip(self.starts[rows].tolist(), self.stops[rows].tolist(), strict=True)
         return [tuple(zip(start, stop, strides, strict=True)) for start, stop in corners]
+
+
+@lru_cache(16)
+def _index_of(decomposition: Decomposition, rank: int) -> Index:
+    return Index(decomposition.boxes_of(rank))
 
 
 class SharedTables:

@@ -156,7 +156,7 @@ def most_elements(found: Collection[boxes.Box], blocks: Sequence[boxes.Box]) -> 
     It is exact for reads that are apart, or inside one of them.
     """
     if len(blocks) > 1:  # The hull of all the reads would span other ranks' blocks.
-        return sum(most_elements(boxes.within(found, block), [block]) for block in blocks)
+        return sum(most_elements(inside, ()) for inside in boxes.within_each(found, blocks))
     apart = sum(map(boxes.size, found))
     return apart if len(found) < 2 else min(apart, boxes.size(boxes.hull(found)))
 
@@ -204,6 +204,28 @@ def by_form(reads: Iterable[Read]) -> dict[Form, set[boxes.Box]]:
     for read in reads:
         found.setdefault(form_of(read), set()).add(read.box)
     return found
+
+
+class ReadIndex:
+    """Some reads, among which those that meet another are found without comparing each."""
+
+    def __init__(self, reads: Iterable[Read]) -> None:
+        self._boxes = by_form(reads)
+        self._indexes: dict[Form, boxes.Index] = {}
+
+    def __contains__(self, read: Read) -> bool:
+        return read.box in self._boxes.get(form_of(read), ())
+
+    def common_boxes(self, read: Read) -> list[boxes.Box]:
+        """Disjoint boxes with those elements of the read that these have in the same form."""
+        if read in self:
+            return [read.box]
+        if (form := form_of(read)) not in self._indexes:
+            self._indexes[form] = boxes.Index(self._boxes.get(form, ()))
+        return boxes.disjoint(boxes.within(self._indexes[form].near(read.box), read.box))
+
+    def covers(self, read: Read) -> bool:
+        return sum(map(boxes.size, self.common_boxes(read))) == boxes.size(read.box)
 
 
 def lists_of(reads: Iterable[Read]) -> set[str]:

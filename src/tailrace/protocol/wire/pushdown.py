@@ -6,7 +6,7 @@ and never changes a result. The rank and the scheduler's plan of memory both mak
 """
 
 from collections import Counter
-from collections.abc import Collection, Container, Iterable, Mapping, Sequence
+from collections.abc import Container, Iterable, Mapping, Sequence
 from itertools import groupby
 from operator import attrgetter
 from typing import NamedTuple
@@ -64,17 +64,18 @@ def choose(
     for _, level in groupby(ordered, attrgetter("priority")):
         pipelines = list(level)
         anyway.update(sent[read] for each in pipelines for read in each.reads if not sent[read].summary)
+        leaving = documents.ReadIndex(anyway if lent else ())
         for pipeline, _, reads in pipelines:
-            forms = [in_place_of(sent[read], anyway) if read.array in lent else sent[read] for read in reads]
+            forms = [in_place_of(sent[read], leaving) if read.array in lent else sent[read] for read in reads]
             forms = _with_useful_filters(forms, held)
             chosen[pipeline] = reads if forms == reads else documents.union(forms)
     return chosen
 
 
-def in_place_of(read: Read, others: Collection[Read]) -> Read:
+def in_place_of(read: Read, others: documents.ReadIndex) -> Read:
     """For a summary whose elements the other reads have: those elements. Otherwise `read`."""
     for narrowed in dict.fromkeys((read.narrowed, "")) if read.summary else ():
-        if _are_among(elements := Read(read.array, read.box, narrowed), others):
+        if others.covers(elements := Read(read.array, read.box, narrowed)):
             return elements
     return read
 
@@ -82,10 +83,10 @@ def in_place_of(read: Read, others: Collection[Read]) -> Read:
 def distinct(reads: Iterable[Read]) -> list[Read]:
     """Each element once, with a summary only where its elements stay on the rank. Sizes are counted by it."""
     found = list(dict.fromkeys(reads))
-    elements = [read for read in found if not read.summary]
+    elements = documents.ReadIndex(read for read in found if not read.summary)
     counted = [read for read in found if in_place_of(read, elements) is read]
     return documents.union(
-        read for read in counted if not (read.narrowed and _are_among(documents.plain(read), elements))
+        read for read in counted if not (read.narrowed and elements.covers(documents.plain(read)))
     )
 
 
@@ -125,13 +126,6 @@ def unreduced(spec: AnalysisSpec) -> AnalysisSpec:
         if any(read.summary or read.narrowed for read in reads)
     }
     return replace(spec, reads=Reads.of(spec.reads.unpacked() | plain)) if plain else spec
-
-
-def _are_among(elements: Read, others: Collection[Read]) -> bool:
-    if elements in others:
-        return True
-    found = documents.by_form(others).get(documents.form_of(elements), ())
-    return sum(map(boxes.size, boxes.disjoint(boxes.within(found, elements.box)))) == boxes.size(elements.box)
 
 
 def _within_passes(reads: Iterable[Read], held: Mapping[str, Holding]) -> list[Read]:

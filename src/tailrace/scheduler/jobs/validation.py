@@ -151,14 +151,10 @@ def _can_read(table: BoxTable[Read], lists: index_lists.Table, run: Run) -> bool
 
 def _is_inside(read: Read, layout: Layout, rank: int) -> bool:
     """Whether the rank holds all of the read, which may span several of its blocks."""
-    held = layout.boxes_of(rank)
-    if any(_lies_in(read.box, block) for block in held):
-        return True
-    return (
-        len(held) > 1
-        and _lies_in(read.box, boxes.hull(held))
-        and sum(map(boxes.size, boxes.within(held, read.box))) == boxes.size(read.box)
-    )
+    if not _lies_in(read.box, boxes.dense([0] * len(layout.shape), layout.shape)):
+        return False
+    held = boxes.within(layout.blocks.boxes_meeting(rank, read.box), read.box)
+    return sum(map(boxes.size, held)) == boxes.size(read.box)
 
 
 def _is_index_list(digest: str, packed: bytes) -> bool:
@@ -174,7 +170,7 @@ def _can_pick(read: Read, lists: index_lists.Table, layout: Layout, rank: int) -
         return True
     if read.summary or len(read.lists) != len(read.box) or not documents.lists_of([read]) <= lists.keys():
         return False
-    met = [block for block in layout.boxes_of(rank) if boxes.intersect(block, read.box)]
+    met = layout.blocks.boxes_meeting(rank, read.box)
     listed = {axis: index_lists.unpack(lists[digest]) for axis, digest in enumerate(read.lists) if digest}
     return all(
         read.box[axis] == (indices[0], indices[0] + len(indices), 1)
@@ -191,7 +187,7 @@ def _can_reduce(read: Read, layout: Layout, rank: int) -> bool:
         not layout.static
         and (read.narrowed or layout.dtype) in SUMMARISED
         and len(read.summary.levels) == LEVELS.size
-        and any(_lies_in(read.box, block) for block in layout.boxes_of(rank))
+        and any(_lies_in(read.box, block) for block in layout.blocks.boxes_meeting(rank, read.box))
     )
 
 

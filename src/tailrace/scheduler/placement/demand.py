@@ -265,8 +265,7 @@ def _effort(run: Run, claims: Sequence[Claim], rank: int) -> _Effort:
         static[claim.job].append([read for read in reads if layouts[read.array].static])
     reads, parts = [read for tile in divided for read in tile.reads], 0
     for read in (*reads, *{read for read in chain(*asked) if layouts[read.array].static}):
-        held = layouts[read.array].boxes_of(rank)
-        parts += len(boxes.within(held, read.box)) if len(held) > 1 else 1
+        parts += len(layouts[read.array].blocks.boxes_meeting(rank, read.box))
     return _Effort(
         static={job: exactly(tiles.static_tile(own).reads) for job, own in static.items()},
         read={pipeline: at_most(*own) for pipeline, own in sent.items()},
