@@ -7,12 +7,14 @@ A quarter of it, in which the workers take 12 GB, is --ranks 128 --workers 2 --h
 steps     by job, how many of the timed steps it analysed. The goal is all of them.
 cpu_s     for each step that all jobs analysed. The goal for the workers is 8. The stores are their main
           processes, which receive the pieces and keep the second copies, and the executors are the rest.
+          Those follow by job.
 """
 
 import argparse
 import os
 import sys
-from contextlib import ExitStack
+from collections import Counter
+from contextlib import ExitStack, suppress
 from typing import Any
 
 import numpy as np
@@ -24,6 +26,7 @@ from benchmarks import rig, usage
 from benchmarks.scale.bridges import submit_recipe
 from benchmarks.simulation import Pace, Simulation
 from benchmarks.workload import Checker, Field, Reference, ten_jobs
+from tailrace.executor.process import NAME_PREFIX
 from tailrace.net import loops
 
 CORES_PER_WORKER = 2
@@ -108,7 +111,13 @@ def measure(options: argparse.Namespace, stack: ExitStack) -> dict[str, Any]:
 def _cpu_seconds(roles: usage.Roles) -> dict[str, float]:
     used = usage.cpu_seconds(roles)
     stores = sum(sum(psutil.Process(pid).cpu_times()[:2]) for pid in roles["workers"])
-    return used | {"stores": stores, "executors": used["workers"] - stores}
+    by_job = Counter[str]()
+    for store in roles["workers"]:
+        for child in psutil.Process(store).children(recursive=True):
+            with suppress(psutil.NoSuchProcess):
+                if child.name().startswith(NAME_PREFIX):
+                    by_job[child.name().removeprefix(NAME_PREFIX)] += sum(child.cpu_times()[:2])
+    return used | {"stores": stores, "executors": used["workers"] - stores} | dict(by_job.most_common())
 
 
 def main() -> None:

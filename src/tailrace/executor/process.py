@@ -13,6 +13,7 @@ from collections.abc import Callable, Iterable, Sequence
 from concurrent.futures import Future
 from contextlib import suppress
 from itertools import groupby
+from pathlib import Path
 from typing import TypeVar, cast
 
 import numpy as np
@@ -52,6 +53,7 @@ JOIN_BYTES = 64 << 10
 """Payloads up to this size are copied into one write with their neighbours."""
 DEPOSIT_BYTES = 1 << 20
 """A state or a shard of this size is written straight into the store's shared memory."""
+NAME_PREFIX = "tr:"
 
 Answer = TypeVar("Answer", bound=Message)
 
@@ -188,7 +190,15 @@ def _pass_on(
         limit.follow()
         if type(message) is tasks.Load:
             activity.mark(LOADING)
+            _rename_process(NAME_PREFIX + message.name)
         runner.receive(message, payload)
+
+
+def _rename_process(name: str) -> None:
+    """Names the process and the thread that runs its tasks. Linux keeps the first 15 bytes."""
+    for path in ("/proc/self/comm", "/proc/thread-self/comm"):
+        with suppress(OSError):  # An analysis may have left it no file.
+            Path(path).write_bytes(name.encode())
 
 
 def _stop_keeping_freed_memory() -> None:

@@ -38,6 +38,8 @@ class Load(Message):
     """The workers that make the program's concurrent calls. Without any, those are ordinary tasks."""
     is_caller: bool = False
     """Whether this executor makes such calls, and nothing else."""
+    name: str = ""
+    """The analysis' name, which the process takes, so that `top` and `perf` tell the executors apart."""
 
 
 class Begin(Message):

@@ -352,6 +352,7 @@ class TaskDriver:
                 analysis.spec.states.observed_tasks,
                 view.placement.callers(self._pipeline),
                 self.is_caller,
+                analysis.spec.name,
             )
             self._machine.send(self.link, load, program)
         for step, values in self._values.items():
