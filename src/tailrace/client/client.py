@@ -7,26 +7,28 @@ from collections.abc import Callable, Mapping
 from functools import partial
 from operator import index
 from typing import TYPE_CHECKING, Any, Self
+from weakref import WeakSet
 
 from numpy.typing import ArrayLike
 
 from tailrace.client import deadlines, peeks, submission
 from tailrace.client.captures.handle import require_memory
+from tailrace.client.captures.stream import Stream, checked_shard
 from tailrace.client.directory import Directory
 from tailrace.client.job import Job
 from tailrace.client.recipes.job import RecipeJob, propose
 from tailrace.client.run_job import RunJob
 from tailrace.client.status.survey import Survey
-from tailrace.errors import ClusterError, JobRefused
+from tailrace.errors import ClusterError
 from tailrace.net import contact, loops
 from tailrace.net.waiting import Waiting, logger
 from tailrace.protocol.arrays.declaration import check_name
 from tailrace.protocol.control import steering
 from tailrace.protocol.control.jobs import JobSpec
-from tailrace.protocol.control.placement import PEEK_PRIORITY, Campaign, JobEntry, Placement
+from tailrace.protocol.control.placement import PEEK_PRIORITY, STREAM_PRIORITY, Campaign, JobEntry, Placement
 from tailrace.protocol.control.status import SchedulerStatistics, Status
 from tailrace.protocol.state_machine import TICK_S
-from tailrace.protocol.wire import documents, fragments
+from tailrace.protocol.wire import documents
 from tailrace.protocol.wire import messages as m
 from tailrace.protocol.wire.campaign_messages import Propose
 
@@ -37,13 +39,14 @@ if TYPE_CHECKING:
 class Client:
     """A connection to an analysis cluster, for building and submitting analyses.
 
-    It is safe to share between threads, and closing it leaves its jobs running.
+    It is safe to share between threads, and closing it ends its streams but leaves its other jobs running.
     """
 
     def __init__(self, address: contact.Address, timeout: float = 60) -> None:
         """`timeout` is how long any call goes on trying while the scheduler is out of reach."""
         self._directory = Directory(contact.check(address), timeout)
         self._survey = Survey(self._directory)
+        self._streams: WeakSet[Stream] = WeakSet()
         loops.call(self._directory.describe())
 
     @property
@@ -89,13 +92,11 @@ class Client:
 
         if deadline is not None and not deadline > 0:
             raise ValueError(f"deadline must be a positive number of seconds, or None, not {deadline}")
-        if not abs(index(priority)) < 1 << 31:
-            raise ValueError(f"priority must lie between -2**31 and 2**31, not {priority}")
+        _check_priority(priority)
         if replace and name is None:
             raise ValueError("replace=True needs the name of the job to replace")
         job_id = _new_id()
-        name = f"job-{job_id % 16**6:06x}" if name is None else str(name)
-        check_name(name, "a job's name")
+        name = _job_name(name, "job", job_id)
         deadline_s = None if deadline is None else float(deadline)
         if callable(analyses):
             proposal = Propose(job_id, name, index(priority), bool(replace), deadline_s)
@@ -149,6 +150,31 @@ class Client:
                 else:
                     return peeks.read_out(peek, value, timeout)
 
+    def stream(
+        self,
+        arrays: Mapping[str, "VirtualArray"],
+        name: str | None = None,
+        *,
+        shard: tuple[int, int] | None = None,
+        priority: int = STREAM_PRIORITY,
+        timeout: float | None = None,
+    ) -> Stream:
+        """Iterates over whole steps of any size, as results whose value is a dict of arrays.
+
+        With `shard=(i, k)` it gets part i of k along the first axis of space, as `np.array_split` cuts. The k
+        readers give the same `name` and arrays. They are one job, which starts once all are there.
+        `timeout` bounds the wait for each step.
+        """
+        from tailrace.graph.api.reactions import streaming
+
+        _check_priority(priority)
+        reader, readers = checked_shard(shard, name)
+        request = m.Submit(_new_id(), index(priority))
+        name = _job_name(name, "stream", request.job)
+        stream = Stream(self._directory, request, name, streaming(arrays, readers), reader, timeout)
+        self._streams.add(stream)
+        return stream
+
     def job(self, name: str) -> Job:
         """The latest job of that name, running or not."""
         jobs = {job.name: job for job in self.jobs()}
@@ -194,6 +220,8 @@ class Client:
         return loops.call(self._directory.ask(m.Count(), m.Counted))[0].statistics
 
     def close(self) -> None:
+        for stream in list(self._streams):
+            stream.close()
         loops.background().call_soon_threadsafe(self._directory.caller.close)
 
     def __enter__(self) -> Self:
@@ -203,18 +231,7 @@ class Client:
         self.close()
 
     def _start(self, request: m.Submit, spec: JobSpec) -> Job:
-        spec, apart = fragments.split(spec)
-        packed, deadline = documents.pack(spec), time.monotonic() + self._directory.timeout_s
-        while True:
-            answer = loops.call(submission.submit(self._directory, request, packed, apart))
-            if answer.refusal:
-                raise JobRefused(f"job {spec.name!r} is refused: {answer.refusal}")
-            if entry := next((job for job in self._placement().jobs if job.id == request.job), None):
-                return RunJob(self._directory, entry)
-            # Another scheduler has taken over from the one that answered. Submitting again does no harm.
-            if time.monotonic() >= deadline:
-                raise ClusterError(f"job {spec.name!r} was taken, but the scheduler does not list it")
-            time.sleep(TICK_S)
+        return RunJob(self._directory, loops.call(submission.start(self._directory, request, spec)))
 
     def _placement(self) -> Placement:
         return loops.call(self._directory.present_placement())
@@ -238,6 +255,17 @@ def wait_for_run(client: Client, timeout: float | None) -> documents.Run:
             waiting.note(overview.waiting_for or "the next run")
             time.sleep(TICK_S)
         return loops.call(client.directory.run(overview.open_run))
+
+
+def _check_priority(priority: int) -> None:
+    if not abs(index(priority)) < 1 << 31:
+        raise ValueError(f"priority must lie between -2**31 and 2**31, not {priority}")
+
+
+def _job_name(given: str | None, kind: str, job_id: int) -> str:
+    name = f"{kind}-{job_id % 16**6:06x}" if given is None else str(given)
+    check_name(name, "a job's name")
+    return name
 
 
 def _new_id() -> int:

@@ -3,6 +3,7 @@
 from tailrace.client.directory import Directory
 from tailrace.errors import ClusterError
 from tailrace.net.frames import allocate
+from tailrace.protocol.control.jobs import FOREVER
 from tailrace.protocol.wire import messages as m
 
 
@@ -16,8 +17,10 @@ class ItemReader:
         self.silent: set[str] = set()
         """The addresses of workers that have failed to answer, which are asked last."""
 
-    async def read(self, key: m.Key, holders: list[int]) -> tuple[m.Copy, memoryview] | None:
-        """Returns the item and its payload, or None if no holder has it at the moment.
+    async def read(
+        self, key: m.Key, holders: list[int], span: tuple[int, int] = (0, FOREVER)
+    ) -> tuple[m.Copy, memoryview] | None:
+        """Returns the item and a span of its payload, or None if no holder has it at the moment.
 
         `holders` are indices into the members of the directory's placement.
         """
@@ -25,7 +28,7 @@ class ItemReader:
         addresses = [placement.members[holder].address for holder in holders]
         for address in sorted(addresses, key=self.silent.__contains__):
             try:
-                answer, payload = await self._read_from(address, key)
+                answer, payload = await self._read_from(address, key, *span)
             except ClusterError:
                 self.silent.add(address)
                 continue
@@ -36,12 +39,14 @@ class ItemReader:
             raise ItemLostError
         return None
 
-    async def _read_from(self, address: str, key: m.Key) -> tuple[m.Slice, memoryview]:
-        answer, part = await self._directory.caller.ask(address, m.Take(key), m.Slice)
-        payload, filled = allocate(answer, answer.size_bytes), 0
+    async def _read_from(self, address: str, key: m.Key, start: int, stop: int) -> tuple[m.Slice, memoryview]:
+        answer, part = await self._directory.caller.ask(address, m.Take(key, start, stop), m.Slice)
+        payload, filled = allocate(answer, len(range(answer.size_bytes)[start:stop])), 0
         while answer.copy:
             payload[filled : filled + len(part)] = part
             if (filled := filled + len(part)) == len(payload):
                 break
-            answer, part = await self._directory.caller.ask(address, m.Take(key, filled), m.Slice)
+            answer, part = await self._directory.caller.ask(
+                address, m.Take(key, start + filled, stop), m.Slice
+            )
         return answer, payload

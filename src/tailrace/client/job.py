@@ -129,16 +129,12 @@ class Job(ABC):
         return analysis
 
 
-class Results(ABC):
+class ResultIterator(ABC):
     """An iterator that can go on after a TimeoutError, a ResultsMissed, Ctrl-C or a cancellation."""
 
-    def __init__(self, job: Job, analysis: str, timeout_s: float | None) -> None:
-        self._job, self._analysis, self._timeout_s = job, analysis, timeout_s
-        self._tabulated: list[Result] = []
+    def __init__(self) -> None:
         self._fetched: list[Result] = []
         """A result that came just as `async for` was cancelled, and so is still unread."""
-        self.is_strict = True
-        """If not, a value that cannot be loaded in this process gives a `failed` result, and no error."""
 
     def __iter__(self) -> Self:
         return self
@@ -155,6 +151,20 @@ class Results(ABC):
             raise StopAsyncIteration
         return self._fetched.pop()
 
+    @abstractmethod
+    def _read_next(self) -> Result: ...
+
+
+class Results(ResultIterator):
+    """The results of one analysis."""
+
+    def __init__(self, job: Job, analysis: str, timeout_s: float | None) -> None:
+        super().__init__()
+        self._job, self._analysis, self._timeout_s = job, analysis, timeout_s
+        self._tabulated: list[Result] = []
+        self.is_strict = True
+        """If not, a value that cannot be loaded in this process gives a `failed` result, and no error."""
+
     def so_far(self) -> Iterator[Result]:
         """The unread results that are published by now. It waits for no later step."""
         if self._fetched:
@@ -170,9 +180,6 @@ class Results(ABC):
         rows = list(self._rows(wait))
         labels = {run: self._labels_in(run) for run in {row.run for row in rows}}
         return tables.to_xarray(rows, labels_by_run=labels)
-
-    @abstractmethod
-    def _read_next(self) -> Result: ...
 
     @abstractmethod
     def _read_so_far(self) -> Iterator[Result]: ...

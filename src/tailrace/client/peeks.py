@@ -94,20 +94,22 @@ async def _with_program(directory: Directory, pipeline: Pipeline, spec: Analysis
     return replace(spec, program=fragments.join(spec.program, payloads))
 
 
+async def renew_hold(directory: Directory, hold: m.Hold) -> None:
+    """Goes on until it is cancelled."""
+    while True:
+        await asyncio.sleep(RENEW_S)
+        with suppress(ClusterError):
+            await directory.caller.ask(SCHEDULER, hold, m.Answer)
+
+
 @contextmanager
 def holding(directory: Directory, job_id: int) -> Iterator[None]:
     """Keeps the peek's job alive during the block, and has the scheduler forget it afterwards.
 
     If this client dies, the scheduler forgets the job after a few seconds.
     """
-
-    async def renew() -> None:
-        while True:
-            await asyncio.sleep(RENEW_S)
-            with suppress(ClusterError):
-                await directory.caller.ask(SCHEDULER, m.Hold(job_id, keep=True), m.Answer)
-
-    renewing = asyncio.run_coroutine_threadsafe(renew(), loops.background())
+    hold = m.Hold(job_id, keep=True)
+    renewing = asyncio.run_coroutine_threadsafe(renew_hold(directory, hold), loops.background())
     try:
         yield
     finally:

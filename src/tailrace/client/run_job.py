@@ -14,14 +14,14 @@ from tailrace.client.directory import Directory
 from tailrace.client.job import Job, Results
 from tailrace.client.poller import Poller
 from tailrace.client.result import Result
-from tailrace.errors import ClusterError, ResultsMissed
+from tailrace.errors import CaptureLost, ClusterError, ResultsMissed
 from tailrace.net import loops
 from tailrace.net.waiting import logger
 from tailrace.protocol.arrays.labels import Labels
 from tailrace.protocol.control import endings
 from tailrace.protocol.control.jobs import FOREVER, JobSpec
 from tailrace.protocol.control.placement import JobEntry, Pipeline
-from tailrace.protocol.state.captures import ShardPlan
+from tailrace.protocol.state.captures import Event, ShardPlan
 from tailrace.protocol.state_machine import Payload
 from tailrace.protocol.wire import messages as m
 
@@ -92,7 +92,9 @@ class RunJob(Job):
 
     def captures(self, timeout: float | None = None) -> dict[str, list[Capture]]:
         sources = {
-            pipeline.name: self.shards_of(pipeline) for pipeline in self._entry.pipelines if pipeline.room
+            pipeline.name: self.shards_of(pipeline)
+            for pipeline in self._entry.pipelines
+            if pipeline.room and not pipeline.readers
         }
         with deadlines.within(timeout):
             return {name: [Capture(event, each) for event in each.events()] for name, each in sources.items()}
@@ -185,11 +187,18 @@ class RunResults(Results):
             status, loaded, reason = "failed", None, f"its value cannot be loaded here: {error!r}"
         if record.watermark.capture_index and record.status == "ok":
             event = record.watermark.capture_index.event_at(steps[0])
-            loaded = event and Capture(event, self._job.shards_of(self._pipeline))
+            try:
+                loaded = event and self._value_of(event)
+            except CaptureLost as error:
+                status, loaded, reason = "lost", None, str(error)
         since = record.watermark.since if status == "ok" else None
         result = Result(steps[0], record.time, status, loaded, reason, self._job.run, since)
         self._step = steps[0] + 1
         return result
+
+    def _value_of(self, event: Event) -> object:
+        """Only a stream's own readers get its steps. Whoever else follows its job sees their statuses."""
+        return None if self._pipeline.readers else Capture(event, self._job.shards_of(self._pipeline))
 
     def _take(self, answer: m.Records, values: Payload) -> None:
         if 0 <= answer.step < answer.oldest:

@@ -1,15 +1,40 @@
 """Submits a compiled job: its document to the scheduler, and its large programs to their coordinators."""
 
 import asyncio
+import time
+from functools import partial
 
 from tailrace.client.directory import Directory
-from tailrace.errors import ClusterError
+from tailrace.errors import ClusterError, JobRefused
+from tailrace.net import loops
 from tailrace.net.waiting import Waiting
+from tailrace.protocol.control.jobs import JobSpec
+from tailrace.protocol.control.placement import JobEntry
 from tailrace.protocol.state_machine import TICK_S
+from tailrace.protocol.wire import documents
 from tailrace.protocol.wire import messages as m
+from tailrace.protocol.wire.fragments import split
 
 
-async def submit(
+async def start(directory: Directory, request: m.Submit, spec: JobSpec) -> JobEntry:
+    """Returns the job as the placement lists it, once it runs."""
+    spec, apart = await loops.in_daemon_thread(partial(split, spec))
+    packed = await loops.in_daemon_thread(partial(documents.pack, spec))
+    deadline = time.monotonic() + directory.timeout_s
+    while True:
+        answer = await _submit(directory, request, packed, apart)
+        if answer.refusal:
+            raise JobRefused(f"job {spec.name!r} is refused: {answer.refusal}")
+        for job in (await directory.present_placement()).jobs:
+            if job.id == (answer.job or request.job):
+                return job
+        # Another scheduler has taken over from the one that answered. Submitting again does no harm.
+        if time.monotonic() >= deadline:
+            raise ClusterError(f"job {spec.name!r} was taken, but the scheduler does not list it")
+        await asyncio.sleep(TICK_S)
+
+
+async def _submit(
     directory: Directory, request: m.Submit, packed: bytes, fragments: list[list[bytes]]
 ) -> m.Answer:
     """Submits a job and uploads each analysis' `fragments`, and returns the scheduler's answer.

@@ -75,18 +75,22 @@ def read_only(array: NDArray[Any]) -> NDArray[Any]:
     return view
 
 
-def pack_shard(dtype: str, places: Sequence[Box], chunks: Sequence[Any]) -> tuple[list[Part], Payload]:
+def pack_shard(
+    arrays: Sequence[tuple[str, str, Sequence[Box]]], chunks: Sequence[Any]
+) -> tuple[list[Part], Payload]:
     """Lays the chunks of a capture's shard end to end, and returns their parts and the plain bytes.
 
+    `arrays` has the name and type of each array, and the boxes of its chunks.
     A single contiguous chunk, in either order, is not copied.
     """
     parts, flats, offset = [], [], 0
-    for box, chunk in zip(places, chunks, strict=True):
+    places = [(name, dtype, box) for name, dtype, its_boxes in arrays for box in its_boxes]
+    for (name, dtype, box), chunk in zip(places, chunks, strict=True):
         array = np.asarray(chunk, dtype)
         if array.shape != boxes.shape(box):
             raise ValueError(f"a chunk has the shape {array.shape}, but was declared as {boxes.shape(box)}")
         order: Literal["C", "F"] = "F" if array.flags.fnc else "C"
-        parts.append(Part("", box, offset, order))
+        parts.append(Part(name, box, offset, order))
         flats.append(array.ravel(order).view(np.uint8))
         offset += array.nbytes
     return parts, (flats[0] if len(flats) == 1 else np.concatenate(flats)).data

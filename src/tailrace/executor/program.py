@@ -48,7 +48,8 @@ SAVE     a (slot, positions of its gates among the inputs) for each of the first
          after the step. A slot stays as it was if its new value or one of its gates is ABSENT.
 PUBLISH  (whether the store needs the result as plain numbers, how many of the last inputs follow from every
          SHARD). The first input is the result, and the others are its gates, or follow from every SAVE.
-SHARD    (dtype, boxes): the partition's shard of a capture. The inputs are the time and each box's chunk.
+SHARD    (name, dtype, boxes) for each array: the partition's shard of a capture or a stream. The inputs are
+         the time and each box's chunk.
 """
 
 Record: TypeAlias = tuple[int, int, tuple[Any, ...], tuple[int, ...], tuple[int, ...], int]

@@ -536,8 +536,7 @@ class Runner:
         return np.float64(self._times[max(others)] if others else np.nan)
 
     def _shard(self, step: _Step, task: _Task, time: float, *chunks: Any) -> None:
-        dtype, places = task.details
-        parts, payload = packing.pack_shard(dtype, places, chunks)
+        parts, payload = packing.pack_shard(task.details, chunks)
         self._emit(ShardMade(self._load.epoch, step.number, task.partition, float(time), parts), payload)
 
     def _publish(self, step: _Step, value: Any, as_numbers: bool) -> None:

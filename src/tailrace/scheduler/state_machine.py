@@ -452,4 +452,5 @@ class Scheduler(Machine):
             state.reason if state.fatal else "",
             self.absences.silences(),
             is_learning=overview.is_learning(self.placement, known, is_own=is_own),
+            missing_readers=self._request_handler.gatherings.missing_readers(),
         )

@@ -390,7 +390,7 @@ class Store(Machine):
                 self.send(link, self._programs.upload(message, payload))
             case m.Take():
                 item = self._replicas.get(message.key)
-                self.send(link, *slice_of(item, message.offset, self.view.complete_in))
+                self.send(link, *slice_of(item, message, self.view.complete_in))
             case campaign_messages.Write():
                 self._helpers.write(link, message)
             case m.Probe(epoch):

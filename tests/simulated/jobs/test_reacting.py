@@ -16,7 +16,7 @@ from tailrace.protocol.control import memory, steering
 from tailrace.protocol.control.placement import PEEK_PRIORITY
 from tailrace.protocol.state_machine import SCHEDULER, TICK_S
 from tailrace.protocol.wire import messages as m
-from tailrace.scheduler.jobs.peeks import HOLD_TICKS
+from tailrace.scheduler.jobs.holds import HOLD_TICKS
 from tests.simulated import users
 from tests.simulated.scenario import MACHINE_BYTES, Cluster, Faults
 from tests.simulated.users import Simulation, Submitter

@@ -7,6 +7,8 @@ from contextlib import suppress
 from functools import cached_property
 from itertools import product
 
+from msgspec.structs import replace
+
 from tailrace.client import deadlines
 from tailrace.client.captures.shards import Sink
 from tailrace.client.directory import Directory
@@ -25,15 +27,29 @@ PARALLEL_READS = 4
 class RemoteShards:
     """The `ShardSource` of a job on a cluster."""
 
-    def __init__(self, directory: Directory, pipeline: Pipeline, find_plan: Callable[[], ShardPlan]) -> None:
+    def __init__(
+        self,
+        directory: Directory,
+        pipeline: Pipeline,
+        find_plan: Callable[[], ShardPlan],
+        share: int | None = None,
+    ) -> None:
+        """With `share`, it delivers only the bytes for that reader of a stream."""
         self._directory, self._pipeline, self._find_plan = directory, pipeline, find_plan
-        self._reader = ItemReader(directory)
+        self._reader, self._share = ItemReader(directory), share
         self._watermark, self._ended = Watermark(), False
         """The latest watermark that it has seen, and whether that is the analysis' last."""
 
     @cached_property
     def plan(self) -> ShardPlan:
         return self._find_plan()
+
+    @cached_property
+    def _spans(self) -> dict[int, tuple[int, int]]:
+        """By partition: the bytes to read of its shard."""
+        if self._share is not None:
+            return self.plan.spans[self._share]
+        return {partition: (0, size_bytes) for partition, size_bytes in self.plan.size_bytes.items()}
 
     def events(self) -> list[Event]:
         """Returns the events whose captures the cluster holds now."""
@@ -62,7 +78,7 @@ class RemoteShards:
         return list(self._latest(event).steps)
 
     def deliver(self, event: Event, steps: Sequence[int], sink: Sink, timeout_s: float | None) -> None:
-        places = product(steps, self.plan.size_bytes)
+        places = product(steps, self._spans)
         keys = (m.Key(m.Kind.SHARD, step, partition, self._pipeline.id) for step, partition in places)
         loops.call(self._deliver(event, keys, sink, timeout_s))
 
@@ -131,7 +147,13 @@ class RemoteShards:
             for key in keys:
                 with deadlines.within(timeout_s):
                     copy, payload = await self._read(event, key)
-                await asyncio.to_thread(sink, key.step, copy.time, copy.parts, payload)
+                start, stop = self._spans[key.partition]
+                parts = [
+                    replace(part, offset=part.offset - start)
+                    for part in copy.parts
+                    if start <= part.offset < stop
+                ]
+                await asyncio.to_thread(sink, key.step, copy.time, parts, payload)
 
         readers = [asyncio.create_task(take_turns()) for _ in range(PARALLEL_READS)]
         try:
@@ -146,7 +168,7 @@ class RemoteShards:
         while time.monotonic() - began < directory.timeout_s:
             try:
                 holders = directory.placement.holders(key.partition, self._placed_pipeline())
-                match await self._reader.read(key, holders):
+                match await self._reader.read(key, holders, self._spans[key.partition]):
                     case m.ShardCopy() as copy, payload:
                         return copy, payload
             except ItemLostError:

@@ -7,6 +7,7 @@ from collections.abc import Callable, Sequence
 from typing import Any, Protocol, TypeAlias
 
 import numpy as np
+from numpy.typing import NDArray
 
 from tailrace.protocol.arrays import boxes
 from tailrace.protocol.control.jobs import Part
@@ -38,6 +39,13 @@ def place(
 ) -> None:
     """Writes a shard into a NumPy or Zarr array that has `steps` on its first axis."""
     for part in parts:
-        chunk = np.frombuffer(payload, target.dtype, boxes.size(part.box), part.offset)
-        index = (steps.index(step), *(slice(*span) for span in part.box))
-        target[index] = chunk.reshape(boxes.shape(part.box), order=part.order)
+        target[steps.index(step), *slices_of(part)] = chunk_of(part, payload, target.dtype)
+
+
+def slices_of(part: Part) -> tuple[slice, ...]:
+    return tuple(slice(*span) for span in part.box)
+
+
+def chunk_of(part: Part, payload: Payload, dtype: np.dtype[Any]) -> NDArray[Any]:
+    flat = np.frombuffer(payload, dtype, boxes.size(part.box), part.offset)
+    return flat.reshape(boxes.shape(part.box), order=part.order)

@@ -94,7 +94,7 @@ class Measurements:
             if steps <= STEPS_UNDER_WAY or run_state.bottleneck:  # The reason for the skips says more.
                 return None
             is_held_up = run_state.cursors[pipeline.id].is_held_up
-            cause = _Cause("", "It waits for its recorder." if is_held_up else NO_CAUSE)
+            cause = _Cause("", f"It waits for its {pipeline.consumer}." if is_held_up else NO_CAUSE)
         others = f" ({len(behind)} analyses are behind)" if len(behind) > 1 else ""
         finding = f"{_name(job, pipeline)} is {steps} steps behind{others}. {cause.finding}"
         return Diagnosis(job.name, pipeline.name, cause.worker, finding, cause.advice)

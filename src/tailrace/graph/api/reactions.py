@@ -1,5 +1,6 @@
 """Analyses that do more than publish a value."""
 
+from collections.abc import Mapping
 from dataclasses import dataclass
 from numbers import Integral
 from typing import NamedTuple, TypeAlias
@@ -34,14 +35,31 @@ class Reaction:
     """What the workers keep whenever that value turns true."""
 
     @property
+    def kept(self) -> list[dict[str, VirtualArray]]:
+        """For each reader, the arrays whose steps the workers keep for it."""
+        return [{"": self.capturing.array}] if self.capturing else []
+
+    @property
     def acts(self) -> bool:
-        return bool(self.steers or self.capturing)
+        return bool(self.steers or self.kept)
 
     @property
     def expressions(self) -> list[Expression]:
-        """All that it reads: those of its value, and then the one that it captures."""
-        captured = [self.capturing.array.expression] if self.capturing else []
-        return [*nested.split(self.array.step, Expression)[1], *captured]
+        """All that it reads: those of its value, and then those that the workers keep."""
+        kept = [x.expression for share in self.kept for x in share.values()]
+        return [*nested.split(self.array.step, Expression)[1], *kept]
+
+
+@dataclass(frozen=True, eq=False, kw_only=True)
+class Streaming(Reaction):
+    """The analysis behind a stream. Its value is true on each step that all of its arrays have."""
+
+    shares: list[dict[str, VirtualArray]]
+    """What each reader gets."""
+
+    @property
+    def kept(self) -> list[dict[str, VirtualArray]]:
+        return self.shares
 
 
 Analysis: TypeAlias = VirtualArray | Reaction
@@ -87,6 +105,29 @@ def one_look(x: VirtualArray) -> Analysis:
     if x.opaque or x.expression.nbytes <= SMALL_BYTES:
         return x
     return capture(x, when=x.derive(Ticks([x.expression]).view()))
+
+
+def streaming(arrays: Mapping[str, VirtualArray], readers: int) -> Streaming:
+    """Cuts each array along its first axis of space. One that has no such axis goes to every reader."""
+    if not isinstance(arrays, Mapping) or not arrays or not all(isinstance(name, str) for name in arrays):
+        raise TypeError('a stream needs a dict of named arrays, such as {"n": client.array("n")}')
+    shares: list[dict[str, VirtualArray]] = [{} for _ in range(readers)]
+    for name, x in arrays.items():
+        _require_numbers(x, "stream", "build it from client.array(name)")
+        shape = x.expression.shape
+        if readers == 1 or not shape:
+            parts = [x] * readers
+        elif shape[0] < readers:
+            raise ValueError(
+                f"{name!r} has the shape {shape}, whose first axis is too short for {readers} shards"
+            )
+        else:
+            rows = (slice(own[0], own[-1] + 1) for own in np.array_split(np.arange(shape[0]), readers))
+            parts = [x[own] if x.static else x[:, own] for own in rows]
+        for share, part in zip(shares, parts, strict=True):
+            share[name] = part
+    has_values = Ticks([x.expression for x in arrays.values()]).view()
+    return Streaming(VirtualArray(has_values, common_timeline([*arrays.values()])), shares=shares)
 
 
 def has_scan(x: VirtualArray) -> bool:

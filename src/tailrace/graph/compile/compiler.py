@@ -99,7 +99,7 @@ def _compile(
     with _room_to_recurse():
         graph.substitutes = sharing.substitutes(expressions) | narrow_windows.substitutes(graph, expressions)
         result = _bundle(graph, arrays) if is_shared else _result(graph, name, array)
-        sharding = reaction.capturing and Sharding(graph, reaction.capturing)
+        sharding = Sharding(graph, reaction) if reaction.kept else None
         gates = [] if is_shared else history.gates(graph, warmup)
         saved = graph.waiting_for(save_state(graph))
     if draws.has_grown:

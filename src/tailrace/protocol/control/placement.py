@@ -44,6 +44,8 @@ class Member(Struct, frozen=True):
 
 PEEK_PRIORITY = -(1 << 31)
 """The priority of a peek, which is below every priority that an analyst can give a job."""
+STREAM_PRIORITY = PEEK_PRIORITY + 1
+"""The default priority of a stream, which is the lowest that an analyst can give."""
 NO_SPEED = 1e-6
 """The speed of a worker that gets no work. It is not 0, so that it serves if all the others are lost."""
 FORFEIT = -1
@@ -191,11 +193,18 @@ class Pipeline(Struct, frozen=True):
     """The size of its run. None stands for that of the present run."""
     concurrent: int = 1
     """As in its `AnalysisSpec`."""
+    readers: int = 0
+    """If it is a stream: how many readers share each step."""
 
     @property
     def span(self) -> int:
         """How many steps it needs at once, to fill a time window or to keep its callers busy."""
         return max(self.stretch, self.concurrent + 1 if self.concurrent > 1 else 1)
+
+    @property
+    def consumer(self) -> str:
+        """The word for whoever may hold it up by not taking its results."""
+        return "reader" if self.readers else "recorder"
 
     @property
     def draining(self) -> Draining | None:
@@ -263,6 +272,10 @@ class JobEntry(Struct, frozen=True):
     def is_peek(self) -> bool:
         """Whether it serves one call of a client, and is forgotten after that."""
         return self.priority == PEEK_PRIORITY
+
+    @property
+    def is_stream(self) -> bool:
+        return any(pipeline.readers for pipeline in self.pipelines)
 
     @property
     def document(self) -> str:

@@ -5,6 +5,8 @@ the array. A shard is on two workers before its step is committed. The analysis'
 steps whose shards are still needed, and is their lease. It is part of the analysis' watermark, so it is
 committed with each result, reaches every worker in the run state, and stays in the placement once the job is
 over.
+
+A stream is such an analysis, in which each step is a capture. One is dropped only once every reader has it.
 """
 
 from bisect import bisect_left
@@ -34,6 +36,11 @@ class ShardPlan(Struct, frozen=True):
     """The shape of the array's largest chunk."""
     size_bytes: dict[int, int]
     """By partition: the size of its shard."""
+    spans: list[dict[int, tuple[int, int]]] = []
+    """For each reader of a stream, by partition: where the bytes that it reads start and stop in the shard.
+
+    A stream may have several arrays. The shape, type, labels and cell are then those of the first.
+    """
 
     @property
     def length(self) -> int:
@@ -89,7 +96,7 @@ class CaptureIndex(Struct, frozen=True, array_like=True):
             for event in self.events
         ]
         recent = (*self.recent, step)
-        if is_true and not self.was_true:
+        if is_true and (shards.spans or not self.was_true):
             events.append(Event(step, recent, shards.after))
         return CaptureIndex(recent[max(0, len(recent) - shards.before) :], is_true, tuple(events))
 

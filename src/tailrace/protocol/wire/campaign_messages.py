@@ -66,12 +66,14 @@ class Follow(Message):
 
 
 class Recorded(Message):
-    """How far a recorder has come. The worker sends an empty `Answer`."""
+    """How far a recorder, or a reader of a stream, has come. The worker sends an empty `Answer`."""
 
     positions: dict[int, tuple[int, int]]
     """By pipeline: the steps before which its results, and its captures, are on disk."""
     ended: str = ""
     """The recorder, if it ends while the scheduler is away. It then tells every worker."""
+    reader: int = 0
+    """Which of a stream's readers it is."""
 
 
 # An analyst and a worker, which passes the order on to a helper process.

@@ -140,7 +140,8 @@ def renew(
             missed = [skip for skip in cursor.skips if skip.stop > watermark.step]
             if cursor.suspended and not (is_suspended or cursor.is_draining):
                 reason = cursor.skips[-1].reason if cursor.skips else ""
-                reason = reason if reason.startswith(skips.AWAITING) else skips.why_suspended(cursor)
+                if not reason.startswith(skips.AWAITING):
+                    reason = skips.why_suspended(pipeline, cursor)
                 promised = Skip(schedule.reached, schedule.after_promised, reason)
                 missed = skips.with_skip(missed, promised)
             cursors[pipeline.id] = replace(

@@ -5,7 +5,7 @@ from collections.abc import Iterable, Mapping, Sequence, Set
 from msgspec.structs import replace
 
 from tailrace.protocol.control.jobs import FOREVER
-from tailrace.protocol.control.placement import JobEntry
+from tailrace.protocol.control.placement import JobEntry, Pipeline
 from tailrace.protocol.control.progress_report import ProgressReport
 from tailrace.protocol.control.run_state import LATE_OFFER, Cursor, Offer, RunState, Skip
 from tailrace.protocol.control.step_timings import LINK
@@ -19,6 +19,7 @@ AWAITING = "suspended: it was waiting for "
 UNRECORDED = (
     "suspended: its results wait for the recorder. Run `tailrace submit --keep` again, or see to its disk."
 )
+UNREAD = "suspended: the stream waits for its reader"
 UNREADY = (
     "late offer: the simulation began before the recipe was ready. "
     "wait_for_analysis waits for the recipes of the highest priority."
@@ -29,8 +30,10 @@ GAVE_WAY = "overload: a rank kept its link or its buffers for a higher priority"
 NO_MEMORY = "overload: the workers' memory is taken up by other steps"
 
 
-def why_suspended(cursor: Cursor) -> str:
-    return UNRECORDED if cursor.is_held_up else SUSPENDED
+def why_suspended(pipeline: Pipeline, cursor: Cursor) -> str:
+    if not cursor.is_held_up:
+        return SUSPENDED
+    return UNREAD if pipeline.readers else UNRECORDED
 
 
 class Reasons:
@@ -111,7 +114,7 @@ class Reasons:
                     if not any(skip.start <= step < skip.stop for skip in cursor.skips):
                         missed.add(step)
                 if missed:
-                    reason = self._why(min(missed), pipeline.id, job.priority, cursor)
+                    reason = self._why(min(missed), pipeline, job.priority, cursor)
                     reason = GAVE_WAY if reason == LATE_OFFER and min(missed) in gave_way else reason
                     skip = Skip(min(missed), max(missed) + 1, reason)
                     cursors[pipeline.id] = replace(cursor, skips=with_skip(cursor.skips, skip))
@@ -119,10 +122,10 @@ class Reasons:
                     latest = latest if latest and latest.stop > skip.stop else skip
         return replace(after, cursors=cursors, latest_skip=latest if jobs else None)
 
-    def _why(self, step: int, pipeline: int, priority: int, cursor: Cursor) -> str:
+    def _why(self, step: int, pipeline: Pipeline, priority: int, cursor: Cursor) -> str:
         if cursor.suspended:
-            return AWAITING + self.awaited if self.awaited else why_suspended(cursor)
-        if pipeline in self.crowded_out and not self._common:
+            return AWAITING + self.awaited if self.awaited else why_suspended(pipeline, cursor)
+        if pipeline.id in self.crowded_out and not self._common:
             return CROWDED_OUT
         late = f"overload: {self.bottlenecks[LINK]}" if LINK in self.bottlenecks else LATE_OFFER
         causes = (why for last, why in self._refusals.get(priority, ()) if step <= last)
@@ -165,6 +168,6 @@ def _why_behind(
     job = next(job for job in jobs if any(pipeline is slowest for pipeline in job.pipelines))
     analysis = f"analysis {slowest.name!r} of job {job.name!r}"
     if run_state.cursors[slowest.id].is_held_up:
-        return f"overload: {analysis} waits for its recorder"
+        return f"overload: {analysis} waits for its {slowest.consumer}"
     bottleneck = bottlenecks.get(slowest.id) or bottlenecks.get(LINK)
     return f"overload: {analysis} is behind" + (f", because {bottleneck}" if bottleneck else "")

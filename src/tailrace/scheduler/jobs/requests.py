@@ -9,7 +9,8 @@ from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire import messages as m
 from tailrace.protocol.wire.campaign_messages import Follow, Pin, Pinned, Propose
 from tailrace.scheduler.flow import steering
-from tailrace.scheduler.jobs.peeks import Peeks
+from tailrace.scheduler.jobs.gatherings import Gatherings
+from tailrace.scheduler.jobs.holds import Holds
 from tailrace.scheduler.jobs.recipes import Campaigns
 from tailrace.scheduler.jobs.registry import JobRegistry
 from tailrace.scheduler.jobs.submission import submit
@@ -22,7 +23,8 @@ Request: TypeAlias = m.Submit | Propose | Pin | Follow | m.Cancel | m.Hold | m.S
 class RequestHandler:
     def __init__(self, machine: Machine, registry: JobRegistry, campaigns: Campaigns) -> None:
         self._machine, self._registry, self._campaigns = machine, registry, campaigns
-        self._peeks = Peeks(machine, registry)
+        self._holds = Holds(machine, registry)
+        self.gatherings = Gatherings()
         self._requests: dict[Link, tuple[Request, Payload]] = {}
         self.revision = 0
         """The latest revision of the placement that every serving worker knows."""
@@ -37,7 +39,9 @@ class RequestHandler:
         self.leave(link)
         self._requests[link] = (request, payload)
         if isinstance(request, m.Hold):
-            self._peeks.hold(request)
+            self._holds.hold(request)
+        elif isinstance(request, m.Submit) and (refusal := self.gatherings.enter(link, request)):
+            self._answer(link, m.Answer(refusal))
 
     def leave(self, link: Link) -> None:
         """Forgets a link's request.
@@ -45,6 +49,7 @@ class RequestHandler:
         If it submitted a job whose program has yet to be uploaded, that job could never start and is
         discarded. A recipe that it was to replace goes on.
         """
+        self.gatherings.leave(link)
         self._steered.pop(link, None)
         self._loaded_at.pop(link, None)
         request, _ = self._requests.pop(link, (None, b""))
@@ -83,13 +88,15 @@ class RequestHandler:
 
     def serve(self, placement: Placement) -> None:
         """Acts on each open request, and answers those that have taken effect."""
-        self._peeks.sweep()
+        self._holds.sweep()
         for blocked, reason in (*self._registry.blocked_jobs(), *self._unloadable_jobs()):
             if blocked.id in self._registry.jobs and self.is_pending(blocked.id):
                 self.refuse(blocked, reason)
         for link, (request, packed) in list(self._requests.items()):
             answer: m.Answer | Pinned | None
             match request:
+                case m.Submit(seat=m.Seat()):
+                    answer = None
                 case m.Submit():
                     answer = self._submit(link, request, packed, placement)
                 case Propose():
@@ -104,13 +111,26 @@ class RequestHandler:
                 case m.Cancel():
                     answer = self._cancel(request)
                 case m.Hold(job, keep):
-                    entry = self._registry.jobs.get(job)
-                    answer = None if entry and entry.is_peek and not keep else m.Answer()
+                    answer = m.Answer() if keep or self._holds.has_ended(job) else None
                 case m.Steer():
                     answer = self._steer(link, request)
             if answer:
-                self.leave(link)
-                self._machine.send(link, answer)
+                self._answer(link, answer)
+        for links in self.gatherings.complete():
+            self._submit_stream(links, placement)
+
+    def _answer(self, link: Link, answer: m.Answer | Pinned) -> None:
+        self.leave(link)
+        self._machine.send(link, answer)
+
+    def _submit_stream(self, links: list[Link], placement: Placement) -> None:
+        """Acts on the request of the first reader, and gives every reader the answer."""
+        request, packed = self._requests[links[0]]
+        assert isinstance(request, m.Submit)
+        self._holds.renew(request.job)
+        if answer := self._submit(links[0], request, packed, placement):
+            for link in links:
+                self._answer(link, m.Answer(answer.refusal, job=request.job))
 
     def _submit(
         self, link: Link, request: m.Submit, packed: Payload, placement: Placement

@@ -219,6 +219,7 @@ def _entry(
             stretch=analysis.stretch,
             concurrent=analysis.concurrent,
             room=plan.rooms.get(pipeline),
+            readers=len(analysis.shards.spans) if analysis.shards else 0,
             lender=analysis.loan.pipeline if analysis.loan else None,
             ranks=registry.run.size,
         )

@@ -39,13 +39,13 @@ class JobTable:
         return next((c for c in self._campaigns.values() if c.name == name and c.is_active), None)
 
     def unrecorded_jobs(self) -> set[int]:
-        """The jobs that are over, and that a recorder has yet to write. Nothing of theirs may be dropped."""
+        """The jobs that are over, but have yet to be recorded or streamed. They must be kept whole."""
         active = (campaign for campaign in self._campaigns.values() if campaign.is_active)
         followed = {recipe for campaign in active for recipe in campaign.recorded}
         return {
             job.id
             for job in self._jobs.values()
-            if job.campaign in followed and job.has_served and not job.is_recorded
+            if (job.campaign in followed or job.is_stream) and job.has_served and not job.is_recorded
         }
 
     def surplus_jobs(self, most: int) -> set[int]:

@@ -34,6 +34,8 @@ RUN_AHEAD_BYTES = 8 << 20
 SMALL_BYTES = 32 << 20
 SMALL_SHARDS = 4096
 """Captures count as small while an analysis' together take no more than this, in no more shards."""
+STREAMED_STEPS = 2
+"""A stream of large steps has one ready while another is read. Later ones wait as any job's steps do."""
 
 
 class Quotas:
@@ -106,7 +108,7 @@ def _most_captures(spec: AnalysisSpec) -> int:
     assert spec.shards
     sizes, steps = spec.shards.size_bytes.values(), spec.shards.length
     small = min(SMALL_BYTES // max(1, sum(sizes)), SMALL_SHARDS // len(sizes), MAX_STEPS) // steps
-    captures = MAX_EVENTS
+    captures = STREAMED_STEPS if spec.shards.spans and small < MAX_EVENTS else MAX_EVENTS
     while spec.definition and 2 * captures <= min(small, MAX_SMALL_EVENTS):
         captures *= 2
     return captures

@@ -279,7 +279,8 @@ class Coordinator:
         is_true = any(ended.numbers.data) if ended.status == "ok" else None
         capture_index = (capture_index or CaptureIndex()).advanced(ended.step, is_true, self._shards)
         capture_index = capture_index.within(room.quota, room.events)
-        event = capture_index.event_at(ended.step)
+        # A stream drops only what has been read, which needs no explanation.
+        event = None if self._pipeline.readers else capture_index.event_at(ended.step)
         return capture_index, explain_drops(event, room) if event else ended.reason
 
     def _noting_checkpoints(self, watermark: Watermark, step: int) -> Watermark:

@@ -6,6 +6,7 @@ goes to the standby coordinator, and on both it takes the place of the records t
 """
 
 from bisect import bisect_left, bisect_right
+from collections import Counter
 from collections.abc import Iterator
 from itertools import pairwise
 
@@ -35,8 +36,8 @@ class ResultLog:
         """The results of earlier steps have been dropped."""
         self.recorded = 0
         """A recorder has the results of earlier steps on disk."""
-        self.captured = 0
-        """It has saved the captures of earlier events."""
+        self.captured: Counter[int] = Counter()
+        """By reader of a stream: it has the captures of earlier events. A recorder counts as reader 0."""
         self.unrecorded_bytes = 0
         self.heard_at = ticks
         """The tick of that recorder's latest message, or of the log's beginning."""

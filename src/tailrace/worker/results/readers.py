@@ -31,11 +31,12 @@ ABANDONED_TICKS = 15
 Found = Iterator[tuple[m.Record, Payload]]
 
 
-def slice_of(item: Item | None, offset: int, complete_in: int) -> tuple[m.Slice, Payload]:
+def slice_of(item: Item | None, take: m.Take, complete_in: int) -> tuple[m.Slice, Payload]:
     """The answer to a `Take`."""
     if item is None:
         return m.Slice(None, complete_in=complete_in), b""
-    return m.Slice(item.copy, len(item.payload)), memoryview(item.payload)[offset : offset + SLICE_BYTES]
+    wanted = memoryview(item.payload)[take.offset : take.stop]
+    return m.Slice(item.copy, len(item.payload)), wanted[:SLICE_BYTES]
 
 
 @dataclass(slots=True)

@@ -83,7 +83,8 @@ class ResultStore:
             if log := self._logs.get(pipeline):
                 # A record of skipped steps may end beyond the last of them that has a row.
                 log.note_recorded(next(iter(self._view.pipelines[pipeline].steps.between(rows)), FOREVER))
-                log.captured, log.heard_at = max(log.captured, captures), self._machine.ticks
+                log.captured[message.reader] = max(log.captured[message.reader], captures)
+                log.heard_at = self._machine.ticks
 
     def recorded(self, pipeline: Pipeline) -> int:
         """Records carry this too, so that a new holder knows which of them it may drop."""
@@ -98,12 +99,12 @@ class ResultStore:
         `displaced` has the captures that it would drop. A pipeline whose results are all on disk may add one,
         so that running jobs never wait for each other, unless what stopped jobs have left fills the room.
         """
+        displaces_unread = any(event.step >= self._first_unread(pipeline) for event in displaced)
         if pipeline.id not in self.followed:
-            return False
-        log = self._logs[pipeline.id]
-        if any(event.step >= log.captured for event in displaced):
+            return displaces_unread and pipeline.readers > 0
+        if displaces_unread:
             return True
-        view, priority = self._view, self.followed[pipeline.id]
+        view, log, priority = self._view, self._logs[pipeline.id], self.followed[pipeline.id]
         if not (own_bytes := log.unrecorded_bytes + unsent_bytes):
             stopped = (other for other in self._logs if other not in view.analyses)
             return sum(map(self._pinned_bytes, stopped)) > UNRECORDED_SHARE * self._room_bytes(view.me)
@@ -115,6 +116,10 @@ class ResultStore:
         )
         free_bytes = min(map(self._unrecorded_room_bytes, pipeline.coordinators)) - taken_bytes
         return free_bytes < LEFT_TO_OTHERS * own_bytes
+
+    def _first_unread(self, pipeline: Pipeline) -> int:
+        """The step before which its recorder, or each of its readers, has all the captures."""
+        return min(self._logs[pipeline.id].captured[reader] for reader in range(pipeline.readers or 1))
 
     def watermarks(self) -> dict[int, Watermark]:
         return {pipeline: watermark for pipeline, log in self._logs.items() if (watermark := log.watermark)}
@@ -271,6 +276,8 @@ class ResultStore:
 
     def _step_to_keep(self, pipeline: Pipeline) -> int:
         """Running jobs, and the one that stopped last, keep their latest result whatever its size."""
+        if pipeline.readers:
+            return min(self._first_unread(pipeline), self._committed(pipeline) - 1)
         stopped = [job for job in self._view.placement.jobs if job.state != "running"]
         last = [job for job in stopped if not job.is_peek][-1:]
         if any(each.id == pipeline.id for job in stopped if job not in last for each in job.pipelines):

@@ -65,10 +65,11 @@ class Uploaded(Message):
 
 
 class Take(Message):
-    """Asks for an item's payload from `offset` on."""
+    """Asks for an item's payload from `offset` up to `stop`."""
 
     key: Key
     offset: Annotated[int, Meta(ge=0)] = 0
+    stop: Annotated[int, Meta(ge=0)] = FOREVER
 
 
 class Slice(Message):

@@ -2,7 +2,7 @@
 
 from typing import Annotated, TypeAlias
 
-from msgspec import Meta
+from msgspec import Meta, Struct
 
 from tailrace.protocol.control.placement import Placement
 from tailrace.protocol.control.run_state import RunState
@@ -10,6 +10,8 @@ from tailrace.protocol.control.status import SchedulerStatistics, Silence
 from tailrace.protocol.control.steering import Numbers
 from tailrace.protocol.state_machine import Message
 from tailrace.protocol.wire.messages.bounds import JobId
+
+MAX_READERS = 1024
 
 
 class Describe(Message):
@@ -35,6 +37,8 @@ class Overview(Message):
     """The latest that the workers were sent, if it was asked for."""
     is_learning: bool = False
     """The scheduler has yet to learn the jobs from its workers, so the asker's placement may be outdated."""
+    missing_readers: dict[int, list[int]] = {}
+    """By the `job` of each `Submit` that waits for a stream's other readers: their numbers."""
 
 
 class Count(Message):
@@ -45,12 +49,24 @@ class Counted(Message):
     statistics: SchedulerStatistics
 
 
+class Seat(Struct, frozen=True):
+    """Which of a stream's readers a client is."""
+
+    stream: str
+    reader: int
+    readers: Annotated[int, Meta(ge=1, le=MAX_READERS)]
+    digest: str
+    """It stands for what the client has asked for, on which all readers must agree."""
+
+
 class Submit(Message):
     """Payload: the job's document. Sending it again does no harm."""
 
     job: JobId
     priority: Annotated[int, Meta(ge=-(1 << 31), lt=1 << 31)] = 0
     replace: bool = False
+    seat: Seat | None = None
+    """Every reader of a stream submits it. Once all have, the job of reader 0 is taken on for them all."""
 
 
 class Cancel(Message):
@@ -58,10 +74,11 @@ class Cancel(Message):
 
 
 class Hold(Message):
-    """Keeps a peek's job for a few more seconds. Without `keep`, it is answered once the job is forgotten."""
+    """Keeps the job of a peek or a stream for a while. Without `keep`, it is answered once that has ended."""
 
     job: int
     keep: bool
+    reader: int = 0
 
 
 class Steer(Message):
@@ -88,6 +105,8 @@ class Answer(Message):
     refusal: str = ""
     last_step: int | None = None
     """For `Cancel`: the last step that may include the job."""
+    job: int | None = None
+    """For the `Submit` of a stream: the job that its readers share."""
 
 
 AboutRequests: TypeAlias = (

@@ -1,0 +1,64 @@
+"""The readers of each stream that has yet to start.
+
+A reader counts for as long as its `Submit` is open. So one that dies is forgotten with its link, and a new
+scheduler hears from them all again.
+"""
+
+from typing import NamedTuple
+
+from tailrace.protocol.state_machine import Link
+from tailrace.protocol.wire import messages as m
+
+NAMED_READERS = 8
+"""A reader that waits is told of no more than this many others."""
+
+
+class _Reader(NamedTuple):
+    link: Link
+    job: int
+    seat: m.Seat
+
+
+class Gatherings:
+    def __init__(self) -> None:
+        self._streams: dict[str, dict[int, _Reader]] = {}
+        """By the stream's name and the reader's number."""
+        self._seats: dict[Link, m.Seat] = {}
+
+    def enter(self, link: Link, request: m.Submit) -> str:
+        """Notes the request if it is for a stream. Returns why it cannot join the other readers, if so."""
+        if seat := request.seat:
+            present = self._streams.setdefault(seat.stream, {})
+            if seat.reader in present:
+                return f"another reader has shard {seat.reader}. Give each reader a number of its own."
+            if present and (other := present[min(present)].seat).digest != seat.digest:
+                return (
+                    f"the reader of shard {other.reader} has asked for something else. All must give the "
+                    "same arrays of the same run, the same priority and the same number of shards."
+                )
+            present[seat.reader], self._seats[link] = _Reader(link, request.job, seat), seat
+        return ""
+
+    def leave(self, link: Link) -> None:
+        if seat := self._seats.pop(link, None):
+            del self._streams[seat.stream][seat.reader]
+            if not self._streams[seat.stream]:
+                del self._streams[seat.stream]
+
+    def complete(self) -> list[list[Link]]:
+        """For each stream whose readers are all there: their links, in the order of their numbers."""
+        whole = (present for present in self._streams.values() if not _missing(present))
+        return [[present[number].link for number in sorted(present)] for present in whole]
+
+    def missing_readers(self) -> dict[int, list[int]]:
+        """As in `Overview`."""
+        return {
+            reader.job: missing[:NAMED_READERS]
+            for present in self._streams.values()
+            if (missing := _missing(present))
+            for reader in present.values()
+        }
+
+
+def _missing(present: dict[int, _Reader]) -> list[int]:
+    return [number for number in range(present[min(present)].seat.readers) if number not in present]
