@@ -2,7 +2,7 @@
 
 from tailrace.client.directory import Directory
 from tailrace.errors import ClusterError
-from tailrace.net.frames import allocate
+from tailrace.net.frames import Allocate, allocate
 from tailrace.protocol.control.jobs import FOREVER
 from tailrace.protocol.wire import messages as m
 
@@ -12,8 +12,8 @@ class ItemLostError(Exception):
 
 
 class ItemReader:
-    def __init__(self, directory: Directory) -> None:
-        self._directory = directory
+    def __init__(self, directory: Directory, allocate: Allocate = allocate) -> None:
+        self._directory, self._allocate = directory, allocate
         self.silent: set[str] = set()
         """The addresses of workers that have failed to answer, which are asked last."""
 
@@ -41,7 +41,7 @@ class ItemReader:
 
     async def _read_from(self, address: str, key: m.Key, start: int, stop: int) -> tuple[m.Slice, memoryview]:
         answer, part = await self._directory.caller.ask(address, m.Take(key, start, stop), m.Slice)
-        payload, filled = allocate(answer, len(range(answer.size_bytes)[start:stop])), 0
+        payload, filled = self._allocate(answer, len(range(answer.size_bytes)[start:stop])), 0
         while answer.copy:
             payload[filled : filled + len(part)] = part
             if (filled := filled + len(part)) == len(payload):

@@ -69,6 +69,16 @@ def test_shards_get_their_rows_of_every_kind_of_array(cluster, client, count):
                 np.testing.assert_array_equal(part, np.array_split(whole, count)[number], strict=True)
 
 
+def test_a_view_that_the_program_keeps_is_its_own(cluster, client):
+    phi = field(4)
+    with run(cluster, {"phi": phi}, SPLITS) as ranks:
+        stream = client.stream({"phi": client.array("phi")}, timeout=60)
+        ranks.put(4)
+    columns = [result.value["phi"].T[1] for result in stream]
+    columns[0] += 1
+    np.testing.assert_array_equal(columns, [phi[0, :, 1] + 1, *phi[1:, :, 1]])
+
+
 def test_a_step_may_be_larger_than_any_result(cluster, client):
     phi = field(1, (4100, 4100))
     assert phi.nbytes > MAX_RESULT_BYTES

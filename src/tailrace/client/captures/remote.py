@@ -16,6 +16,8 @@ from tailrace.client.items import ItemLostError, ItemReader
 from tailrace.client.poller import Poller
 from tailrace.errors import CaptureLost, ClusterError
 from tailrace.net import loops
+from tailrace.net.system import pages
+from tailrace.net.system.pool import Pool
 from tailrace.protocol.control.placement import Pipeline, Watermark
 from tailrace.protocol.state.captures import Event, ShardPlan
 from tailrace.protocol.state_machine import TICK_S
@@ -36,7 +38,8 @@ class RemoteShards:
     ) -> None:
         """With `share`, it delivers only the bytes for that reader of a stream."""
         self._directory, self._pipeline, self._find_plan = directory, pipeline, find_plan
-        self._reader, self._share = ItemReader(directory), share
+        self._share = share
+        self._reader = ItemReader(directory) if share is None else self._recycling_reader()
         self._watermark, self._ended = Watermark(), False
         """The latest watermark that it has seen, and whether that is the analysis' last."""
 
@@ -50,6 +53,11 @@ class RemoteShards:
         if self._share is not None:
             return self.plan.spans[self._share]
         return {partition: (0, size_bytes) for partition, size_bytes in self.plan.size_bytes.items()}
+
+    def _recycling_reader(self) -> ItemReader:
+        """A stream reads the same spans on every step, and fresh pages would take longer than the bytes."""
+        pool = Pool(max(stop - start for start, stop in self._spans.values()), pages.allocate)
+        return ItemReader(self._directory, lambda _, size_bytes: pool.take(size_bytes))
 
     def events(self) -> list[Event]:
         """Returns the events whose captures the cluster holds now."""

@@ -27,6 +27,8 @@ from tailrace.client.peeks import renew_hold
 from tailrace.client.run_job import RunJob, RunResults
 from tailrace.errors import ClusterError, JobRefused
 from tailrace.net import loops
+from tailrace.net.system import pages
+from tailrace.net.system.pool import Pool
 from tailrace.net.waiting import Waiting
 from tailrace.protocol.control.jobs import FOREVER, Part
 from tailrace.protocol.control.placement import JobEntry
@@ -198,6 +200,8 @@ class _Steps(RunResults):
         super().__init__(RunJob(reader.directory, job), pipeline, 0, timeout_s)
         self._reader = reader
         self._shards = RemoteShards(reader.directory, pipeline, lambda: reader.plan, reader.number)
+        self._pools = {name: Pool(x.expression.nbytes, pages.allocate) for name, x in reader.share.items()}
+        """An array's memory is used again once the program has let go of it and of all its views."""
 
     def _read_next(self) -> Result:
         if (result := self._next_before(FOREVER)) is None:
@@ -216,7 +220,10 @@ class _Steps(RunResults):
             )
 
     def _value_of(self, event: Event) -> dict[str, NDArray[Any]]:
-        arrays = {name: np.empty(x.expression.shape, x.dtype) for name, x in self._reader.share.items()}
+        arrays = {}
+        for name, x in self._reader.share.items():
+            buffer = self._pools[name].take(x.expression.nbytes)
+            arrays[name] = np.frombuffer(buffer, x.dtype).reshape(x.expression.shape)
 
         def fill(step: int, time: float, parts: list[Part], payload: Payload) -> None:
             for part in parts:
