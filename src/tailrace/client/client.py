@@ -13,7 +13,8 @@ from numpy.typing import ArrayLike
 
 from tailrace.client import deadlines, peeks, submission
 from tailrace.client.captures.handle import require_memory
-from tailrace.client.captures.stream import Stream, checked_shard
+from tailrace.client.captures.stream import Stream
+from tailrace.client.captures.subscription import Subscription, checked_shard
 from tailrace.client.directory import Directory
 from tailrace.client.job import Job
 from tailrace.client.recipes.job import RecipeJob, propose
@@ -46,7 +47,7 @@ class Client:
         """`timeout` is how long any call goes on trying while the scheduler is out of reach."""
         self._directory = Directory(contact.check(address), timeout)
         self._survey = Survey(self._directory)
-        self._streams: WeakSet[Stream] = WeakSet()
+        self._subscriptions: WeakSet[Subscription] = WeakSet()
         loops.call(self._directory.describe())
 
     @property
@@ -171,8 +172,9 @@ class Client:
         reader, readers = checked_shard(shard, name)
         request = m.Submit(_new_id(), index(priority))
         name = _job_name(name, "stream", request.job)
-        stream = Stream(self._directory, request, name, streaming(arrays, readers), reader, timeout)
-        self._streams.add(stream)
+        subscription = Subscription(self._directory, request, name, streaming(arrays, readers), reader)
+        stream = Stream(subscription, timeout)
+        self._subscriptions.add(subscription)
         return stream
 
     def job(self, name: str) -> Job:
@@ -220,8 +222,8 @@ class Client:
         return loops.call(self._directory.ask(m.Count(), m.Counted))[0].statistics
 
     def close(self) -> None:
-        for stream in list(self._streams):
-            stream.close()
+        for subscription in list(self._subscriptions):
+            subscription.close()
         loops.background().call_soon_threadsafe(self._directory.caller.close)
 
     def __enter__(self) -> Self:

@@ -137,7 +137,7 @@ def too_large(nbytes: int) -> str:
     return (
         f"the result takes {nbytes / 2**20:,.1f} MiB a step, and at most {MAX_RESULT_BYTES >> 20} MiB can be "
         "published: reduce it over some axes, or thin it with a slice such as x[:, ::4, ::4]. "
-        "client.peek then fetches the whole array, once. "
+        "client.peek then fetches the whole array, once. client.stream gives every step of it. "
         "For a PCA, pass thin=N or components=False, or publish single fields such as pca['scores']. "
         'To peek at its whole modes, also pass method="full"'
     )

@@ -22,6 +22,18 @@ def test_python_ranks():
     check_drift(BIN / "mpiexec", "-n", "3", sys.executable, EXAMPLES / "drift.py")
 
 
+def test_two_trainers_learn_the_stencil_from_a_sharded_stream():
+    launch = BIN / "mpiexec", "-n"
+    with (
+        tailrace.LocalCluster(workers=2) as cluster,
+        running(*launch, "3", sys.executable, EXAMPLES / "drift.py", cluster.address, "8") as ranks,
+        running(*launch, "2", sys.executable, EXAMPLES / "train.py", cluster.address) as trainers,
+    ):
+        output = trainers.stdout.read()
+        assert (trainers.wait(PATIENCE_S), ranks.wait(PATIENCE_S)) == (0, 0)
+    assert output.endswith("stencil: [[0.0, 0.5, 0.0], [0.25, 0.25, 0.0], [0.0, 0.0, 0.0]]\n")
+
+
 @pytest.mark.parametrize("language", ["c", "cpp", "fortran"])
 def test_compiled_ranks(built, language):
     check_drift("mpiexec", "-n", "3", built / f"drift_{language}", env=BARE)

@@ -1,6 +1,7 @@
 """Streams of whole steps, on real processes."""
 
 import asyncio
+import sys
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
@@ -9,6 +10,7 @@ import pytest
 import tailrace
 from tailrace.protocol.control.jobs import MAX_RESULT_BYTES
 from tailrace.protocol.state.captures import MAX_EVENTS
+from tests.cluster.native import running
 from tests.cluster.playing import run, values
 from tests.system import eventually
 
@@ -181,7 +183,31 @@ def test_a_stream_ends_when_it_is_dropped_or_its_client_closes(cluster, client):
         with tailrace.Client(cluster.address) as other:
             stream = other.stream({"phi": other.array("phi")})
             assert stream.name in names(client)
-        assert stream.name not in names(client)
+            other.stream({"phi": other.array("phi")}, "dropped")
+        assert {stream.name, "dropped"}.isdisjoint(names(client))
+
+
+@pytest.mark.parametrize("is_killed", [False, pytest.param(True, marks=pytest.mark.slow)])
+def test_a_stream_ends_with_a_readers_process(cluster, client, is_killed):
+    program = f"""import tailrace
+client = tailrace.Client({str(cluster.address)!r})
+stream = client.stream(client.arrays(), "mortal", shard=(1, 2))
+print("joined", flush=True)
+input()"""
+    with run(cluster, {"phi": field(1)}, SPLITS) as ranks:
+        with (
+            client.stream(client.arrays(), "mortal", shard=(0, 2), timeout=90 if is_killed else 20) as stream,
+            running(sys.executable, "-c", program) as other,
+        ):
+            assert other.stdout.readline() == "joined\n"
+            ranks.put()
+            assert next(stream).status == "ok"
+            if is_killed:
+                other.kill()
+            other.communicate("\n")
+            with pytest.raises(tailrace.ClusterError, match="has ended early"):
+                next(stream)
+        eventually(lambda: "mortal" not in names(client))
 
 
 def test_async_for_reads_a_stream_and_an_onlooker_takes_nothing_from_it(cluster, client):

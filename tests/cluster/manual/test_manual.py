@@ -5,7 +5,7 @@ passing by using only the names that an earlier example on the page defines, and
 
 - An analyst's example has `client`, `address`, `to_pandas`, the modules in `MODULES`, and the virtual arrays
   `phi`, `n` and the static `volume`, on the axes in `COORDS`, and the particles `e`. A simulation runs
-  until the example asks for a job's results, and then for `STEPS` more steps.
+  until the example asks for a job's results or reads a stream, and then for `STEPS` more steps.
   Every virtual array that it assigns must give a value.
 - An example that starts with a comment such as `# edge.py` is saved under that name. If it defines
   `analyses`, it is also run as `tailrace submit ADDRESS edge.py --keep edge-results`, for over 100 steps.
@@ -34,6 +34,7 @@ import pytest
 import xarray
 
 import tailrace
+from tailrace.client import Stream
 from tailrace.client.recipes.job import RecipeJob
 from tailrace.client.run_job import RunJob
 from tailrace.client.tables import to_pandas
@@ -132,6 +133,13 @@ def noticing_readers(kind, ending):
         yield
 
 
+@contextmanager
+def noticing_streams(ending):
+    read = Stream.__next__
+    with patch.object(Stream, "__next__", lambda stream: ending.set() or read(stream)):
+        yield
+
+
 def run_analyst(code, names):
     client, ending = names["client"], Event()
     # A peek reads results too, but the run must go on for the next one.
@@ -140,6 +148,7 @@ def run_analyst(code, names):
         simulation(names["address"], ending) as (start, _),
         noticing_readers(RunJob, reading),
         noticing_readers(RecipeJob, reading),
+        noticing_streams(ending),
     ):
         arrays = client.arrays()
         # Each example has a run of its own, so the arrays of the page's earlier ones are moved to it.
