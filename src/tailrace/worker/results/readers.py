@@ -17,7 +17,9 @@ from tailrace.worker.storage.replicas import Item
 
 BATCH_RECORDS = 256
 SLICE_BYTES = 512 << 10
-"""The largest payload of one answer."""
+"""The largest payload of one answer to a poll."""
+TAKEN_BYTES = 4 << 20
+"""That of an answer to a `Take`. Each costs a round trip, and the store waits while it is encrypted."""
 SMALL_BYTES = 16 << 10
 """An answer of up to this size is always sent at once."""
 LARGE_ANSWERS = 2
@@ -36,7 +38,7 @@ def slice_of(item: Item | None, take: m.Take, complete_in: int) -> tuple[m.Slice
     if item is None:
         return m.Slice(None, complete_in=complete_in), b""
     wanted = memoryview(item.payload)[take.offset : take.stop]
-    return m.Slice(item.copy, len(item.payload)), wanted[:SLICE_BYTES]
+    return m.Slice(item.copy, len(item.payload)), wanted[:TAKEN_BYTES]
 
 
 @dataclass(slots=True)
