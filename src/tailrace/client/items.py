@@ -4,6 +4,7 @@ from tailrace.client.directory import Directory
 from tailrace.errors import ClusterError
 from tailrace.net.frames import Allocate, allocate
 from tailrace.protocol.control.jobs import FOREVER
+from tailrace.protocol.state_machine import Message
 from tailrace.protocol.wire import messages as m
 
 
@@ -40,13 +41,17 @@ class ItemReader:
         return None
 
     async def _read_from(self, address: str, key: m.Key, start: int, stop: int) -> tuple[m.Slice, memoryview]:
-        answer, part = await self._directory.caller.ask(address, m.Take(key, start, stop), m.Slice)
-        payload, filled = self._allocate(answer, len(range(answer.size_bytes)[start:stop])), 0
-        while answer.copy:
-            payload[filled : filled + len(part)] = part
-            if (filled := filled + len(part)) == len(payload):
-                break
-            answer, part = await self._directory.caller.ask(
-                address, m.Take(key, start + filled, stop), m.Slice
-            )
-        return answer, payload
+        payload, filled = memoryview(b""), 0
+
+        def place_for_slice(answer: Message, size_bytes: int) -> memoryview:
+            nonlocal payload, filled
+            assert isinstance(answer, m.Slice)
+            payload = payload or self._allocate(answer, len(range(answer.size_bytes)[start:stop]))
+            filled += size_bytes
+            return payload[filled - size_bytes : filled]
+
+        while True:
+            take = m.Take(key, start + filled, stop)
+            answer, _ = await self._directory.caller.ask(address, take, m.Slice, allocate=place_for_slice)
+            if not answer.copy or filled == len(payload):
+                return answer, payload

@@ -7,6 +7,7 @@ from functools import partial
 from typing import TypeVar
 
 from tailrace.errors import ClusterError
+from tailrace.net import frames
 from tailrace.net.connection import Connection
 from tailrace.net.contact import Contact
 from tailrace.net.locator import WATCH_S, Locator
@@ -32,8 +33,12 @@ class _Channel:
         """The scheduler that it leads to, or None if it leads to a worker."""
         self.gateway = gateway
         """The scheduler that puts it through to that worker, if one does."""
+        self.allocate: frames.Allocate = frames.allocate
+        """It gives the place for the payload of the next answer."""
         use = Use.SCHEDULER_LINK if scheduler else Use.ANALYST
-        self.connection = Connection(self, token, dialled=True, use=use)
+        self.connection = Connection(
+            self, token, dialled=True, use=use, allocate=lambda *asked: self.allocate(*asked)
+        )
         self.connection.dials_gateway = gateway is not None
         self.ending = Ending.UNKNOWN
         self.answer: asyncio.Future[tuple[Message, Payload] | str] = (
@@ -77,11 +82,12 @@ class Caller:
         kind: type[M],
         payload: Payload = b"",
         patience_s: float = PATIENCE_S,
+        allocate: frames.Allocate = frames.allocate,
     ) -> tuple[M, Payload]:
         """Raises ClusterError if the link breaks, or if no byte comes for `patience_s`."""
         if self.is_closed:
             raise ValueError("the client is closed")
-        ask_at = partial(self._ask_at, address, question, payload, patience_s)
+        ask_at = partial(self._ask_at, address, question, payload, patience_s, allocate)
         if address != SCHEDULER:
             answer, load = await self._ask_worker(address, partial(ask_at, None))
         else:
@@ -142,6 +148,7 @@ class Caller:
         question: Message,
         payload: Payload,
         patience_s: float,
+        allocate: frames.Allocate,
         scheduler: Contact | None,
         gateway: Contact | None = None,
     ) -> tuple[Message, Payload]:
@@ -155,6 +162,7 @@ class Caller:
         if scheduler:
             tasks.append(asyncio.create_task(self._end_once_replaced(channel)))
         try:
+            channel.allocate = allocate
             channel.connection.send(question, payload)
             channel.connection.drain()
             while not (await asyncio.wait([channel.answer], timeout=patience_s))[0]:
@@ -170,6 +178,7 @@ class Caller:
             channel.connection.close()
             raise
         finally:
+            channel.allocate = frames.allocate
             for task in tasks:
                 task.cancel()
         channel.answer = asyncio.get_running_loop().create_future()

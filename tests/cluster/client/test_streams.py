@@ -73,7 +73,7 @@ def test_shards_get_their_rows_of_every_kind_of_array(cluster, client, count):
 
 def test_a_view_that_the_program_keeps_is_its_own(cluster, client):
     phi = field(4)
-    with run(cluster, {"phi": phi}, SPLITS) as ranks:
+    with run(cluster, {"phi": phi}, {"phi": (3, 1)}) as ranks:
         stream = client.stream({"phi": client.array("phi")}, timeout=60)
         ranks.put(4)
     columns = [result.value["phi"].T[1] for result in stream]

@@ -7,17 +7,13 @@ from contextlib import suppress
 from functools import cached_property
 from itertools import product
 
-from msgspec.structs import replace
-
 from tailrace.client import deadlines
-from tailrace.client.captures.shards import Sink
+from tailrace.client.captures.shards import Sink, parts_within
 from tailrace.client.directory import Directory
 from tailrace.client.items import ItemLostError, ItemReader
 from tailrace.client.poller import Poller
 from tailrace.errors import CaptureLost, ClusterError
-from tailrace.net import loops
-from tailrace.net.system import pages
-from tailrace.net.system.pool import Pool
+from tailrace.net import frames, loops
 from tailrace.protocol.control.placement import Pipeline, Watermark
 from tailrace.protocol.state.captures import Event, ShardPlan
 from tailrace.protocol.state_machine import TICK_S
@@ -35,11 +31,11 @@ class RemoteShards:
         pipeline: Pipeline,
         find_plan: Callable[[], ShardPlan],
         share: int | None = None,
+        allocate: frames.Allocate = frames.allocate,
     ) -> None:
         """With `share`, it delivers only the bytes for that reader of a stream."""
         self._directory, self._pipeline, self._find_plan = directory, pipeline, find_plan
-        self._share = share
-        self._reader = ItemReader(directory) if share is None else self._recycling_reader()
+        self._reader, self._share = ItemReader(directory, allocate), share
         self._watermark, self._ended = Watermark(), False
         """The latest watermark that it has seen, and whether that is the analysis' last."""
 
@@ -53,11 +49,6 @@ class RemoteShards:
         if self._share is not None:
             return self.plan.spans[self._share]
         return {partition: (0, size_bytes) for partition, size_bytes in self.plan.size_bytes.items()}
-
-    def _recycling_reader(self) -> ItemReader:
-        """A stream reads the same spans on every step, and fresh pages would take longer than the bytes."""
-        pool = Pool(max(stop - start for start, stop in self._spans.values()), pages.allocate)
-        return ItemReader(self._directory, lambda _, size_bytes: pool.take(size_bytes))
 
     def events(self) -> list[Event]:
         """Returns the events whose captures the cluster holds now."""
@@ -155,12 +146,7 @@ class RemoteShards:
             for key in keys:
                 with deadlines.within(timeout_s):
                     copy, payload = await self._read(event, key)
-                start, stop = self._spans[key.partition]
-                parts = [
-                    replace(part, offset=part.offset - start)
-                    for part in copy.parts
-                    if start <= part.offset < stop
-                ]
+                parts = parts_within(copy.parts, *self._spans[key.partition])
                 await asyncio.to_thread(sink, key.step, copy.time, parts, payload)
 
         readers = [asyncio.create_task(take_turns()) for _ in range(PARALLEL_READS)]

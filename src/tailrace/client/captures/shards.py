@@ -7,6 +7,7 @@ from collections.abc import Callable, Sequence
 from typing import Any, Protocol, TypeAlias
 
 import numpy as np
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from tailrace.protocol.arrays import boxes
@@ -40,6 +41,11 @@ def place(
     """Writes a shard into a NumPy or Zarr array that has `steps` on its first axis."""
     for part in parts:
         target[steps.index(step), *slices_of(part)] = chunk_of(part, payload, target.dtype)
+
+
+def parts_within(parts: list[Part], start: int, stop: int) -> list[Part]:
+    """Those in a span of a shard's bytes, with their offsets from its start."""
+    return [replace(part, offset=part.offset - start) for part in parts if start <= part.offset < stop]
 
 
 def slices_of(part: Part) -> tuple[slice, ...]:

@@ -9,7 +9,7 @@ from numpy.typing import NDArray
 
 from tailrace.client import deadlines
 from tailrace.client.captures.remote import RemoteShards
-from tailrace.client.captures.shards import chunk_of, slices_of
+from tailrace.client.captures.shards import chunk_of, parts_within, slices_of
 from tailrace.client.captures.subscription import Subscription
 from tailrace.client.job import ResultIterator
 from tailrace.client.result import Result
@@ -21,7 +21,8 @@ from tailrace.net.system.pool import Pool
 from tailrace.protocol.control.jobs import FOREVER, Part
 from tailrace.protocol.control.placement import JobEntry, Placement
 from tailrace.protocol.state.captures import Event
-from tailrace.protocol.state_machine import TICK_S, Payload
+from tailrace.protocol.state_machine import TICK_S, Message, Payload
+from tailrace.protocol.wire import messages as m
 
 
 class Stream(ResultIterator):
@@ -69,12 +70,20 @@ class _Steps(RunResults):
         super().__init__(RunJob(subscription.directory, job), pipeline, 0, timeout_s)
         self._subscription = subscription
         self._shards = RemoteShards(
-            subscription.directory, pipeline, lambda: subscription.plan, subscription.number
+            subscription.directory,
+            pipeline,
+            lambda: subscription.plan,
+            subscription.number,
+            self._place_for_span,
         )
         self._pools = {
             name: Pool(x.expression.nbytes, pages.allocate) for name, x in subscription.share.items()
         }
         """An array's memory is used again once the program has let go of it and of all its views."""
+        self._spans = subscription.plan.spans[subscription.number]
+        self._span_pool = Pool(max(stop - start for start, stop in self._spans.values()), pages.allocate)
+        self._arrays: dict[str, NDArray[Any]] = {}
+        """Those of the step that is being read."""
 
     def _read_next(self) -> Result:
         try:
@@ -101,14 +110,23 @@ class _Steps(RunResults):
         )
 
     def _value_of(self, event: Event) -> dict[str, NDArray[Any]]:
-        arrays = {}
+        self._arrays = arrays = {}
         for name, x in self._subscription.share.items():
             buffer = self._pools[name].take(x.expression.nbytes)
             arrays[name] = np.frombuffer(buffer, x.dtype).reshape(x.expression.shape)
 
         def fill(step: int, time: float, parts: list[Part], payload: Payload) -> None:
-            for part in parts:
+            for part in parts:  # NumPy copies nothing if the chunk was received in its place.
                 arrays[part.array][slices_of(part)] = chunk_of(part, payload, arrays[part.array].dtype)
 
         self._shards.deliver(event, event.steps, fill, self._timeout_s)
         return arrays
+
+    def _place_for_span(self, answer: Message, size_bytes: int) -> memoryview:
+        """A span that is one contiguous stretch of an array is received right there."""
+        assert isinstance(answer, m.Slice) and isinstance(answer.copy, m.ShardCopy)
+        part, *others = parts_within(answer.copy.parts, *self._spans[answer.copy.key.partition])
+        target = self._arrays[part.array][*slices_of(part), ...]
+        if not others and part.order == "C" and target.flags.c_contiguous:
+            return target.reshape(-1).view(np.uint8).data
+        return self._span_pool.take(size_bytes)
