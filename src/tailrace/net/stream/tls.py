@@ -15,8 +15,8 @@ from tailrace.net.system.memfd import memfd
 from tailrace.protocol.state_machine import Payload
 
 RECORD_BYTES = 16 << 10
-BATCH_BYTES = 256 << 10
-"""This much is encrypted at a time, so that it stays in the processor's cache."""
+BATCH_BYTES = 1 << 20
+"""This much is encrypted at a time. It stays in the cache, and the peer has few segments to confirm."""
 CACHED_CONTEXTS = 1024
 
 

@@ -18,7 +18,7 @@ from tailrace.worker.storage.replicas import Item
 BATCH_RECORDS = 256
 SLICE_BYTES = 512 << 10
 """The largest payload of one answer to a poll."""
-TAKEN_BYTES = 4 << 20
+TAKEN_BYTES = 2 << 20
 """That of an answer to a `Take`. Each costs a round trip, and the store waits while it is encrypted."""
 SMALL_BYTES = 16 << 10
 """An answer of up to this size is always sent at once."""
