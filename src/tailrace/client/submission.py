@@ -22,7 +22,7 @@ async def start(directory: Directory, request: m.Submit, spec: JobSpec) -> JobEn
     packed = await loops.in_daemon_thread(partial(documents.pack, spec))
     deadline = time.monotonic() + directory.timeout_s
     while True:
-        answer = await _submit(directory, request, packed, apart)
+        answer = await submit(directory, request, packed, apart)
         if answer.refusal:
             raise JobRefused(f"job {spec.name!r} is refused: {answer.refusal}")
         for job in (await directory.present_placement()).jobs:
@@ -34,7 +34,7 @@ async def start(directory: Directory, request: m.Submit, spec: JobSpec) -> JobEn
         await asyncio.sleep(TICK_S)
 
 
-async def _submit(
+async def submit(
     directory: Directory, request: m.Submit, packed: bytes, fragments: list[list[bytes]]
 ) -> m.Answer:
     """Submits a job and uploads each analysis' `fragments`, and returns the scheduler's answer.
