@@ -126,7 +126,7 @@ class _Steps(RunResults):
         """A span that is one contiguous stretch of an array is received right there."""
         assert isinstance(answer, m.Slice) and isinstance(answer.copy, m.ShardCopy)
         part, *others = parts_within(answer.copy.parts, *self._spans[answer.copy.key.partition])
-        target = self._arrays[part.array][*slices_of(part), ...]
+        target = np.atleast_1d(self._arrays[part.array])[slices_of(part)]
         if not others and part.order == "C" and target.flags.c_contiguous:
             return target.reshape(-1).view(np.uint8).data
         return self._span_pool.take(size_bytes)
