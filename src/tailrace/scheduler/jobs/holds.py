@@ -23,8 +23,9 @@ class Holds:
             readers[hold.reader] = self._machine.ticks if hold.keep else -inf
 
     def renew(self, job_id: int) -> None:
-        """Starts the time of each of the job's readers afresh."""
-        self._heard_at.pop(job_id, None)
+        """An open `Submit` holds its job for each reader that has not let go."""
+        for reader, heard_at in self._heard_at.get(job_id, {}).items():
+            self.hold(m.Hold(job_id, heard_at > -inf, reader))
 
     def sweep(self) -> None:
         """Cancels a job that lacks a reader. Forgets it once it has none, and all workers know of its end."""

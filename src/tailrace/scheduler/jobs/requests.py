@@ -127,7 +127,6 @@ class RequestHandler:
         """Acts on the request of the first reader, and gives every reader the answer."""
         request, packed = self._requests[links[0]]
         assert isinstance(request, m.Submit)
-        self._holds.renew(request.job)
         if answer := self._submit(links[0], request, packed, placement):
             for link in links:
                 self._answer(link, m.Answer(answer.refusal, job=request.job))
@@ -136,6 +135,7 @@ class RequestHandler:
         self, link: Link, request: m.Submit, packed: Payload, placement: Placement
     ) -> m.Answer | None:
         registry = self._registry
+        self._holds.renew(request.job)
         if request.job in self._refusals:
             return m.Answer(self._refusals.pop(request.job))
         if (job := registry.jobs.get(request.job)) is None:
