@@ -33,7 +33,7 @@ def restart(tmp_path_factory):
         step = 0
         for run in 1, 2:
             with tailrace.Bridge(cluster.address, rank=0, size=1, arrays=blocks, first_step=step) as bridge:
-                assert bridge.wait_for_analysis(60)  # It gives the recipe up.
+                eventually(lambda: bridge.wait_for_analysis(0.1))  # The alert has the first step.
                 gate.touch()
                 eventually(lambda run=run: len(job.runs()) == run)
                 # A job is `starting` until the rank has said from which step it cuts for it.

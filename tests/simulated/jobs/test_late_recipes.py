@@ -5,12 +5,13 @@ from functools import partial
 
 import pytest
 
+import tailrace
 from tailrace.campaign import recipes
-from tailrace.protocol.state_machine import SCHEDULER
+from tailrace.protocol.state_machine import SCHEDULER, TICK_S
 from tailrace.protocol.wire.campaign_messages import Propose
 from tailrace.scheduler.flow.newcomers import PREPARING_S
 from tailrace.scheduler.flow.rate import FIRST_AHEAD
-from tailrace.scheduler.jobs.recipes import Campaigns
+from tailrace.scheduler.jobs.recipes import COMPILE_WAIT_TICKS, Campaigns
 from tests.simulated.campaign import LENGTH, PLACES, Run, WorldWithHelpers
 from tests.simulated.jobs.test_neighbours import data_room
 from tests.simulated.scenario import Cluster
@@ -25,10 +26,17 @@ def recipe(number, stride, arrays):
     return {"value": x[::stride, :2].max(axis=1) if number == ALERT else (x * PLACES).sum(axis=1)}
 
 
+def recipe_with_state(number, stride, arrays):
+    value = recipe(number, stride, arrays)["value"]
+    return {"value": tailrace.scan(lambda total, now: (total + now, now), 0.0, value)}
+
+
 class Proposer(Submitter):
+    function = staticmethod(recipe)
+
     def question(self):
         request = Propose(self.job, str(self.job), priority=int(self.job == ALERT))
-        return SCHEDULER, request, recipes.pack(partial(recipe, self.job, self.spec))
+        return SCHEDULER, request, recipes.pack(partial(self.function, self.job, self.spec))
 
 
 class Late:
@@ -37,22 +45,42 @@ class Late:
     def __init__(self, monkeypatch, slots, stride=1):
         self.world = world = WorldWithHelpers(random.Random(0), 0.0005, 0.001)
         self.cluster, self._held = Cluster(world, 2), []
-        self._note = note = Campaigns.note_compiled
-
-        def hold(campaigns, compiled, *rest):
-            if compiled.campaign == ALERT:
-                note(campaigns, compiled, *rest)
-            else:
-                self._held.append((campaigns, compiled, *rest))
-
-        monkeypatch.setattr(Campaigns, "note_compiled", hold)
-        self._monkeypatch = monkeypatch
+        self._note, self._monkeypatch = Campaigns.note_compiled, monkeypatch
+        self._hold_compiled()
         for number in ALERT, TOTAL:
             proposer = world.start(f"proposer{number}", Proposer(world, number, stride)).machine
             assert world.run(20, lambda proposer=proposer: proposer.done)
         self.run = Run(world, "run", 0, 1.0, edges=[0, LENGTH], slots=slots, dtype="float64")
         self.run.stop = STEPS
         assert world.run(20, self.run.is_admitted)
+
+    def _hold_compiled(self):
+        def hold(campaigns, compiled, *rest):
+            if compiled.campaign == ALERT:
+                self._note(campaigns, compiled, *rest)
+            else:
+                self._held.append((campaigns, compiled, *rest))
+
+        self._monkeypatch.setattr(Campaigns, "note_compiled", hold)
+
+    def restart(self, task_s=0.001):
+        """Plays the run, in which the late recipe's tasks take so long. It is late again for the next."""
+        self.compile()
+        self.world.run(1)
+        (job,) = (job for job in self.cluster.scheduler.machine.placement.jobs if job.campaign == TOTAL)
+        self.world.pipeline_task_s[job.id] = task_s
+        self.run.stop = 2
+        self.run.put()
+        self.world.run(2)
+        self.run.end(killed=False)
+        self._hold_compiled()
+        self.run = Run(self.world, "next", 2, 1.0, edges=[0, LENGTH], dtype="float64")
+        self.run.stop = STEPS
+        assert self.world.run(20, self.run.is_admitted)
+
+    def is_ready(self):
+        """Whether `wait_for_analysis` would return."""
+        return self.run.nodes[0].machine.is_ready
 
     def compile(self):
         self._monkeypatch.setattr(Campaigns, "note_compiled", self._note)
@@ -63,7 +91,10 @@ class Late:
         """Returns each recipe's results, the alert's first."""
         self.world.run(STEPS + 1)
         self.run.end(killed=False)
-        jobs = sorted(self.cluster.scheduler.machine.placement.jobs, key=lambda job: job.campaign)
+        placement = self.cluster.scheduler.machine.placement
+        jobs = sorted(
+            (job for job in placement.jobs if job.run == placement.run), key=lambda job: job.campaign
+        )
         readers = [self.cluster.read(job.id, ("value",))[0] for job in jobs]
         assert self.world.run(60, lambda: all(each.done for each in readers))
         return [each.reading.results for each in readers]
@@ -81,12 +112,41 @@ def test_it_gets_every_step_if_it_is_ready_by_the_first_put(monkeypatch, late_s,
         assert [(got.step, got.status) for got in results] == [(step, "ok") for step in range(STEPS)]
 
 
+@pytest.fixture
+def late(monkeypatch):
+    """Both recipes have a state."""
+    monkeypatch.setattr(Proposer, "function", staticmethod(recipe_with_state))
+    return Late(monkeypatch, 8)
+
+
+def test_after_a_restart_the_ranks_wait_for_it_but_the_alerts_offers_do_not(late):
+    late.restart()
+    assert not late.world.run(5 * PREPARING_S, late.is_ready)
+    assert late.run.nodes[0].machine.session.schedule.admitted == [*range(2, 2 + FIRST_AHEAD)]
+    late.compile()
+    assert late.world.run(2, late.is_ready)
+    late.run.put()
+    for results in late.finish():
+        assert [(got.step, got.status) for got in results] == [(step, "ok") for step in range(2, STEPS)]
+
+
+def test_after_a_restart_the_ranks_do_not_wait_for_its_backlog(late):
+    late.restart(task_s=1000)
+    late.compile()
+    assert late.world.run(PREPARING_S + 0.5, late.is_ready)
+
+
+def test_after_a_restart_the_ranks_give_it_up_if_it_is_never_compiled(late):
+    late.restart()
+    assert late.world.run(COMPILE_WAIT_TICKS * TICK_S + 1, late.is_ready)
+
+
 def test_it_gets_the_first_step_on_the_least_memory(monkeypatch):
     with data_room(3.5 * 8 * LENGTH):
         late = Late(monkeypatch, 64)
         late.world.run(0.5)
         late.compile()
-        assert late.world.run(1, lambda: late.run.nodes[0].machine.is_ready)
+        assert late.world.run(1, late.is_ready)
         late.run.put()
         assert late.finish()[1][0].status == "ok"
 

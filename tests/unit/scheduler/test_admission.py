@@ -40,7 +40,7 @@ class Driven:
         self.admission.ledger, self.budget = AmpleLedger(), Budget(**{"slots": 4} | budget)
         self.now, self.state = 0.0, ProgressReport(1, ranks=PUTTING)
         self.admission.install(Placement(1, run=RUN.id, jobs=list(jobs), revision=1), self.budget)
-        self.admission.newcomers.await_recipes(awaited, may_wait=True)
+        self.admission.newcomers.await_recipes(awaited, may_wait=True, is_any_on_its_way=False)
         self.hear(revision=1, adopted=1, low=self.schedule.reached)
 
     @property

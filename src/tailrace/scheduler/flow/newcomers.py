@@ -17,16 +17,16 @@ from tailrace.protocol.control.run_state import Offer, RunState
 from tailrace.scheduler.flow import leases
 
 PREPARING_S = 2.0
-"""How long `wait_for_analysis` still waits for a recipe once a job of a higher priority is ready.
+"""How long `wait_for_analysis` waits for a recipe that may never be ready, once a higher priority is.
 
-Recipes are compiled side by side, so it would otherwise be chance whether the lower one gets the first step.
+One that waits only for the cluster has no such limit. See `Campaigns._is_on_its_way`.
 """
 
 
 class Newcomers:
     def __init__(self) -> None:
         self._compiling: Collection[int] = ()
-        self._may_wait = False
+        self._may_wait = self._is_any_on_its_way = False
         self._first_offer_at: float | None = None
         self._invitations: dict[int, int] = {}
         """By job that has yet to start: how often it has been invited."""
@@ -35,12 +35,12 @@ class Newcomers:
     def is_inviting(self) -> bool:
         return any(self._invitations.values())
 
-    def await_recipes(self, compiling: Collection[int], *, may_wait: bool) -> None:
+    def await_recipes(self, compiling: Collection[int], *, may_wait: bool, is_any_on_its_way: bool) -> None:
         """Notes the priorities of the recipes that came before the run's first put, and have no job yet.
 
         `may_wait` says whether the run's first step should still wait for the recipes that are not ready.
         """
-        self._compiling, self._may_wait = compiling, may_wait
+        self._compiling, self._may_wait, self._is_any_on_its_way = compiling, may_wait, is_any_on_its_way
 
     def unready(self, run_state: RunState, running: Sequence[JobEntry]) -> list[int]:
         """The priorities of the recipes that owe a result for every step, and have yet to start."""
@@ -56,12 +56,14 @@ class Newcomers:
         return not started or any(priority >= max(started) for priority in awaited)
 
     def is_preparing(self, run_state: RunState, running: Sequence[JobEntry], now: float) -> bool:
-        """As `Schedule.preparing`."""
+        """As `Schedule.preparing`. It holds back no offer, so a higher job gets whatever is put meanwhile."""
         if run_state.next_offer and self._first_offer_at is None:
             self._first_offer_at = now
         is_early = self._first_offer_at is not None and now - self._first_offer_at < PREPARING_S
         is_awaiting = self._may_wait and bool(self.unready(run_state, running))
-        return is_awaiting and (is_early or self.holds_first_step(run_state, running))
+        return is_awaiting and (
+            is_early or self._is_any_on_its_way or self.holds_first_step(run_state, running)
+        )
 
     def next_in_line(
         self, run_state: RunState, jobs: Sequence[JobEntry], progress: ProgressReport

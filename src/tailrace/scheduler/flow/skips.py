@@ -22,7 +22,7 @@ UNRECORDED = (
 UNREAD = "suspended: the stream waits for its reader"
 UNREADY = (
     "late offer: the simulation began before the recipe was ready. "
-    "wait_for_analysis waits for the recipes of the highest priority."
+    "wait_for_analysis waits for it, but only briefly if it is new or behind, and of a lower priority."
 )
 RECOVERY = "recovery: the cluster was changing its placement"
 CROWDED_OUT = "suspended: the hung analyses of its job hold all of the job's memory. Cancel the job."

@@ -251,10 +251,26 @@ class Campaigns:
         self._drop_orphans(placement)
         self._held_until = {pipeline: until for pipeline, until in self._held_until.items() if ticks < until}
         admission.release_states(keep=self._held_until.keys())
-        due = (campaign for campaign in self._table.campaigns.values() if campaign.joined != run)
+        due = [campaign for campaign in self._table.campaigns.values() if campaign.joined != run]
         may_wait &= admission.run_state.schedule.reached <= registry.run.first_step
         compiling = [campaign.priority for campaign in due if campaign.awaits(run)]
-        admission.newcomers.await_recipes(compiling, may_wait=may_wait)
+        is_any_on_its_way = may_wait and any(self._is_on_its_way(campaign, run) for campaign in due)
+        admission.newcomers.await_recipes(compiling, may_wait=may_wait, is_any_on_its_way=is_any_on_its_way)
+
+    def _is_on_its_way(self, campaign: Campaign, run: str) -> bool:
+        """Whether the recipe waits only for the cluster, to compile it, load it or bring back its states.
+
+        That takes longer in a large or busy run, but it ends. Compiling a recipe without a past may not,
+        and nor may the wait for a backlog, or for memory that an earlier job holds.
+        """
+        registry = self._registry
+        if campaign.awaits(run):
+            has_past = campaign.saved or any(not segment.unserved for segment in campaign.history.segments)
+            return bool(has_past) and not self._is_catching_up(campaign)
+        return any(
+            not (registry.has_started(job) or job.id in registry.admission.ledger.waiting)
+            for job in registry.running(campaign.name)
+        )
 
     def _review(self) -> None:
         """Takes the states of the jobs that have ended into their campaign's history, and prunes that."""
