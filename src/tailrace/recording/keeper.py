@@ -25,6 +25,7 @@ from tailrace.protocol.control import endings
 from tailrace.protocol.control.jobs import FOREVER, Steps
 from tailrace.protocol.control.placement import Attempt, Campaign, JobEntry, Pipeline, Placement
 from tailrace.protocol.control.run_state import RunState
+from tailrace.protocol.state import legs
 from tailrace.protocol.state.snapshots import Segment, without_state_for
 from tailrace.recording import Until
 from tailrace.recording.captures import CaptureSaver
@@ -215,7 +216,7 @@ class Keeper:
             self._run_state = stats.run_state
             self._pass_checkpoints(stats.checkpoint)
             if stats.run_state.schedule.aborted:
-                self._aborted[placement.run] = stats.run_state.schedule.aborted
+                self._aborted[legs.whole_run(placement.run)] = stats.run_state.schedule.aborted
 
     def _find_recipes(self, placement: Placement) -> None:
         """Goes on to each recipe that has replaced the followed one, and so has taken over its directory."""
@@ -386,11 +387,14 @@ class Keeper:
     def _outcome(self) -> tuple[bool, ClusterError | None]:
         """Whether the command has nothing more to record, and the error that it ends with."""
         campaign, until = self._campaign, self._until
-        attempts = {
-            a.run: a for each in self._campaigns() if each.id not in self._earlier for a in each.attempts
+        attempts = {  # Of a run's legs, only the latest can end the command.
+            legs.whole_run(a.run): a
+            for each in self._campaigns()
+            if each.id not in self._earlier
+            for a in each.attempts
         }
-        for run, attempt in attempts.items():
-            jobs = self._jobs(run)
+        for attempt in attempts.values():
+            jobs = self._jobs(run := attempt.run)
             if attempt.error:
                 refusal = self._recipes[campaign.id].refusal(attempt)
                 if not jobs and run not in self._over and until != "cancelled" and self._is_final(attempt):
@@ -398,7 +402,9 @@ class Keeper:
                 self._say(f"{refusal}. The command goes on.")
             if run in self._over or until == "cancelled" or not jobs or not self._has_ended(run):
                 continue
-            reason = next((job.aborted for job in jobs if job.aborted), self._aborted.get(run, ""))
+            reason = next(
+                (job.aborted for job in jobs if job.aborted), self._aborted.get(legs.whole_run(run), "")
+            )
             if not all(job.is_over for job in jobs):
                 self._name_stalled(run)
             elif reason and until == "closed":
@@ -423,7 +429,7 @@ class Keeper:
         return not may_change or (not refused.is_due and waited_s >= self._directory.timeout_s)
 
     def _has_ended(self, run: str) -> bool:
-        return run != self._placement.run or self._run_state.has_ended
+        return not legs.is_same_run(run, self._placement.run) or self._run_state.has_ended
 
     def _is_recorded(self, last_run: str | None) -> bool:
         """Whether all results and captures are on disk, up to the end of that run."""

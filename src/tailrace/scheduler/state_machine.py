@@ -23,7 +23,8 @@ from tailrace.protocol.state_machine import Ending, Link, Machine, Message, Payl
 from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire import campaign_messages
 from tailrace.protocol.wire import messages as m
-from tailrace.scheduler import overview
+from tailrace.protocol.wire.documents import Run
+from tailrace.scheduler import overview, redistribution
 from tailrace.scheduler.broadcast import Broadcast
 from tailrace.scheduler.jobs.recipes import Campaigns
 from tailrace.scheduler.jobs.registry import JobRegistry
@@ -102,7 +103,8 @@ class Scheduler(Machine):
             return "a rank, to show that the remaining workers are not themselves cut off"
         if not isinstance(self.phase, Running):
             return "the workers to take up their work"
-        if self.registry.run is None or self.registry.ended:
+        run = self.registry.run
+        if run is None or self.registry.ended or self._rendezvous.is_redistributing(run):
             return self._rendezvous.state.awaited
         return "" if self.placement.fed() else "a job"
 
@@ -152,9 +154,13 @@ class Scheduler(Machine):
         if self._rendezvous.keep_only(self.membership.workers):
             self._silent_ranks.is_run_forming = False  # A rank that waited at the lost worker may be alive.
         # Recordings outlive a cluster, and the time keeps its runs' ids apart from those of another.
-        if run := self._rendezvous.form_run(f"{int(self.unix_time):x}{self._epoch:x}", obstacle):
+        if run := self._rendezvous.form_run(
+            f"{int(self.unix_time):x}{self._epoch:x}", obstacle, self._next_leg
+        ):
             self._silent_ranks.begin_run()
-            registry.open(replace(run, started=self.unix_time))
+            if run.earlier_legs:
+                self._campaigns.end_leg()
+            registry.open(run if run.earlier_legs else replace(run, started=self.unix_time))
             self.seal()
 
     def advance(self, now: float) -> None:
@@ -181,6 +187,10 @@ class Scheduler(Machine):
             self.phase = Sealing(self, self.membership, self.absences, self.log)
             self._ask_all(self.phase)
             self.log.read_soon()  # The workers may have left for a successor.
+
+    def _next_leg(self, joins: list[m.Join], verdict: Run | m.Wait) -> Run | m.Wait:
+        is_ready = isinstance(self.phase, Running) and not self._campaigns.holds_leg(self.ticks)
+        return redistribution.next_leg(self.registry, joins, verdict, is_cluster_ready=is_ready)
 
     def _ask_all(self, phase: Sealing) -> None:
         self._epoch = self.log.latest.epoch
@@ -297,12 +307,14 @@ class Scheduler(Machine):
 
     def _direct(self, workers: Iterable[Link]) -> None:
         """Answers the ranks of the present run that wait at these workers."""
-        placement = self.placement
+        placement, run = self.placement, self.registry.run
+        if run is None:
+            return
 
         @cache
         def directions_to(primary: int) -> m.Directions:
             holders = [placement.members[worker].address for worker in placement.pair(primary)]
-            return m.Directions(placement.run, placement.epoch, holders)
+            return m.Directions(placement.run, placement.epoch, holders, run.redistributions)
 
         def directions_for(join: m.Join) -> m.Directions:
             directions = directions_to(primary := placement.primaries[join.rank])
@@ -310,8 +322,7 @@ class Scheduler(Machine):
                 self.membership.detours.add(placement, join.machine, primary, None, self.ticks)
             return directions
 
-        if self.registry.run:
-            self._rendezvous.direct(self.registry.run, workers, directions_for)
+        self._rendezvous.direct(run, workers, directions_for)
 
     def _failure(self, phase: Running) -> str:
         """Names a path that the epoch needs, and that has been silent for too long."""

@@ -22,6 +22,7 @@ from tailrace.protocol import paths
 from tailrace.protocol.arrays.labels import Labels
 from tailrace.protocol.control.jobs import FOREVER, JobSpec
 from tailrace.protocol.restarts import adoption
+from tailrace.protocol.state import legs
 from tailrace.protocol.state.snapshots import History
 from tailrace.protocol.state_machine import TICK_S
 from tailrace.protocol.wire import messages as m
@@ -117,7 +118,18 @@ class RecipeJob(RecipeRuns):
     def end_reason(self) -> str | None:
         if not self._directory.caller.is_closed:
             self.refresh()
-        return next((job.end_reason() for job in reversed(self.known_runs())), None)
+        if (latest := next(reversed(self.known_runs()), None)) is None:
+            return None
+        present = self._directory.placement.run
+        if (
+            present != latest.run
+            and legs.is_same_run(present, latest.run)
+            and self.known_campaign().is_active
+        ):
+            # The run has gone on to a leg in which the recipe has no job so far.
+            run_state = loops.call(self._directory.describe_once(with_run_state=True)).run_state
+            return run_state.schedule.aborted if run_state and run_state.has_ended else None
+        return latest.end_reason()
 
     @property
     def contract(self) -> "Contract":

@@ -27,7 +27,7 @@ from tailrace.protocol.control.status import (
 )
 from tailrace.protocol.state_machine import TICK_S
 from tailrace.protocol.wire import messages as m
-from tailrace.protocol.wire.documents import Run
+from tailrace.protocol.wire.documents import EarlierLegs, Run
 
 MOST_GROUPS = 64
 """A client asks no more workers than this. In a larger cluster, each of them answers for a group."""
@@ -226,7 +226,7 @@ def _run(run: Run, run_state: RunState, stall_s: float, period_s: float) -> RunS
         else ArrayStatus(layout.name, layout.shape, layout.dtype)
         for layout in run.layouts.values()
     ]
-    schedule = run_state.schedule
+    schedule, earlier = run_state.schedule, run.earlier_legs or EarlierLegs(run.first_step, 0, 0)
     state: Literal["running", "ended", "aborted"] = "ended" if run_state.has_ended else "running"
     if schedule.aborted:
         state = "aborted"
@@ -236,11 +236,11 @@ def _run(run: Run, run_state: RunState, stall_s: float, period_s: float) -> RunS
         run.size,
         arrays,
         max(schedule.reached, run.first_step),
-        run_state.accepted,
-        run_state.skipped,
+        earlier.accepted + run_state.accepted,
+        earlier.skipped + run_state.skipped,
         stall_s,
         schedule.aborted,
-        run.first_step,
+        earlier.first_step,
         run.started,
         period_s,
     )

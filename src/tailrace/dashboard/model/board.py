@@ -25,6 +25,7 @@ from tailrace.dashboard.views.snapshots import (
 )
 from tailrace.protocol.control.placement import PEEK_PRIORITY
 from tailrace.protocol.control.status import JobStatus, RunStatus, Status
+from tailrace.protocol.state import legs
 
 WORKERS_SILENT_S = 8.0
 SCHEDULER_SILENT_S = 5.0
@@ -79,7 +80,7 @@ class Board:
         are_silent = {worker.state for worker in status.workers} == {"unreachable"}
         self.workers_heard_at = -math.inf if are_silent else now
         before, run = earlier and earlier.run, status.run
-        if run and before and self._pace and self._pace.run == run.id:
+        if run and before and self._pace and self._pace.run == legs.whole_run(run.id):
             self._pace.note(run, now)
             if run.step > before.step:
                 self._stalls.forget_from(run.step - 1)
@@ -87,7 +88,7 @@ class Board:
         elif run:
             self._pace = RunPace(run, now, watched_from_start=earlier is not None)
             self._stalls = Series()
-            self._strips = defaultdict(Strip, {run.id: self._strips[run.id]})
+            self._strips = defaultdict(Strip, {self._pace.run: self._strips[self._pace.run]})
         return self._update_jobs(status)
 
     def record(self, panel: Panel, result: Result, drawing: plots.Drawing | None, now: float) -> None:
@@ -95,8 +96,8 @@ class Board:
             return
         panel.record(result, drawing)
         panel.version = self._tick()
-        self._strips[result.run].record(result.step, result.status, result.reason)
-        if drawing and self._pace and self._pace.run == result.run:
+        self._strips[legs.whole_run(result.run)].record(result.step, result.status, result.reason)
+        if drawing and self._pace and self._pace.run == legs.whole_run(result.run):
             # Steps that were admitted ahead still flow while the status stands still for want of a scheduler.
             self._pace.note_reached(result.step + 1, now)
             panel.delay_s = self._pace.waited_s(result.step, now)
@@ -133,7 +134,7 @@ class Board:
         views.sort(key=lambda view: view.is_replaced or view.condition.state == "cancelled")
         frames = [panel.reel.frames for panel in self._panels() if panel.latest]
         put = status.run if status else None
-        strip = self._strips[put.id] if put else Strip()
+        strip = self._strips[legs.whole_run(put.id)] if put else Strip()
         latest = [job.status for job in self._jobs.values()]
         return BoardSnapshot(
             up=bool(status) and workers_answer and scheduler_answers,
@@ -168,7 +169,7 @@ class Board:
                 job.state == "refused" and job is not latest[job.name]
             )
             if job.priority != PEEK_PRIORITY and not (
-                has_stopped and status.run and job.run != status.run.id
+                has_stopped and status.run and not legs.is_same_run(job.run, status.run.id)
             ):
                 self._jobs.setdefault(job.name, _Job()).statuses.append(job)
         for name, shown in self._jobs.items():

@@ -8,6 +8,7 @@ from statistics import median_low
 from typing import NamedTuple
 
 from tailrace.protocol.control.status import RunStatus
+from tailrace.protocol.state import legs
 
 LEAST_PATIENCE_S = 5.0
 RECENT_STEPS = 20
@@ -23,7 +24,7 @@ class _Sample(NamedTuple):
 
 class RunPace:
     def __init__(self, run: RunStatus, now: float, watched_from_start: bool) -> None:
-        self.run = run.id
+        self.run = legs.whole_run(run.id)
         self._samples = deque([_Sample(run.step, run.accepted, run.skipped, now)], maxlen=MOST_SAMPLES)
         self._counts = run.accepted, run.skipped
         self.has_stepped = watched_from_start and run.accepted + run.skipped > 0

@@ -14,6 +14,7 @@ from tailrace.dashboard.model.past import NO_PROBLEM, Note, Past
 from tailrace.dashboard.views import plots
 from tailrace.dashboard.views.axes import Legend
 from tailrace.protocol.control.jobs import ResultStatus, Steps
+from tailrace.protocol.state import legs
 
 RECENT_RESULTS = 200
 REASON_CHARACTERS = 1000
@@ -196,7 +197,7 @@ class Panel:
 
     def _enter(self, run: str, step: int) -> None:
         """The first result of a new run marks a restart."""
-        if self.run not in (None, run):
+        if self.run is not None and not legs.is_same_run(self.run, run):
             self.past.forget_from(step)
             self.past.restarts.append(step)
             if self.alerts:

@@ -35,8 +35,16 @@ A rank works at over twice these rates, so that its bytes and its boxes fit in t
 """
 
 
+class EarlierLegs(NamedTuple):
+    """Where a run began, and what came of its steps before its present leg."""
+
+    first_step: int
+    accepted: int
+    skipped: int
+
+
 class Run(Struct, frozen=True):
-    """One simulation, from the moment when all of its ranks had joined."""
+    """One simulation, from the moment when all of its ranks had joined, or one leg of that."""
 
     id: str
     layouts: dict[str, Layout]
@@ -53,6 +61,9 @@ class Run(Struct, frozen=True):
     """Its ranks have come from another run without a restart, so they may be well past `first_step`."""
     simulation: str = ""
     """The name that the user has given to the simulation, if any."""
+    redistributions: int = 0
+    """How often each of its ranks had called `redistribute` when it formed."""
+    earlier_legs: EarlierLegs | None = None
 
     @property
     def size(self) -> int:

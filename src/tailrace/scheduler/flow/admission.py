@@ -182,6 +182,9 @@ class Admission:
     def give_up_ranks(self, ranks_given_up: GivenUp) -> None:
         self._run_state = replace(self.run_state, ranks_given_up=ranks_given_up)
 
+    def end_leg(self) -> None:
+        self._run_state = replace(self.run_state, end=self.run_state.schedule.reached)
+
     def declare_complete(self) -> None:
         self._run_state = replace(self.run_state, complete=True, awaits_workers=False)
 

@@ -16,7 +16,7 @@ from tailrace.protocol.control.placement import (
     Pipeline,
     Watermark,
 )
-from tailrace.protocol.state import lineage
+from tailrace.protocol.state import legs, lineage
 from tailrace.protocol.state.snapshots import FIRST_TIME, History, RestoreSource, Snapshot
 from tailrace.protocol.wire import documents
 from tailrace.scheduler.jobs import restore_sources
@@ -26,6 +26,8 @@ from tailrace.scheduler.jobs.registry import JobRegistry
 
 def restart_points(pasts: Iterable[RestoreSource | None], run: str, first_step: int) -> list[Snapshot]:
     """The origins as checkpoints, since the simulation has restarted here and may have to again."""
+    if legs.is_later_leg(run):  # That is no restart, and must not push the true checkpoints out of memory.
+        return []
     origins = [past.origin for past in pasts if past and past.origin and not past.awaits]
     return [replace(s, step=min(s.step, first_step), is_checkpoint=True) for s in origins if s.run != run]
 

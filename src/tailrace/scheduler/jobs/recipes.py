@@ -19,7 +19,7 @@ from tailrace.protocol.control.placement import (
     Watermark,
 )
 from tailrace.protocol.restarts import adoption
-from tailrace.protocol.state import lineage
+from tailrace.protocol.state import legs, lineage
 from tailrace.protocol.state.snapshots import History, Snapshot
 from tailrace.protocol.state_machine import Payload
 from tailrace.protocol.wire.campaign_messages import Compiled, Follow, Pin, Pinned, Propose
@@ -262,15 +262,42 @@ class Campaigns:
 
         That takes longer in a large or busy run, but it ends. Compiling a recipe without a past may not,
         and nor may the wait for a backlog, or for memory that an earlier job holds.
+        A redistribution should cost no step, so there the backlog is waited for, unless it hangs.
         """
         registry = self._registry
         if campaign.awaits(run):
             has_past = campaign.saved or any(not segment.unserved for segment in campaign.history.segments)
-            return bool(has_past) and not self._is_catching_up(campaign)
+            return bool(has_past) and (legs.is_later_leg(run) or not self._is_catching_up(campaign))
         return any(
             not (registry.has_started(job) or job.id in registry.admission.ledger.waiting)
             for job in registry.running(campaign.name)
         )
+
+    def holds_leg(self, ticks: int) -> bool:
+        """Whether the present leg should last until a recipe has started in it. That holds up no higher job.
+
+        A recipe that had no job in some leg would have no results there, and its lags would warm up again.
+        """
+        registry, admission = self._registry, self._registry.admission
+        own = registry.own_jobs()
+        highest = max((job.priority for job in own if registry.has_started(job)), default=-inf)
+        may_wait = all(ticks - since < COMPILE_WAIT_TICKS for since in self._wanted_since.values())
+        unready = admission.newcomers.unready(admission.run_state, own)
+        return may_wait and any(priority >= highest for priority in unready)
+
+    def end_leg(self) -> None:
+        """Ends the run's present leg. A job that has yet to start is made again for the next one."""
+        registry = self._registry
+        for job in [job for job in registry.own_jobs() if not registry.has_started(job)]:
+            self._withdraw(job)
+        registry.admission.end_leg()
+        self._review()
+
+    def _withdraw(self, job: JobEntry) -> None:
+        self._registry.discard(job.id)
+        if campaign := self._table.campaigns.get(job.campaign):
+            attempts = [attempt for attempt in campaign.attempts if attempt.job != job.id]
+            self._table.put_campaign(replace(campaign, attempts=attempts))
 
     def _review(self) -> None:
         """Takes the states of the jobs that have ended into their campaign's history, and prunes that."""
@@ -298,8 +325,7 @@ class Campaigns:
                 if self._registry.awaits_upload(attempt.job) and all(
                     each.id != attempt.compiler for each in placement.members
                 ):
-                    self._registry.discard(attempt.job)
-                    self._table.put_campaign(replace(campaign, attempts=campaign.attempts[:-1]))
+                    self._withdraw(self._registry.jobs[attempt.job])
 
     def _is_catching_up(self, campaign: Campaign) -> bool:
         """Whether its job of an earlier run is still making a state that its next job may need."""

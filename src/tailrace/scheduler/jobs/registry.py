@@ -104,6 +104,13 @@ class JobRegistry:
         can_drain = (is_settled and job.state == "running" and self.has_started(job) for job in own)
         return self.run is None or (run_state.vacated and all(can_drain))
 
+    def may_end_leg(self, step: int) -> bool:
+        """Whether the run's next leg may begin at this step, which every rank has stopped at."""
+        run_state = self.admission.run_state
+        is_settled = (run_state.complete or run_state.awaits_workers) and not self.admission.verdicts_unknown
+        is_cancelling = any(job.state == "cancelling" for job in self.own_jobs())
+        return run_state.is_open and is_settled and run_state.schedule.decided == step and not is_cancelling
+
     def open(self, run: Run) -> None:
         """Starts a new run. The old one's unfinished jobs drain, or end if they are peeks."""
         run_state = self.admission.run_state
@@ -120,7 +127,10 @@ class JobRegistry:
                 self.table.put(draining)
                 cursors |= its_cursors
         self.specs, self.sent_bytes = {}, {}
-        self.run, self.admission = run, Admission(RunState(Schedule(reached=run.first_step), cursors=cursors))
+        schedule = Schedule(
+            reached=run.first_step, steering=run_state.schedule.steering if run.earlier_legs else {}
+        )
+        self.run, self.admission = run, Admission(RunState(schedule, cursors=cursors))
         self.admission.ledger.inherit(job for job in self.unfinished() if job.state == "running")
         self.documents[run.id] = documents.pack(run)
 

@@ -12,6 +12,13 @@ from tailrace.protocol.state_machine import Link
 from tailrace.protocol.wire.documents import Run
 from tailrace.protocol.wire.messages import Join, Wait
 
+_MUST_AGREE = {
+    "size": "their number",
+    "first_step": "first_step",
+    "leg_end": "the step before which they call redistribute",
+}
+"""Attributes of a `Join`, each with the words for it."""
+
 
 class Origin(NamedTuple):
     """What the ranks of one cohort have in common."""
@@ -46,25 +53,38 @@ class Communicators:
 
 def line_up(joins: list[Join]) -> list[Join] | Wait:
     """Returns one join for each rank, in their order, or why these are not a whole simulation."""
-    by_rank = {join.rank: join for join in joins}
+    by_rank = {join.rank: join for join in sorted(joins, key=attrgetter("redistributions"))}
     for join in joins if len(by_rank) < len(joins) else ():
         if by_rank[join.rank].instance != join.instance:
             return Wait(
                 f"two processes claim to be rank {join.rank}: is another simulation running?", fatal=True
             )
-    for opinion_of, words in ((attrgetter("size"), "their number"), (attrgetter("first_step"), "first_step")):
-        if len(set(map(opinion_of, joins))) > 1:
-            opinions: dict[int, list[int]] = defaultdict(list)
-            for join in joins:
-                opinions[opinion_of(join)].append(join.rank)
-            sides = "; ".join(f"{value} on {name_ranks(ranks)}" for value, ranks in opinions.items())
+    for attribute, words in _MUST_AGREE.items():
+        if sides := _disagreement(joins, attribute):
             return Wait(f"the ranks disagree on {words}: {sides}", fatal=True)
     size = joins[0].size
     if max(by_rank) >= size:
         return Wait(f"rank {max(by_rank)} is not one of {size} ranks", fatal=True)
     if len(by_rank) < size:
-        return Wait(f"{name_ranks(rank for rank in range(size) if rank not in by_rank)} to join")
-    return [by_rank[rank] for rank in range(size)]
+        action = (
+            "join" if joins[0].leg_end is None else "call redistribute, and hand over the steps before it"
+        )
+        return Wait(f"{name_ranks(rank for rank in range(size) if rank not in by_rank)} to {action}")
+    ordered = [by_rank[rank] for rank in range(size)]
+    if sides := _disagreement(ordered, "redistributions"):  # The slower ranks may yet catch up.
+        return Wait(f"all ranks to call redistribute equally often; the count is {sides}")
+    return ordered
+
+
+def _disagreement(joins: list[Join], attribute: str) -> str:
+    """Lists the attribute's values with their ranks, if there are several. None is no opinion."""
+    if len(set(map(attrgetter(attribute), joins)) - {None}) <= 1:
+        return ""
+    opinions: dict[int, list[int]] = defaultdict(list)
+    for join in joins:
+        if (value := getattr(join, attribute)) is not None:
+            opinions[value].append(join.rank)
+    return "; ".join(f"{value} on {name_ranks(ranks)}" for value, ranks in opinions.items())
 
 
 def make_run(ordered: list[Join]) -> Run | Wait:
@@ -83,4 +103,5 @@ def make_run(ordered: list[Join]) -> Run | Wait:
         ordered[0].first_step,
         is_sequel=bool(ordered[0].cohort),
         simulation=ordered[0].simulation if ordered[0].is_named else "",
+        redistributions=ordered[0].redistributions,
     )

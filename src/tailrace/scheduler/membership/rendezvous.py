@@ -55,7 +55,8 @@ class _Lobby:
 class _Cohort:
     joins: list[m.Join] = field(default_factory=list)
     links: dict[_Lobby, list[Link]] = field(default_factory=dict)
-    instances: set[str] = field(default_factory=set)
+    questions: set[tuple[str, int, int | None]] = field(default_factory=set)
+    """What the verdict depends on: each rank's instance, with its redistributions and its leg's end."""
     verdict: Run | m.Wait | None = None
     """None while the declarations are being checked."""
     changed_at: int = 0
@@ -133,10 +134,11 @@ class Rendezvous:
         return any(lobby.joins or lobby.directed for lobby in lost)
 
     def direct(self, run: Run, workers: Iterable[Link], directions: Callable[[m.Join], m.Directions]) -> None:
-        """Answers the run's ranks that wait at these workers."""
+        """Answers the run's ranks that wait at these workers, except those that ask for its next leg."""
         for lobby in filter(None, map(self._lobbies.get, workers)):
             answers: dict[int, tuple[m.Directions | m.Wait, list[Link]]] = {}
-            for link in [link for link, join in lobby.joins.items() if is_rank_of(run, join)]:
+            own = ((link, join) for link, join in lobby.joins.items() if is_rank_of(run, join))
+            for link in [link for link, join in own if join.leg_end is None or join.cohort != run.id]:
                 lobby.directed[link] = join = lobby.joins.pop(link)
                 answer = directions(join)
                 answers.setdefault(id(answer), (answer, []))[1].append(link)
@@ -144,8 +146,19 @@ class Rendezvous:
                 self._has_news = True
                 self._send(lobby, list(answers.values()))
 
-    def form_run(self, run_id: str, obstacle: str) -> Run | None:
-        """Forms a run if one is complete and there is no obstacle. Tells the others why they wait."""
+    def is_redistributing(self, run: Run) -> bool:
+        return any(
+            origin.run == run.id and cohort.joins[0].leg_end is not None
+            for origin, cohort in self._cohorts.items()
+        )
+
+    def form_run(
+        self, run_id: str, obstacle: str, next_leg: Callable[[list[m.Join], Run | m.Wait], Run | m.Wait]
+    ) -> Run | None:
+        """Forms a run if one is complete and there is no obstacle. Tells the others why they wait.
+
+        `next_leg` has the last word on a cohort whose ranks have redistributed.
+        """
         self._watch_lobbies()
         if self._has_news:
             self._sort_into_cohorts()
@@ -153,6 +166,10 @@ class Rendezvous:
         # Ranks that come from a run go first. Of new simulations, the one that has waited longest does.
         for origin, cohort in sorted(self._cohorts.items(), key=lambda item: item[0].run, reverse=True):
             verdict, unconfirmed = cohort.verdict, cohort.unconfirmed()
+            if verdict and not unconfirmed and cohort.joins[0].leg_end is not None:
+                verdict = next_leg(cohort.joins, verdict)
+                if isinstance(verdict, Run) and verdict.earlier_legs:
+                    return verdict
             for lobby in unconfirmed:
                 if lobby.owes_answer_since is None:
                     self._send(lobby, [])
@@ -187,9 +204,9 @@ class Rendezvous:
         before = self._cohorts
         self._cohorts = {origin: found[origin] for origin in (*before, *found) if origin in found}
         for origin, cohort in self._cohorts.items():
-            cohort.instances = {join.instance for join in cohort.joins}
+            cohort.questions = {(join.instance, join.redistributions, join.leg_end) for join in cohort.joins}
             known = before.get(origin)
-            if known and known.instances == cohort.instances:  # Some ranks may have moved to other lobbies.
+            if known and known.questions == cohort.questions:  # Some ranks may have moved to other lobbies.
                 known.joins, known.links, self._cohorts[origin] = cohort.joins, cohort.links, known
             else:
                 cohort.judge(self._machine)

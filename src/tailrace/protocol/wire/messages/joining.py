@@ -43,6 +43,10 @@ class Join(Message):
     place: Place = Place()
     is_named: bool = False
     """Whether `simulation` is the user's own name, which may outlast the launch."""
+    redistributions: int = 0
+    """How often the rank has called `redistribute`. `declared` has its latest blocks."""
+    leg_end: Step | None = None
+    """If it asks for its run's next leg: the step at which it has stopped. No earlier one is pending."""
 
 
 class Directions(Message):
@@ -52,6 +56,8 @@ class Directions(Message):
     epoch: int
     holders: list[str]
     """The addresses of the rank's primary and of its standby."""
+    redistributions: int = 0
+    """As in the run's document. It tells the rank which of its declarations the run has."""
 
 
 class Wait(Message):

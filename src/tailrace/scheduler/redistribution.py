@@ -1,0 +1,65 @@
+"""How a run passes to its next leg, once its ranks have called `redistribute`.
+
+Such a rank stays in its leg, but votes for no further step. When none of its steps is pending, it also waits
+in a lobby with its new blocks. Once all do, one install ends the old leg and opens the next. So the run never
+seems to have ended, and a fault or a rank's death meanwhile is handled as at any other time.
+"""
+
+from collections.abc import Sequence
+
+from msgspec.structs import replace
+
+from tailrace.protocol.arrays.declaration import name_ranks
+from tailrace.protocol.state import legs
+from tailrace.protocol.wire.documents import EarlierLegs, Run
+from tailrace.protocol.wire.messages import Join, Wait
+from tailrace.scheduler.jobs.registry import JobRegistry
+
+LASTING = ("shape", "dtype", "every", "static", "columns")
+"""The attributes of an array that must be the same in every leg."""
+
+
+def next_leg(
+    registry: JobRegistry, joins: Sequence[Join], verdict: Run | Wait, *, is_cluster_ready: bool
+) -> Run | Wait:
+    """Takes the joins of some ranks that have redistributed, and what their declarations come to."""
+    run, run_state, step = registry.run, registry.admission.run_state, joins[0].leg_end
+    if run is None or step is None or joins[0].cohort != run.id:
+        return verdict  # They have outlived their run, and form a new one as any such ranks do.
+    if isinstance(verdict, Wait) and verdict.fatal:
+        return verdict
+    if run_state.schedule.reached > step:
+        others = set(range(run.size)).difference(join.rank for join in joins)
+        return Wait(
+            f"{name_ranks(join.rank for join in joins)} called redistribute before step {step}, and "
+            f"{name_ranks(others)} did not: all ranks must call it before the same step",
+            fatal=True,
+        )
+    if isinstance(verdict, Wait):
+        return verdict
+    if change := _changed_array(run, verdict):
+        return Wait(f"redistribute may change only the blocks, but {change}", fatal=True)
+    if not (is_cluster_ready and registry.may_end_leg(step)):
+        return Wait("the cluster to take up the new blocks")
+    earlier = run.earlier_legs or EarlierLegs(run.first_step, 0, 0)
+    return replace(
+        verdict,
+        id=legs.leg_id(run.id, verdict.redistributions),
+        first_step=step,
+        started=run.started,
+        is_sequel=False,
+        earlier_legs=earlier._replace(
+            accepted=earlier.accepted + run_state.accepted, skipped=earlier.skipped + run_state.skipped
+        ),
+    )
+
+
+def _changed_array(old: Run, new: Run) -> str:
+    for name in sorted(old.layouts.keys() ^ new.layouts.keys()):
+        return f"{name!r} is new" if name in new.layouts else f"no rank declares {name!r} any more"
+    for name, layout in old.layouts.items():
+        for attribute in LASTING:
+            before, now = getattr(layout, attribute), getattr(new.layouts[name], attribute)
+            if before != now:
+                return f"the {attribute} of {name!r} was {before}, and is now {now}"
+    return ""
