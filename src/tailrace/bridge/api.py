@@ -7,17 +7,17 @@ import threading
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
 from functools import partial
-from math import isfinite, prod
+from math import isfinite
 from operator import index
 from time import perf_counter
 from typing import Any, Literal, Protocol, Self
 
-import numpy as np
 from numpy.typing import ArrayLike
 
 from tailrace.bridge import exits
 from tailrace.bridge.arrays.arguments import PutArguments
-from tailrace.bridge.arrays.blocks import all_blocks, blocks_of, checked_declaration, owned_blocks
+from tailrace.bridge.arrays.blocks import blocks_of, checked_declaration, owned_blocks
+from tailrace.bridge.arrays.statics import Statics, check_copy_time
 from tailrace.bridge.launch import is_named, place_in_launch, simulation_name
 from tailrace.bridge.particles.declaration import Particles
 from tailrace.bridge.particles.limits import PutLimits
@@ -29,7 +29,7 @@ from tailrace.net import contact, loops
 from tailrace.protocol.arrays import assembly
 from tailrace.protocol.arrays.declaration import Block
 from tailrace.protocol.control.steering import SteeringValue
-from tailrace.protocol.wire.documents import COPY_BYTES_PER_S, PUT_TIMEOUT_S
+from tailrace.protocol.wire.documents import PUT_TIMEOUT_S
 from tailrace.protocol.wire.messages import MAX_RANKS, MAX_STEP, Join
 
 WAIT_SHARE = 0.75
@@ -105,12 +105,7 @@ class Bridge:
         declared = checked_declaration(arrays, index(rank), index(size))
         blocks = owned_blocks(declared)
         self.rank, self.size, self.put_timeout = index(rank), index(size), float(put_timeout)
-        statics = [block for block in all_blocks(blocks).values() if block.static]
-        static_bytes = sum(prod(b.shape) * np.dtype(b.dtype).itemsize for b in statics)
-        if (needed_s := 2 * static_bytes / COPY_BYTES_PER_S) > put_timeout:
-            raise ValueError(
-                f"copying {static_bytes:,} bytes of static arrays needs a put_timeout of {needed_s:.3g} s"
-            )
+        check_copy_time(blocks, self.put_timeout)
         budget = None if buffer_bytes is None else int(buffer_bytes)
         declaration = (
             self.rank,
@@ -219,7 +214,7 @@ class Bridge:
         self._check_process()
         checked = self._arguments.check(arrays, machine.position, machine.promise.unwanted)
         timestamp = float(machine.position if time is None else time)
-        if machine.position == machine.join.first_step:
+        if machine.position == machine.blocks_since[-1]:
             machine.statics.keep(checked)
         starved = shell.was_starved(began)
         if starved and machine.needs_news:
@@ -282,6 +277,24 @@ class Bridge:
             machine.stall_s = stall_s
         return receipt
 
+    def redistribute(self, arrays: Mapping[str, Block | Sequence[Block] | Particles]) -> None:
+        """From the next step on, this rank holds these blocks. All ranks must call it before the same step.
+
+        `arrays` is the rank's whole new declaration, and the next put brings its static arrays again.
+        The call waits for nobody. Steps are skipped until the cluster is ready, as at the start of a run,
+        unless the ranks call `wait_for_analysis`. That also raises if their declarations clash.
+        """
+        self._check_process()
+        declared = checked_declaration(arrays, self.rank, self.size)
+        check_copy_time(blocks := owned_blocks(declared), self.put_timeout)
+        packed, statics = assembly.pack(blocks), Statics(blocks)
+        with self._lock:
+            if self._machine.closing:
+                raise ValueError("the bridge is closed")
+            self._arguments = PutArguments(declared, self._machine.position)
+            self._machine.redistribute(blocks, packed, statics)
+        self._loop.call_soon_threadsafe(self._shell.flush)
+
     def steering(self) -> dict[str, SteeringValue]:
         """On rank 0, this run's latest steering values. It is empty on the others, and never waits."""
         self._check_process()
@@ -291,7 +304,7 @@ class Bridge:
         if shell.was_held_up() and not machine.closing:
             # The solver has held the GIL, so the latest values may be lying unread in the socket.
             shell.catch_up(STEERING_CATCH_UP_S)
-        session = machine.session
+        session = machine.session or (machine.parked if machine.is_between_legs else None)
         values = session.schedule.steering if session else {}
         return {name: numbers.decode() for name, numbers in values.items()}
 

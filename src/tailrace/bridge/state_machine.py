@@ -17,9 +17,11 @@ from tailrace.bridge.receipt import Receipt
 from tailrace.bridge.run.links import Links
 from tailrace.bridge.run.run_lookup import RunLookup
 from tailrace.bridge.run.run_session import RunSession, SolverState
+from tailrace.protocol.arrays.assembly import Packed
 from tailrace.protocol.arrays.declaration import Declaration, as_list
 from tailrace.protocol.control import endings
 from tailrace.protocol.control.run_state import Schedule
+from tailrace.protocol.state import legs
 from tailrace.protocol.state_machine import TICK_S, Ending, Link, Machine, Message, Payload
 from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire import messages as m
@@ -46,6 +48,8 @@ class Rank(Machine):
         self.join, self.blocks = join, blocks
         self.position = join.first_step
         """The next step to be put."""
+        self.blocks_since = [join.first_step]
+        """The first step of each of its declarations: that of the bridge, and one for each redistribution."""
         self.checkpoints: tuple[int, ...] = ()
         """The last two steps that were put as checkpoints."""
         self.promise = Promise()
@@ -84,7 +88,7 @@ class Rank(Machine):
     @property
     def admitted(self) -> bool:
         """Whether the next step is admitted."""
-        schedule = self.session.schedule if self.session else Schedule()
+        schedule = self._schedule
         return self.position in schedule.admitted and not (self.closing or schedule.aborted)
 
     @property
@@ -96,7 +100,7 @@ class Rank(Machine):
     @property
     def is_passed_over(self) -> bool:
         """Whether another rank has skipped the next step, so that it can never be admitted."""
-        schedule = self.session.schedule if self.session else Schedule()
+        schedule = self._schedule
         return schedule.is_past(self.position) and self.position not in schedule.admitted
 
     @property
@@ -114,6 +118,12 @@ class Rank(Machine):
             clause.pipeline not in held.readers and self.position in clause.steps for clause in clauses
         )
 
+    @property
+    def is_between_legs(self) -> bool:
+        """Whether it has redistributed, and has yet to find the leg of its run that has the new blocks."""
+        latest = self.session or self.parked
+        return latest is not None and latest.leg_end is not None
+
     def may_rest(self, heard_on: Link | None = None) -> bool:
         """Whether the shell may stop its clock, because only the primary's next heartbeat is awaited.
 
@@ -123,10 +133,15 @@ class Rank(Machine):
             return False
         links = self.session.links
         is_well = links.connected and links.silent_ticks <= TIMEOUTS.beat and not links.lost
-        return is_well and not self.session.owes_report and heard_on in (None, links.primary)
+        is_idle = not self.session.owes_report and self.session.leg_end is None
+        return is_well and is_idle and heard_on in (None, links.primary)
 
     def is_closed(self, *, firm: bool) -> bool:
         """Whether `close` may return. A `firm` close waits for pending steps until its caller's timeout."""
+        if (
+            self.closing and self.session is None and self.is_between_legs
+        ):  # The next one needs an end marker.
+            return self.ticks - self.closing.began_at > TIMEOUTS.end_marker
         if self.closing is None or self.session is None or self.session.has_left:
             return self.closing is not None
         links, ticks = self.session.links, self.ticks - self.closing.began_at
@@ -143,7 +158,7 @@ class Rank(Machine):
         """Whether the next step may read the array. A no holds until `release_wants`, whatever job comes."""
         step, session = self.position, self._next_steps_session
         if any(block.static for block in as_list(self.blocks[name])):
-            return step == self.join.first_step
+            return step == self.blocks_since[-1]
         if name in self.promise.unwanted or session is None:
             wanted = False
         elif reservation := session.buffers.reserved.get(step):
@@ -221,6 +236,16 @@ class Rank(Machine):
         if self.session:
             self.session.report_again()
 
+    def redistribute(self, blocks: Declaration, declared: Packed, statics: Statics) -> None:
+        """Holds these blocks from the next step on. The caller does the slow work, which needs no lock."""
+        self.blocks, self.statics, self.promise = blocks, statics, Promise()
+        self.join = replace(self.join, declared=declared, redistributions=len(self.blocks_since))
+        self.blocks_since.append(self.position)
+        for session in filter(None, (self.session, self.parked)):
+            session.end_leg(self.position)
+        self.waiting = m.Wait("the cluster to take up the new blocks")
+        self.lookup.succeeded()  # A question that is under way has the old blocks.
+
     def close(self, failure: str | None = "", timeout_s: float | None = None) -> None:
         """`failure` is as in `endings.last_words`."""
         timeout_s = TIMEOUTS.drain * TICK_S if timeout_s is None else timeout_s
@@ -267,7 +292,13 @@ class Rank(Machine):
             if self.session.has_left and not self.closing:
                 self._start_over()
         links = self.session.links if self.session else None
-        if (links is None or links.lost) and not self.is_closed(firm=True):
+        is_lost = links is None or links.lost
+        wants_next_leg = self.session and self.session.is_leg_over and not (is_lost or self.closing)
+        leg_end = self.session.leg_end if self.session and wants_next_leg else None
+        if leg_end != self.join.leg_end:
+            self.join = replace(self.join, leg_end=leg_end)
+            self.lookup.succeeded()
+        if (is_lost or wants_next_leg) and not self.is_closed(firm=True):
             self.lookup.look_for_addresses(now)
             if self.lookup.is_due:
                 stalled = links is not None and links.silent_ticks >= TIMEOUTS.stall
@@ -279,7 +310,12 @@ class Rank(Machine):
     @property
     def _next_steps_session(self) -> RunSession | None:
         is_promised = self.parked is not None and self.position in self.parked.buffers.reserved
-        return self.parked if is_promised else self.session
+        return self.parked if is_promised else None if self.is_between_legs else self.session
+
+    @property
+    def _schedule(self) -> Schedule:
+        """The schedule that holds for the next step."""
+        return self.session.schedule if self.session and self.session.leg_end is None else Schedule()
 
     @property
     def _solver_state(self) -> SolverState:
@@ -344,14 +380,15 @@ class Rank(Machine):
                 if message.revision:  # A cluster that has had a job keeps its own run.
                     self._forget_parked()
                 session.assign(message)
-                self.lookup.succeeded()
                 self._note_intake(message.intake_s)
-                self.waiting = m.Wait("a job, and room for it on the workers")
+                if self.join.leg_end is None:
+                    self.lookup.succeeded()
+                    self.waiting = m.Wait("a job, and room for it on the workers")
 
     def _join_run(self, directions: m.Directions) -> None:
         if self.session is None or self.session.run != directions.run:
             self._leave_run(may_return=True)
-            self.join = replace(self.join, cohort=directions.run)
+            self.join = replace(self.join, cohort=directions.run, leg_end=None)
             if self.parked and self.parked.run == directions.run:
                 self.session, self.parked = self.parked, None
                 self.session.links = Links(self, directions.run, self.join.rank)
@@ -360,6 +397,10 @@ class Rank(Machine):
                 self.session = RunSession(
                     self, self.join, self.blocks, directions.run, self.outbox, self.statics
                 )
+                if self.parked and legs.is_same_run(self.parked.run, directions.run):
+                    self.session.schedule = Schedule(steering=self.parked.schedule.steering)
+                if directions.redistributions < self.join.redistributions:  # The leg is outdated already.
+                    self.session.end_leg(self.blocks_since[directions.redistributions + 1])
         self.session.links.follow(directions.epoch, directions.holders)
         if not self.connected:
             self.waiting = m.Wait(f"the worker at {directions.holders[0]}")
@@ -367,6 +408,11 @@ class Rank(Machine):
     def _start_over(self, replaced: bool = False) -> None:
         """Leaves a run that has ended or gone on without this rank. The ranks may then form a new one."""
         assert self.session
+        if replaced and self.session.is_leg_over:  # Its lobby is about to name the next leg.
+            self._forget_parked()
+            self._leave_run(may_return=True)
+            self.join = replace(self.join, leg_end=None)
+            return
         # A new name keeps it out of the old run. A run that has replaced that one may know its old name.
         if not replaced:
             self.join = replace(self.join, instance=f"{self.join.instance[:16]}{self.session.run}")

@@ -28,6 +28,7 @@ SIGNATURES: dict[str, tuple[Any, ...]] = {
     "buffer": (c_void_p, c_char_p, POINTER(c_int), POINTER(c_void_p)),
     "put": (c_void_p, c_double, POINTER(CArray), c_int, c_int, POINTER(CReceipt)),
     "stage": (c_void_p, POINTER(CArray)),
+    "redistribute": (c_void_p, POINTER(CBlock), c_int),
     "wait_for_receipt": (c_void_p, POINTER(CReceipt), c_double),
     "steering": (c_void_p, c_char_p, POINTER(c_double), c_int),
     "statistics": (c_void_p, POINTER(CTotals)),
@@ -105,21 +106,7 @@ class Calls:
     ) -> int:
         if not address:
             raise ValueError("the address is empty: pass tcp://host:port or the path of the contact file")
-        declared: dict[str, list[Block]] = {}
-        memories: dict[str, list[Memory]] = {}
-        columns: dict[str, list[CBlock]] = {}
-        for index in range(length):
-            name = structs.text(blocks[index].name)
-            if blocks[index].is_column:
-                memory = structs.declared_column(blocks[index])
-                columns.setdefault(structs.split_column(name)[0], []).append(blocks[index])
-            else:
-                block, memory = structs.declared(blocks[index])
-                declared.setdefault(name, []).append(block)
-            memories.setdefault(name, []).append(memory)
-        if both := [name for name in declared if structs.split_column(name)[0] in columns]:
-            raise ValueError(f"{both[0]!r} is named after particles, but is declared as a block")
-        arrays = _unlisted(declared) | {kind: structs.particles(kind, own) for kind, own in columns.items()}
+        arrays, memories = _declaration(blocks, length)
         given = options[0] if options else COptions()
         chosen = {"put_timeout": given.put_timeout_s, "buffer_bytes": given.buffer_bytes}
         settings = {name: value for name, value in chosen.items() if value}
@@ -188,6 +175,13 @@ class Calls:
         opened.staged = staged
         return 0
 
+    def redistribute(self, handle: int, blocks: Pointer, length: int) -> int:
+        old = self._find(handle)
+        arrays, memories = _declaration(blocks, length)
+        old.bridge.redistribute(arrays)
+        self._open[handle] = OpenBridge(old.bridge, memories, receipts=old.receipts, failure=old.failure)
+        return 0
+
     def wait_for_receipt(self, handle: int, out: Pointer, timeout_s: float) -> int:
         receipts, step = self._find(handle).receipts, out[0].step
         if not receipts or not receipts[0].step <= step <= receipts[-1].step:
@@ -239,6 +233,26 @@ class Calls:
         if handle not in self._open:
             raise ValueError("the bridge is closed")
         return self._open[handle]
+
+
+def _declaration(blocks: Pointer, length: int) -> tuple[dict[str, Any], dict[str, list[Memory]]]:
+    """The `arrays` that a bridge takes, and where each block lies in the host's memory."""
+    declared: dict[str, list[Block]] = {}
+    memories: dict[str, list[Memory]] = {}
+    columns: dict[str, list[CBlock]] = {}
+    for index in range(length):
+        name = structs.text(blocks[index].name)
+        if blocks[index].is_column:
+            memory = structs.declared_column(blocks[index])
+            columns.setdefault(structs.split_column(name)[0], []).append(blocks[index])
+        else:
+            block, memory = structs.declared(blocks[index])
+            declared.setdefault(name, []).append(block)
+        memories.setdefault(name, []).append(memory)
+    if both := [name for name in declared if structs.split_column(name)[0] in columns]:
+        raise ValueError(f"{both[0]!r} is named after particles, but is declared as a block")
+    arrays = _unlisted(declared) | {kind: structs.particles(kind, own) for kind, own in columns.items()}
+    return arrays, memories
 
 
 def _unlisted(by_name: dict[str, list[Any]]) -> dict[str, Any]:

@@ -46,11 +46,11 @@ def test_two_simulations_of_one_launch_are_neither_split_nor_mixed(who):
         rendezvous = Rendezvous(machine := Idle())
         chosen = {link: join for link, join in enumerate(joins) if int(join.instance) in processes}
         rendezvous.hear(1, LobbyReport(by_outline(chosen)))
-        rendezvous.form_run("run", "")
+        rendezvous.form_run("run", "", next_leg=None)
         for action in machine.take_actions():
             if isinstance(action, DeferredTask):
                 action.work()
-        run = rendezvous.form_run("run", "")
+        run = rendezvous.form_run("run", "", next_leg=None)
         return run and run.instances
 
     assert run_of(0, 3) is run_of(1, 2) is None

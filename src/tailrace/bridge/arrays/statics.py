@@ -5,13 +5,31 @@ from math import prod
 
 import numpy as np
 
-from tailrace.bridge.arrays.blocks import all_blocks
+from tailrace.bridge.arrays.blocks import BlockKey, all_blocks
 from tailrace.bridge.arrays.cutting import Arrays, Cut
 from tailrace.net.system import pages
 from tailrace.protocol.arrays.declaration import Declaration
+from tailrace.protocol.wire.documents import COPY_BYTES_PER_S
 from tailrace.protocol.wire.messages import TileCopy
 from tailrace.protocol.wire.tiles import ALIGN_BYTES
 from tailrace.simd import _native
+
+
+def check_copy_time(blocks: Declaration, put_timeout_s: float) -> None:
+    size_bytes = sum(_sizes(blocks).values())
+    if (needed_s := 2 * size_bytes / COPY_BYTES_PER_S) > put_timeout_s:
+        raise ValueError(
+            f"copying {size_bytes:,} bytes of static arrays needs a put_timeout of {needed_s:.3g} s"
+        )
+
+
+def _sizes(blocks: Declaration) -> dict[BlockKey, int]:
+    """The bytes of each static block."""
+    return {
+        key: prod(block.shape) * np.dtype(block.dtype).itemsize
+        for key, block in all_blocks(blocks).items()
+        if block.static
+    }
 
 
 class Statics:
@@ -20,11 +38,7 @@ class Statics:
         """The rank's own copy of its static arrays, or None until the first step."""
         self.pieces: dict[int, tuple[TileCopy, memoryview]] = {}
         """By static step, the pieces that have been cut and are waiting to be sent."""
-        sizes = {
-            key: prod(block.shape) * np.dtype(block.dtype).itemsize
-            for key, block in all_blocks(blocks).items()
-            if block.static
-        }
+        sizes = _sizes(blocks)
         # The blocks lie in one buffer, since only a large one is kept from forked children.
         starts = [0, *accumulate(size + -size % ALIGN_BYTES for size in sizes.values())]
         memory = pages.touched(starts.pop())

@@ -4,6 +4,8 @@ from collections.abc import Collection
 from functools import partial
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from tailrace.bridge.arrays.buffers import Buffers, Promise
 from tailrace.bridge.arrays.cutting import Cut
 from tailrace.bridge.arrays.statics import Statics
@@ -49,6 +51,8 @@ class RunSession:
         self.voter = Voter(self.buffers, outbox)
         self.assignment = m.Assignment(0, NO_REVISION, [])
         self.sent_end_marker = False
+        self.leg_end: int | None = None
+        """The step from which the rank holds other blocks. To this leg of the run, it has stopped there."""
         self._machine, self._rank, self._outbox, self._statics = machine, join.rank, outbox, statics
         self._admitted_before = frozenset[int]()
         """The steps on offer that an earlier epoch admitted."""
@@ -73,6 +77,17 @@ class RunSession:
         """Whether two workers hold its end marker."""
         return self.sent_end_marker and not self._outbox.entries
 
+    @property
+    def is_leg_over(self) -> bool:
+        """Whether the rank has redistributed, and this leg needs nothing more of it."""
+        return self.leg_end is not None and not self._outbox.pending()
+
+    def end_leg(self, step: int) -> None:
+        """All ranks do so before the same step, which voids their votes for the later ones."""
+        if self.leg_end is None:
+            self.leg_end = step
+            self.buffers.reserved.clear()
+
     def hear(self, schedule: Schedule, position: int) -> None:
         if schedule.version <= self.schedule.version:
             return
@@ -82,6 +97,8 @@ class RunSession:
         self.voter.forget_decided(schedule, position)
 
     def assign(self, assignment: m.Assignment) -> None:
+        if self.is_leg_over:  # That frees its buffers. The rank may never have had the leg's blocks.
+            assignment = replace(assignment, clauses=[])
         if assignment.clauses != self.buffers.clauses:
             self.buffers.clauses = assignment.clauses
             self._outbox.priorities = {clause.pipeline: clause.priority for clause in assignment.clauses}
@@ -107,10 +124,15 @@ class RunSession:
 
     def advance(self, solver: SolverState, clock_s: float) -> None:
         outbox, buffers = self._outbox, self.buffers
-        leaving = solver.phase is not m.RankPhase.PUTTING or bool(self.schedule.aborted)
+        is_ending = solver.phase is not m.RankPhase.PUTTING or bool(self.schedule.aborted)
+        leaving = is_ending or self.leg_end is not None
+        if self.leg_end is not None:
+            solver = solver._replace(position=self.leg_end)
+        if buffers.clauses and self.is_leg_over:
+            self.assign(self.assignment)
         if self._add_static():  # No step may be accepted without them.
             outbox.accept_replicated()
-        if leaving and not self.sent_end_marker and not outbox.pending():
+        if is_ending and not self.sent_end_marker and not outbox.pending():
             self._send_end_marker(solver)
         if self.links.primary is None:
             return

@@ -155,6 +155,12 @@ int tailrace_put(tailrace_bridge *bridge, double time, const tailrace_array *arr
  * It outlives a put that fails, unless its name is then staged again or put whole. */
 int tailrace_stage(tailrace_bridge *bridge, const tailrace_array *array);
 
+/* From the next step on, this rank holds these blocks. All ranks call it before the same step, each with
+ * its whole new declaration, as for tailrace_open. The next put brings the static arrays again. Buffers
+ * and staged arrays from before the call are void. It waits for nobody, and steps are skipped until the
+ * cluster is ready, unless the ranks call tailrace_wait_for_analysis. Returns 0. */
+int tailrace_redistribute(tailrace_bridge *bridge, const tailrace_block *blocks, int count);
+
 /* Waits while a receipt, one of the latest 1,024, is pending. Updates it and returns its status. */
 int tailrace_wait_for_receipt(tailrace_bridge *bridge, tailrace_receipt *receipt, double timeout_s);
 

@@ -12,6 +12,7 @@ struct tailrace_calls {
     int (*buffer)(tailrace_bridge *, const char *, const int *, void **);
     int (*put)(tailrace_bridge *, double, const tailrace_array *, int, int, tailrace_receipt *);
     int (*stage)(tailrace_bridge *, const tailrace_array *);
+    int (*redistribute)(tailrace_bridge *, const tailrace_block *, int);
     int (*wait_for_receipt)(tailrace_bridge *, tailrace_receipt *, double);
     int (*steering)(tailrace_bridge *, const char *, double *, int);
     int (*statistics)(tailrace_bridge *, tailrace_totals *);

@@ -138,6 +138,10 @@ int tailrace_put(tailrace_bridge *bridge, double time, const tailrace_array *arr
 
 int tailrace_stage(tailrace_bridge *bridge, const tailrace_array *array) { FORWARD(stage, bridge, array); }
 
+int tailrace_redistribute(tailrace_bridge *bridge, const tailrace_block *blocks, int count) {
+    FORWARD(redistribute, bridge, blocks, count);
+}
+
 int tailrace_wait_for_receipt(tailrace_bridge *bridge, tailrace_receipt *receipt, double timeout_s) {
     FORWARD(wait_for_receipt, bridge, receipt, timeout_s);
 }

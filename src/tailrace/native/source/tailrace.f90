@@ -9,7 +9,7 @@ module tailrace
   private
 
   public :: tailrace_bridge, tailrace_block, tailrace_receipt, tailrace_totals
-  public :: tailrace_open, tailrace_wait_for_analysis, tailrace_put, tailrace_stage
+  public :: tailrace_open, tailrace_wait_for_analysis, tailrace_put, tailrace_stage, tailrace_redistribute
   public :: tailrace_wait_for_receipt, tailrace_statistics, tailrace_close, tailrace_error
   public :: tailrace_column, tailrace_label_axis, tailrace_wants, tailrace_buffer, tailrace_steering
 
@@ -159,6 +159,13 @@ module tailrace
       import
       type(c_ptr), value :: bridge
       type(c_array), intent(in) :: array
+    end function
+
+    integer(c_int) function c_redistribute(bridge, blocks, count) bind(c, name="tailrace_redistribute")
+      import
+      type(c_ptr), value :: bridge
+      type(c_block), intent(in) :: blocks(*)
+      integer(c_int), value :: count
     end function
 
     integer(c_int) function c_wait_for_receipt(bridge, receipt, timeout_s) &
@@ -409,6 +416,18 @@ contains
 
     call describe(name, array, described, staged)
     call set_stat(c_stage(bridge%handle, staged), stat)
+  end subroutine
+
+  ! From the next step on, this rank holds these blocks. All ranks call it before the same step, each with
+  ! its whole new declaration, as for tailrace_open.
+  subroutine tailrace_redistribute(bridge, blocks, stat)
+    type(tailrace_bridge), intent(in) :: bridge
+    type(tailrace_block), intent(in), target :: blocks(:)
+    integer, intent(out), optional :: stat
+    type(c_block), allocatable :: fields(:)
+
+    call point_to_all(blocks, fields)
+    call set_stat(c_redistribute(bridge%handle, fields, size(blocks, kind=c_int)), stat)
   end subroutine
 
   subroutine tailrace_wait_for_receipt(bridge, receipt, timeout, stat)

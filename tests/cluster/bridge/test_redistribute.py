@@ -1,0 +1,190 @@
+"""Ranks that change their blocks in the middle of a run."""
+
+from contextlib import ExitStack, contextmanager
+
+import numpy as np
+import pytest
+from numpy.testing import assert_allclose
+
+import tailrace
+from tailrace import Block
+from tests.cluster.commands import Command
+from tests.system import eventually
+
+SHAPE, RANKS = (8, 6), 3
+CELLS = [np.s_[i : i + 2, j : j + 3] for i in range(0, 8, 2) for j in range(0, 6, 3)]
+ROWS = [np.s_[i : i + 1, 0:6] for i in range(8)]
+PHI = np.random.default_rng(0).random((12, *SHAPE)) + np.arange(12)[:, None, None]
+WALL = np.arange(48.0).reshape(SHAPE)
+
+
+def analyses(arrays):
+    phi = arrays["phi"]
+    return {
+        "whole": phi * arrays["wall"],
+        "mean": tailrace.time_average(phi),
+        "rate": tailrace.derivative(phi),
+        "mean change": tailrace.time_average(phi - phi.lag(3)),
+        "charge": tailrace.time_average(arrays["e"]["w"].sum()),
+    }
+
+
+def running_mean(steps):
+    return (steps.cumsum(axis=0).T / np.arange(1, len(steps) + 1)).T
+
+
+EXPECTED = {
+    "whole": PHI * WALL,
+    "mean": running_mean(PHI),
+    "rate": np.diff(PHI, axis=0),
+    "mean change": running_mean(PHI[3:] - PHI[:-3]),
+    "charge": running_mean(PHI.sum(axis=(1, 2))),
+}
+
+
+def dealt(seed):
+    """By rank, the parts that it holds. Some ranks may get none."""
+    parts = ROWS if seed % 2 else CELLS
+    owners = np.random.default_rng(seed).integers(RANKS, size=len(parts))
+    return [[parts[number] for number in np.flatnonzero(owners == rank)] for rank in range(RANKS)]
+
+
+def declaration(parts):
+    def blocks(**options):
+        return [Block(SHAPE, (i.start, j.start), WALL[i, j].shape, float, **options) for i, j in parts]
+
+    return {"phi": blocks(), "wall": blocks(static=True), "e": tailrace.Particles({"w": "f8"})}
+
+
+class Simulation:
+    def __init__(self, bridges, step):
+        self.bridges, self.step, self.held, self.receipts = bridges, step, dealt(0), []
+
+    def put(self, steps, *, waits=True, checkpoint=None):
+        for step in range(self.step, self.step + steps):
+            assert not waits or all(bridge.wait_for_analysis(60) for bridge in self.bridges)
+            for bridge, parts in zip(self.bridges, self.held, strict=True):
+                phi = [PHI[step][part] for part in parts]
+                arrays = {"phi": phi, "e": {"w": np.array([block.sum() for block in phi])}}
+                if bridge.wants("wall"):
+                    arrays["wall"] = [WALL[part] for part in parts]
+                self.receipts.append(bridge.put(arrays, wait=False, checkpoint=step == checkpoint))
+        self.step += steps
+
+    def redistribute(self, seed):
+        self.held = dealt(seed)
+        for bridge, parts in zip(self.bridges, self.held, strict=True):
+            bridge.redistribute(declaration(parts))
+
+    def put_all(self):
+        for seed, steps in enumerate([2, 5, 1, 4]):
+            if seed:
+                self.redistribute(seed)
+            self.put(steps)
+
+
+@contextmanager
+def simulation(cluster, first_step=0):
+    with ExitStack() as stack:
+        options = {"size": RANKS, "first_step": first_step}
+        bridges = [
+            stack.enter_context(
+                tailrace.Bridge(cluster.address, rank=rank, arrays=declaration(parts), **options)
+            )
+            for rank, parts in enumerate(dealt(0))
+        ]
+        yield Simulation(bridges, first_step)
+
+
+@pytest.fixture
+def recipe(client):
+    yield (job := client.submit(analyses))
+    job.cancel()
+
+
+def check_table(table, name):
+    assert list(table.step) == list(range(len(PHI)))
+    assert set(table.status.values) <= {"ok", "warmup"} and not any(table.reason.values)
+    assert_allclose(table.value[table.status == "ok"], EXPECTED[name])
+
+
+def test_a_recipe_goes_on_with_its_states_and_lags(cluster, client, recipe):
+    with simulation(cluster) as ranks:
+        ranks.put_all()
+    assert {receipt.status for receipt in ranks.receipts} == {"accepted"}
+    for name in EXPECTED:
+        check_table(recipe.results(name, timeout=60).to_xarray(), name)
+    run = client.status().run
+    assert (recipe.ending, run.first_step, run.accepted, run.skipped) == ("closed", 0, len(PHI), 0)
+
+
+def test_the_run_never_seems_to_end_and_keeps_its_steering_values(cluster, client, recipe):
+    def is_ready():
+        assert ranks.bridges[0].steering() == {"gain": 2.0}
+        assert recipe.ending is None and client.status().run.state == "running"
+        return all(bridge.wait_for_analysis(0) for bridge in ranks.bridges)
+
+    with simulation(cluster) as ranks:
+        ranks.put(2)
+        client.steer("gain", 2.0)
+        eventually(ranks.bridges[0].steering)
+        ranks.redistribute(1)
+        eventually(is_ready)
+
+
+def test_a_restart_finds_a_checkpoint_from_before_several_redistributions(cluster, recipe):
+    with simulation(cluster) as ranks:
+        ranks.put(5, checkpoint=3)
+        for seed in range(1, 5):
+            ranks.redistribute(seed)
+            ranks.put(1)
+    with simulation(cluster, first_step=4) as ranks:
+        ranks.put(len(PHI) - 4)
+    for name in EXPECTED:
+        check_table(recipe.results(name, timeout=60).to_xarray(), name)
+
+
+def test_a_recording_ends_with_the_whole_run(cluster, client, tmp_path):
+    (path := tmp_path / "edge.py").write_text(
+        "import tailrace\ndef analyses(arrays):\n    return {'mean': tailrace.time_average(arrays['phi'])}\n"
+    )
+    with Command("submit", cluster.address, path, "--keep", tmp_path / "kept") as command:
+        command.line("Recording job")
+        with simulation(cluster) as ranks:
+            ranks.put_all()
+        assert command.wait() == 0
+    client.job("edge").cancel()
+    check_table(tailrace.open_results(tmp_path / "kept")["mean"], "mean")
+
+
+@pytest.mark.parametrize(
+    ("second", "message"),
+    [
+        (None, "rank 0 called redistribute before step 1, and rank 1 did not"),
+        ({"x": Block((4,), (2,), (2,), float)}, "'x' on ranks 0, 1 overlap"),
+        (
+            {"x": Block((4,), (3,), (1,), float), "y": Block((), (), (), float)},
+            "only the blocks, but 'y' is new",
+        ),
+    ],
+)
+def test_ranks_that_disagree_are_told_why(cluster, client, second, message):
+    with ExitStack() as stack:
+        halves = [{"x": Block((4,), (start,), (2,), float)} for start in (0, 2)]
+        bridges = [
+            stack.enter_context(tailrace.Bridge(cluster.address, rank=rank, size=2, arrays=arrays))
+            for rank, arrays in enumerate(halves)
+        ]
+        job = client.submit({"sum": client.array("x").sum(axis=1)})
+        assert all(bridge.wait_for_analysis(60) for bridge in bridges)
+        for bridge in bridges:
+            bridge.put({"x": np.ones(2)})
+        bridges[0].redistribute({"x": Block((4,), (0,), (3,), float)})
+        if second:
+            bridges[1].redistribute(second)
+        else:
+            bridges[1].put({"x": np.ones(2)})
+        with pytest.raises(ValueError, match=message):
+            bridges[0].wait_for_analysis(60)
+        assert message in client.status().waiting_for
+    assert [result.value for result in job.results("sum", timeout=60) if result.status == "ok"] == [4]
