@@ -83,7 +83,9 @@ class Redistributions(Campaign):
         if rng.random() < 0.5:
             run.redistribute()
             world.run(rng.uniform(0, 0.5))
-        run.end(killed := rng.random() < 0.3)
+        if killed := rng.random() < 0.3:
+            assert world.run(60, lambda: not any(node.machine.outbox.pending() for node in run.nodes))
+        run.end(killed)
         self.note(world.now, f"the ranks have ended, {killed=}")
         assert world.run(300, lambda: self._run_state.has_ended and not self._unfinished()), "no end"
         assert bool(self._run_state.schedule.aborted) == killed, self._run_state.schedule.aborted

@@ -116,8 +116,15 @@ class RecipeJob(RecipeRuns):
         return next((job.analyses for job in reversed(self.runs())), [])
 
     def end_reason(self) -> str | None:
-        if not self._directory.caller.is_closed:
-            self.refresh()
+        # The workers may report a leg's end before this client knows of the next leg, so it asks again.
+        leg, reason = None, None
+        while True:
+            if not self._directory.caller.is_closed:
+                self.refresh()
+            if leg == (leg := self._directory.placement.run) or (reason := self._known_end_reason()) is None:
+                return reason
+
+    def _known_end_reason(self) -> str | None:
         if (latest := next(reversed(self.known_runs()), None)) is None:
             return None
         present = self._directory.placement.run

@@ -26,6 +26,14 @@ def last_words(rank: int, failure: str | None) -> str:
     return failure and f"rank {rank} failed: {failure}"
 
 
+def left_behind(step: int) -> str:
+    """The reason of a job that ends at a redistribution, although its run goes on."""
+    return (
+        f"the ranks redistributed their blocks before step {step}, "
+        "and this job cannot be compiled again for the new ones: submit it as a recipe"
+    )
+
+
 def graver(first: str, second: str) -> str:
     """The first of two reasons counts, unless only the second shows that the run was cut short."""
     if ending_of(second) == "aborted" and ending_of(first) != "aborted":

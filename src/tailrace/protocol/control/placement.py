@@ -258,6 +258,10 @@ class JobEntry(Struct, frozen=True):
         }
         return {name: replace(found[name], name=name) for name in self.order or found}
 
+    def asks_from(self, step: int) -> bool:
+        """Whether any of its analyses asks for this step or a later one."""
+        return any(pipeline.steps.between(step) for pipeline in self.pipelines)
+
     @property
     def is_over(self) -> bool:
         return self.state in ("finished", "cancelled")

@@ -6,7 +6,7 @@ from typing import Literal
 import numpy as np
 from msgspec.structs import replace
 
-from tailrace.protocol.control import steering
+from tailrace.protocol.control import endings, steering
 from tailrace.protocol.control.jobs import JobSpec
 from tailrace.protocol.control.placement import (
     Ended,
@@ -124,6 +124,8 @@ class JobRegistry:
                 draining, its_cursors = drain.start_draining(
                     job, run_state, self.demand(), self.admission.ledger
                 )
+                if run.earlier_legs and not job.campaign and job.asks_from(run.first_step):
+                    draining = replace(draining, aborted=endings.left_behind(run.first_step))
                 self.table.put(draining)
                 cursors |= its_cursors
         self.specs, self.sent_bytes = {}, {}
