@@ -15,9 +15,10 @@ from tailrace.protocol.arrays import boxes
 from tailrace.protocol.arrays.boxes import Box
 from tailrace.protocol.arrays.index_lists import Digests
 from tailrace.protocol.arrays.particles import ColumnRead, Filter, passing
-from tailrace.protocol.arrays.summaries import BoxSummary, SummarySpec
+from tailrace.protocol.arrays.summaries import PACKED, BoxSummary, SummarySpec
 from tailrace.protocol.control.jobs import Part
 from tailrace.protocol.state_machine import Payload
+from tailrace.simd import _native
 
 
 class PartIndex:
@@ -125,6 +126,33 @@ class BoxReader:
         return held if key is None else held[key]
 
 
+class PackedReader(BoxReader):
+    """Reads one box of packed elements. Its `view` is always None, since they have to be unpacked."""
+
+    def read(self, parts: PartIndex, payloads: list[Payload]) -> NDArray[Any]:
+        self.view(parts, payloads)
+        if len(self._overlaps) == 1:
+            return self._values(self._overlaps[0], payloads)
+        return super().read(parts, payloads)
+
+    def _cover(self, parts: PartIndex, narrowed: str) -> list[_Overlap]:
+        return super()._cover(parts, PACKED)
+
+    def _values(self, overlap: _Overlap, payloads: list[Payload]) -> NDArray[Any]:
+        tile, part, shape, box, key = overlap
+        values = np.empty(boxes.shape(box), self._dtype, part.order)
+        slowest_first = slice(None, None, -1 if part.order == "F" else 1)
+        # A complex number has a code for each of its parts.
+        shape = (*shape[slowest_first], 2) if values.dtype.kind == "c" else shape[slowest_first] or (1,)
+        packed = memoryview(payloads[tile])[part.offset :]
+        codes = np.ndarray(shape, np.int16, packed)
+        wanted = codes if key is None else codes[key[slowest_first]]
+        wanted = wanted.ravel() if wanted.flags.c_contiguous else wanted
+        _native.unpack(packed, codes, wanted, values.ravel("K"), values.real.itemsize == 4)
+        values.flags.writeable = False
+        return values
+
+
 class SummaryReader:
     """Reads one box's summary, step after step."""
 
@@ -202,4 +230,6 @@ def reader(
         return ColumnReader(array, column)
     if summary:
         return SummaryReader(array, dtype, box, narrowed, SummarySpec(*summary))
+    if narrowed == PACKED:
+        return PackedReader(array, dtype, box, lists=lists)
     return BoxReader(array, dtype, box, narrowed, lists)

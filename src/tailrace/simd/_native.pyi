@@ -13,7 +13,10 @@ def chain(
     """
 
 _Reduction: TypeAlias = tuple[Any, ...]
-"""The bytes of a float before and after narrowing, then a `SummarySpec`'s fields, perhaps with no levels."""
+"""A float's bytes before and after narrowing, whether it is packed, and a `SummarySpec`'s fields.
+
+Without levels, no summary is made.
+"""
 
 def gather(
     piece: memoryview, parts: list[tuple[NDArray[Any], int, int, _Reduction | None]], hold_gil: bool, /
@@ -23,6 +26,14 @@ def gather(
     A part is an array of any strides, the offsets at which its padding and it begin, and its reduction.
     The padding is cleared. `protocol/arrays/summaries.py` describes levels and summaries.
     Unlike NumPy it can keep the GIL, which another thread could otherwise take and hold for 5 ms.
+    """
+
+def unpack(
+    part: memoryview, codes: NDArray[Any], wanted: NDArray[Any], out: NDArray[Any], is_single: bool, /
+) -> None:
+    """Fill `out` in C order with the floats that `wanted` stands for.
+
+    That is an ascending slice of the `codes`, which `gather` has packed at the start of `part`.
     """
 
 def compress(

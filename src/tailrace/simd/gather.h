@@ -1,7 +1,7 @@
 /* The pass that put makes over a rank's arrays, which is nearly all of the simulation's stall.
  *
- * It fills a piece with several parts. Each is made from one strided array, which is copied, narrowed or
- * surveyed. The parts take turns, one short stretch at a time, and the one that is furthest behind in memory goes
+ * It fills a piece with several parts. Each is made from one strided array, which is copied, narrowed, packed
+ * or surveyed. The parts take turns, one short stretch at a time, and the one that is furthest behind in memory goes
  * next. So elements that several parts need come from memory once, and after that from the cache. Only a batch of
  * neighbouring parts takes turns at a time, which keeps the work linear in their number.
  *
@@ -45,6 +45,7 @@ typedef struct Move {
     char *to, *part; /* The next byte to be written, and the first. */
     Py_ssize_t run_bytes, run_done_bytes, left_bytes;
     Survey *survey; /* It is large, so only a surveyed part has one. */
+    Packing *packing; /* Likewise for a packed part. */
     Band band;
     Axis *axes; /* Those that lead from run to run, the slowest first. */
 } Move;
@@ -99,6 +100,7 @@ static void pick(char *to, const char *from, Py_ssize_t count, Py_ssize_t stride
 
 static Py_ssize_t part_bytes(const Move *move) {
     if (move->is_surveyed) return sizeof(Summary);
+    if (move->packing) return packed_bytes(move->source.len / move->real_bytes);
     return move->real_bytes ? move->source.len / move->real_bytes * move->narrow_bytes : move->source.len;
 }
 
@@ -119,6 +121,7 @@ static int stays_cached(const Axis *across, const Axis *fastest) {
 static void plan_band(Move *move) {
     Band *band = &move->band;
     *band = (Band){0};
+    if (move->packing) return; /* It needs its stretches in order. */
     if (move->depth < 2 || move->source.len < STREAM_BYTES || move->run_bytes >= CACHE_LINE_BYTES) return;
     Axis *fastest = move->axes + move->depth - 1;
     if (llabs(fastest->stride) < CACHE_LINE_BYTES) return;
@@ -158,6 +161,10 @@ static void begin_move(Move *move, char *piece, Axis *axes) {
     move->left_bytes = is_in_place ? 0 : source->len;
     move->follower = NULL, move->is_prefetched = !move->real_bytes, move->is_streamed = part_bytes(move) >= STREAM_BYTES;
     if (move->is_surveyed) begin_survey(move->survey, source, move->is_fortran);
+    if (move->packing) {
+        move->packing->next_scale = move->part + codes_bytes(source->len / move->real_bytes);
+        move->packing->left_bytes = source->len, move->packing->collected_bytes = 0;
+    }
     memset(piece + move->gap, 0, move->offset - move->gap); /* The buffer may have held anything before. */
 }
 
@@ -277,8 +284,43 @@ INLINE const char *next_stretch(Move *move, char *staged, Py_ssize_t *size_bytes
     return stretch;
 }
 
-/* Copies, narrows or surveys one stretch. */
+INLINE void write_out(Move *move, const char *from, Py_ssize_t size) {
+    if (move->is_streamed && !(((uintptr_t)move->to | size) % 4)) stream(move->to, from, size);
+    else memcpy(move->to, from, size);
+    move->to += size;
+}
+
+static void pack_group(const Loops *loops, Move *move, const char *group, Py_ssize_t size_bytes) {
+    _Alignas(CACHE_LINE_BYTES) int16_t codes[GROUP_VALUES];
+    Packing *packing = move->packing;
+    Py_ssize_t size = size_bytes / move->real_bytes;
+    double scale = (move->real_bytes == sizeof(float) ? loops->to_codes32 : loops->to_codes64)(codes, group, size);
+    memset(codes + size, 0, codes_bytes(size) - size * sizeof *codes);
+    write_out(move, (char *)codes, codes_bytes(size));
+    memcpy(packing->next_scale, &scale, sizeof scale);
+    packing->next_scale += sizeof scale, packing->left_bytes -= size_bytes, packing->collected_bytes = 0;
+}
+
+static void pack_stretch(const Loops *loops, Move *move, const char *stretch, Py_ssize_t size) {
+    Packing *packing = move->packing;
+    for (Py_ssize_t taken; size; stretch += taken, size -= taken) {
+        Py_ssize_t group_bytes = Py_MIN(GROUP_VALUES * move->real_bytes, packing->left_bytes);
+        taken = Py_MIN(size, group_bytes - packing->collected_bytes);
+        if (taken == group_bytes) {
+            pack_group(loops, move, stretch, group_bytes);
+            continue;
+        }
+        memcpy(packing->group + packing->collected_bytes, stretch, taken);
+        if ((packing->collected_bytes += taken) == group_bytes) pack_group(loops, move, packing->group, group_bytes);
+    }
+}
+
+/* Copies, narrows, packs or surveys one stretch. */
 INLINE void take(const Loops *loops, Move *move, const char *stretch, Py_ssize_t size) {
+    if (move->packing) {
+        pack_stretch(loops, move, stretch, size);
+        return;
+    }
     _Alignas(CACHE_LINE_BYTES) char narrowed[STRETCH_BYTES / 2];
     if (move->narrow_bytes < move->real_bytes) {
         Narrow *to_half = move->real_bytes == sizeof(float) ? loops->to_half32 : loops->to_half64;
@@ -292,9 +334,7 @@ INLINE void take(const Loops *loops, Move *move, const char *stretch, Py_ssize_t
         if (move->survey->seen == move->survey->size) memcpy(move->to, &move->survey->summary, sizeof(Summary));
         return;
     }
-    if (move->is_streamed && !(((uintptr_t)move->to | size) % 4)) stream(move->to, stretch, size);
-    else memcpy(move->to, stretch, size);
-    move->to += size;
+    write_out(move, stretch, size);
 }
 
 /* Makes a plain copy band by band, straight into the piece, so that its rows may have any length. */
@@ -334,6 +374,7 @@ static int is_same_array(const Py_buffer *a, const Py_buffer *b) {
 static void lead(Move *survey, Move **moves, Py_ssize_t count) {
     for (Py_ssize_t n = 0; n < count; n++) {
         Move *other = moves[n];
+        if (other->packing && survey->band.across) continue;
         if (other != survey && other->left_bytes && is_same_array(&other->source, &survey->source)) {
             other->left_bytes = 0, other->follower = survey->follower, survey->follower = other;
             survey->is_prefetched |= other->is_prefetched && other->is_streamed;

@@ -35,6 +35,8 @@ typedef struct {
     void (*fold32)(const Fold *);
     void (*fold64)(const Fold *);
     PlaceOnAxis *place_on_axis;
+    Pack *to_codes32, *to_codes64;
+    Unpack *from_codes32, *from_codes64;
 } Loops;
 
 #include "gather.h"
@@ -147,20 +149,22 @@ static PyObject *chain(PyObject *module, PyObject *args) {
     return result;
 }
 
-/* Reads how a part is narrowed or surveyed. Returns whether there are loops for that. */
+/* Reads how a part is narrowed, packed or surveyed. Returns whether there are loops for that. */
 static int read_reduction(PyObject *reduction, Move *move) {
     const char *levels;
-    int of_magnitudes, seeks[2];
+    int is_packed, of_magnitudes, seeks[2];
     Py_ssize_t levels_bytes, item_bytes = move->source.itemsize;
     move->real_bytes = move->narrow_bytes = move->is_surveyed = 0;
-    move->survey = NULL;
+    move->survey = NULL, move->packing = NULL;
     if (reduction == Py_None)
         return 1;
-    if (!PyArg_ParseTuple(reduction, "iiy#ppp", &move->real_bytes, &move->narrow_bytes, &levels, &levels_bytes,
-                          &of_magnitudes, seeks, seeks + 1))
+    if (!PyArg_ParseTuple(reduction, "iipy#ppp", &move->real_bytes, &move->narrow_bytes, &is_packed, &levels,
+                          &levels_bytes, &of_magnitudes, seeks, seeks + 1))
         return 0;
     int real = move->real_bytes, narrow = move->narrow_bytes;
     if ((real != 4 && real != 8) || (narrow != 2 && narrow != 4 && narrow != real))
+        return 0;
+    if (is_packed && (levels_bytes || !(move->packing = PyMem_Malloc(sizeof(Packing)))))
         return 0;
     if (!(move->is_surveyed = levels_bytes > 0))
         return item_bytes == real || item_bytes == 2 * real;
@@ -204,10 +208,68 @@ static PyObject *gather(PyObject *module, PyObject *args) {
             PyList_SetItem(orders, held, PyBool_FromLong(moves[held].is_fortran));
         PyBuffer_Release(&moves[held].source);
         PyMem_Free(moves[held].survey);
+        PyMem_Free(moves[held].packing);
     }
     PyMem_Free(moves);
     PyBuffer_Release(&piece);
     return orders;
+}
+
+/* Unpacks the codes from `row` on, along this axis and the later ones. Returns where the next values go. */
+static char *unpack_along(int axis, const Py_buffer *wanted, const char *row, const Py_buffer *whole, int is_single,
+                          char *to) {
+    Py_ssize_t left = wanted->shape[axis], stride = left > 1 ? wanted->strides[axis] : (Py_ssize_t)sizeof(int16_t);
+    if (axis + 1 < wanted->ndim) {
+        for (; left--; row += stride)
+            to = unpack_along(axis + 1, wanted, row, whole, is_single, to);
+        return to;
+    }
+    int16_t codes[GROUP_VALUES];
+    double scale;
+    const char *first = whole->buf, *scales = first + codes_bytes(whole->len / sizeof *codes);
+    for (Py_ssize_t count; left; left -= count, row += count * stride) {
+        Py_ssize_t group = (row - first) / sizeof codes;
+        count = Py_MIN(left, 1 + (first + (group + 1) * sizeof codes - row - 1) / stride);
+        if (stride == sizeof *codes)
+            memcpy(codes, row, count * sizeof *codes);
+        else
+            pick((char *)codes, row, count, stride, sizeof *codes);
+        memcpy(&scale, scales + group * sizeof scale, sizeof scale);
+        (is_single ? loops->from_codes32 : loops->from_codes64)(to, codes, count, scale);
+        to += count * (is_single ? sizeof(float) : sizeof(double));
+    }
+    return to;
+}
+
+/* Whether `whole` is the start of `part`, `wanted` an ascending slice of it, and `out` as large as that. */
+static int can_unpack(const Py_buffer *part, const Py_buffer *whole, const Py_buffer *wanted, Py_ssize_t out_size) {
+    const char *last = wanted->buf;
+    int fits = whole->buf == part->buf && packed_bytes(whole->len / sizeof(int16_t)) <= part->len && out_size &&
+               wanted->ndim && wanted->itemsize == sizeof(int16_t) && wanted->len == out_size * wanted->itemsize;
+    for (int axis = 0; fits && axis < wanted->ndim; axis++)
+        fits = wanted->strides[axis] > 0, last += (wanted->shape[axis] - 1) * wanted->strides[axis];
+    return fits && wanted->buf >= whole->buf && last < (char *)whole->buf + whole->len;
+}
+
+static PyObject *unpack(PyObject *module, PyObject *args) {
+    Py_buffer part, whole, wanted, out;
+    PyObject *slice;
+    int is_single;
+    if (!PyArg_ParseTuple(args, "y*y*Ow*p", &part, &whole, &slice, &out, &is_single))
+        return NULL;
+    if (!PyObject_GetBuffer(slice, &wanted, PyBUF_STRIDES)) {
+        if (can_unpack(&part, &whole, &wanted, out.len / (is_single ? sizeof(float) : sizeof(double)))) {
+            Py_BEGIN_ALLOW_THREADS
+            unpack_along(0, &wanted, wanted.buf, &whole, is_single, out.buf);
+            Py_END_ALLOW_THREADS
+        } else
+            PyErr_SetString(PyExc_ValueError, "the codes do not fit the packed part or the output");
+        PyBuffer_Release(&wanted);
+    }
+    PyBuffer_Release(&part);
+    PyBuffer_Release(&whole);
+    PyBuffer_Release(&out);
+    return PyErr_Occurred() ? NULL : Py_NewRef(Py_None);
 }
 
 static PyObject *fill_moments(const Py_buffer *view, int sample_axes, Py_ssize_t rank, const Py_buffer *out) {
@@ -413,6 +475,7 @@ static PyObject *limit_lanes(PyObject *module, PyObject *args) {
 static PyMethodDef methods[] = {
     {"chain", chain, METH_VARARGS, NULL},
     {"gather", gather, METH_VARARGS, NULL},
+    {"unpack", unpack, METH_VARARGS, NULL},
     {"compress", compress, METH_VARARGS, NULL},
     {"moments", moments, METH_VARARGS, NULL},
     {"project", project, METH_VARARGS, NULL},

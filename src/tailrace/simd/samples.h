@@ -28,6 +28,29 @@ typedef struct {
 
 typedef void Narrow(char *to, const char *stretch, Py_ssize_t size);
 
+/* A packed part has a 16-bit code for each value, padding up to a multiple of 8 bytes, and then a double for each
+ * group of values: the magnitude that LARGEST_CODE stands for. */
+#define GROUP_VALUES 256
+enum { LARGEST_CODE = INT16_MAX - 1, INFINITY_CODE = INT16_MAX, NAN_CODE = INT16_MIN };
+
+typedef double Pack(int16_t *codes, const char *group, Py_ssize_t size);
+typedef void Unpack(char *group, const int16_t *codes, Py_ssize_t size, double scale);
+
+/* A packing that is under way. It collects the groups that do not lie within one stretch. */
+typedef struct {
+    char *next_scale;
+    Py_ssize_t left_bytes, collected_bytes;
+    char group[GROUP_VALUES * sizeof(double)];
+} Packing;
+
+static Py_ssize_t codes_bytes(Py_ssize_t values) {
+    return (values * sizeof(int16_t) + sizeof(double) - 1) / sizeof(double) * sizeof(double);
+}
+
+static Py_ssize_t packed_bytes(Py_ssize_t values) {
+    return codes_bytes(values) + (values + GROUP_VALUES - 1) / GROUP_VALUES * sizeof(double);
+}
+
 /* Turns a position in the survey's walk into a flat index in C order. */
 static int64_t place_in_c_order(const Survey *survey, Py_ssize_t position) {
     if (!survey->fortran) return position;

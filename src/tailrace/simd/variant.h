@@ -8,6 +8,7 @@
 #include "moments.h"
 #include "chain.h"
 #include "survey.h"
+#include "pack.h"
 #include "fold.h"
 #undef TYPED
 #undef REAL
@@ -23,6 +24,7 @@
 #include "moments.h"
 #include "chain.h"
 #include "survey.h"
+#include "pack.h"
 #include "fold.h"
 #undef TYPED
 #undef REAL
@@ -44,6 +46,7 @@ static const Loops VARIANT(loops) = {
     VARIANT(moments32), VARIANT(moments64), VARIANT(project),  VARIANT(decode),
     VARIANT(encode),    VARIANT(to_half32), VARIANT(to_half64), VARIANT(to_single),
     VARIANT(fold32),    VARIANT(fold64),    VARIANT(place_on_axis),
+    VARIANT(to_codes32),    VARIANT(to_codes64),    VARIANT(from_codes32),  VARIANT(from_codes64),
 };
 
 #undef VARIANT

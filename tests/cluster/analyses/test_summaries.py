@@ -80,3 +80,34 @@ def test_a_contract_shows_the_elements_that_an_alert_needs_because_of_other_jobs
         assert receipt.wait(PATIENCE_S) == "accepted"
         assert receipt.nbytes == sum(job.contract.nbytes for job in (first, *higher))
         assert receipt.distinct_bytes == first.contract.nbytes == PHI[0].nbytes
+
+
+def test_packed_values_depend_on_no_other_job_and_on_nothing_that_is_sliced_off(cluster, client):
+    phi = np.repeat(PHI[4:5], 4, axis=0)
+    phi[..., 0] = 1e30
+    inner = phi[0, ..., 1:]
+    with run(cluster, {"phi": phi}, {"phi": ([7, 30], 2)}) as ranks:
+        x = client.array("phi")
+        packed = x.packed()[..., 1:]
+        job = client.submit({"x": packed, "slope": np.diff(packed, axis=1), "change": packed - packed.lag(1)})
+        assert ranks.put(2) == [job.contract.nbytes] * 2
+        assert inner.nbytes / 4 < job.contract.nbytes < inner.nbytes / 3.9
+        assert "packed" in str(job.contract)
+        others = client.submit(
+            {"whole": x.packed(), "error": (packed - x[..., 1:]).astype("float32")}, priority=1
+        )
+        ranks.put(2)
+    results = published(job)
+    first, *later = values(results["x"])
+    assert_array_equal(later, [first] * 3)
+    assert_array_equal(np.isnan(first), np.isnan(inner))
+    assert 0 < np.nanmax(abs(first - inner)) <= 2**-15 * np.nanmax(abs(inner))
+    assert_array_equal(values(results["slope"]), [np.diff(first, axis=0)] * 4)
+    assert_array_equal(results["change"][-1].value, 0 * first)
+    assert_array_equal(published(others)["error"][-1].value, (first - inner).astype("float32"))
+
+
+def test_evaluate_shows_what_packing_does():
+    found = tailrace.evaluate(lambda arrays: {"x": arrays["phi"].packed()}, {"phi": PHI[:2]})
+    errors = abs(np.array([result.value for result in found["x"]]) - PHI[:2])
+    assert 0 < errors.max() <= 2**-15 * abs(PHI[:2]).max()

@@ -214,7 +214,7 @@ def test_narrowing_rounds_as_numpy_does(wide, narrow, lanes):
     piece = memoryview(bytearray(expected.nbytes))
     with as_a_solver_sets_it():
         _native.gather(
-            piece, [(values, 0, 0, (real.itemsize, np.finfo(narrow).bits // 8, b"", 0, 0, 0))], True
+            piece, [(values, 0, 0, (real.itemsize, np.finfo(narrow).bits // 8, 0, b"", 0, 0, 0))], True
         )
     assert piece == expected.tobytes()
 

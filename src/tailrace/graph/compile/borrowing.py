@@ -13,6 +13,7 @@ from msgspec.structs import replace
 
 from tailrace.executor import program
 from tailrace.executor.program import PIECE, RECALL, SAVE
+from tailrace.protocol.arrays.summaries import PACKED
 from tailrace.protocol.control.by_partition import NO_AMOUNTS, Amounts
 from tailrace.protocol.control.jobs import AnalysisSpec, Loan
 
@@ -37,7 +38,8 @@ class _Outline:
                     self._updates[slot] = tuple(inputs[n] for n in (place, *gates))
             elif kind == RECALL:
                 self.slots[number], details = (details[0], partition), (partition, details[1])
-            elif kind == PIECE and not details[4]:  # Whether a rank narrows it changes no value.
+            elif kind == PIECE and not details[4] and details[3] != PACKED:
+                # Whether a rank narrows it changes no value.
                 details = (*details[:3], *details[5:])
             self.tasks.append((number, (kind, repr(details)), inputs))
         self.classes = dict.fromkeys(self.slots, 0)

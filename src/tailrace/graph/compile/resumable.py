@@ -140,7 +140,7 @@ def _roles(fields: Sequence[Field], feeding: set[Field]) -> dict[Field, str]:
     if alike := [field for field in computed if kinds[_kind(field)] > 1]:
         outlines = _outlines(fields_behind(field.view() for field in alike))
         roles |= {field: f"{roles[field]} #{outlines[field]}" for field in alike}
-    roles |= {x: f"array {x.layout.name}: {_kind(x)}" for x in fields if isinstance(x, Source)}
+    roles |= {x: f"array {x.identity}: {_kind(x)}" for x in fields if isinstance(x, Source)}
     return roles | {TIME: "time"}
 
 

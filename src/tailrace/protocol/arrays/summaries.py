@@ -1,9 +1,10 @@
-"""What a rank can send in place of its elements: narrower floats, or a summary of a few numbers.
+"""What a rank can send in place of its elements: narrower or packed floats, or a summary of a few numbers.
 
 A summary is all that `alert`, `max` and `min` need to know of a box.
 """
 
 import struct
+from math import ceil
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -17,7 +18,18 @@ SUMMARY = struct.Struct("<3q2d")
 """These two are laid out as `simd/samples.h` has them."""
 SUMMARISED = ("float32", "float64")
 """The types that a summary can be made of."""
-NARROWER = {"float32": ("float16",), "float64": ("float32", "float16"), "complex128": ("complex64",)}
+PACKED = "packed"
+"""Stands in the place of a narrower type for 16-bit codes with a scale for each group of `GROUP_VALUES`.
+
+Unlike the others, it cannot be left to the worker, whose groups would differ.
+"""
+GROUP_VALUES = 256
+NARROWER = {
+    "float32": ("float16", PACKED),
+    "float64": ("float32", "float16", PACKED),
+    "complex64": (PACKED,),
+    "complex128": ("complex64", PACKED),
+}
 """By an array's type: those that a rank can convert it to."""
 
 
@@ -53,9 +65,19 @@ class BoxSummary(NamedTuple):
         return cls._make((*SUMMARY.unpack_from(payload, offset), shape))
 
 
+def elements_bytes(count: int, dtype: str, narrowed: str) -> int:
+    """The size of so many elements of one part, as they are sent."""
+    if narrowed != PACKED:
+        return count * np.dtype(narrowed or dtype).itemsize
+    values = 2 * count if np.dtype(dtype).kind == "c" else count
+    # Each word of eight bytes holds four codes, or one scale.
+    return 8 * (ceil(values / 4) + ceil(values / GROUP_VALUES))
+
+
 def native_reduction(dtype: Any, narrowed: str, summary: SummarySpec | None) -> tuple[Any, ...] | None:
     """How `_native.gather` is told to narrow elements of this type, to summarise them, or to do both."""
     if not (narrowed or summary):
         return None
-    widths = (np.finfo(each).bits // 8 for each in (dtype, narrowed or dtype))
-    return *widths, *astuple(summary or SummarySpec(b""))
+    before = np.finfo(dtype).bits // 8
+    after = 2 if narrowed == PACKED else np.finfo(narrowed or dtype).bits // 8
+    return before, after, narrowed == PACKED, *astuple(summary or SummarySpec(b""))

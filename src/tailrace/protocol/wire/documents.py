@@ -5,7 +5,6 @@ from collections.abc import Collection, Iterable, Mapping, Sequence
 from typing import Any, NamedTuple, TypeVar
 
 import msgspec
-import numpy as np
 from msgspec import Struct, msgpack
 from msgspec.structs import replace
 
@@ -14,7 +13,7 @@ from tailrace.protocol.arrays.declaration import Layout
 from tailrace.protocol.arrays.decomposition import Decomposition, SharedTables
 from tailrace.protocol.arrays.index_lists import Digests
 from tailrace.protocol.arrays.particles import ColumnRead
-from tailrace.protocol.arrays.summaries import SUMMARY, SummarySpec
+from tailrace.protocol.arrays.summaries import PACKED, SUMMARY, SummarySpec, elements_bytes
 from tailrace.protocol.control.by_partition import Packed
 from tailrace.protocol.control.jobs import MOST_STEPS, AnalysisSpec, JobSpec, Program, Read
 from tailrace.protocol.state_machine import Payload
@@ -158,7 +157,7 @@ def sent_bytes(read: Read, dtype: str) -> int:
     """The size of what a rank sends for a read of an array of this type. For particles it is the grant."""
     if read.column:
         return read.column.granted_bytes
-    return SUMMARY.size if read.summary else boxes.size(read.box) * np.dtype(read.narrowed or dtype).itemsize
+    return SUMMARY.size if read.summary else elements_bytes(boxes.size(read.box), dtype, read.narrowed)
 
 
 def most_elements(found: Collection[boxes.Box], blocks: Sequence[boxes.Box]) -> int:
@@ -194,16 +193,18 @@ def bytes_by_rank(
 
 def bytes_by_form(reads: Iterable[Read], layouts: Mapping[str, Layout], rank: int) -> dict[Read, int]:
     """The same bound for each form among some reads of one rank. A form's largest read stands for it."""
-    return {
-        form.read(max(found, key=boxes.size)): most_elements(found, layouts[form.array].boxes_of(rank))
-        * (
-            form.column.granted_bytes
-            if form.column
-            else np.dtype(form.narrowed or layouts[form.array].dtype).itemsize
-        )
-        for form, found in by_form(reads).items()
-        if not form.summary
-    }
+    sizes = {}
+    for form, found in by_form(read for read in reads if not read.summary).items():
+        layout, largest = layouts[form.array], form.read(max(found, key=boxes.size))
+        blocks = layout.boxes_of(rank)
+        if form.column:
+            sizes[largest] = most_elements(found, blocks) * form.column.granted_bytes
+        elif form.narrowed == PACKED:  # Packed reads that overlap are each sent whole.
+            parts = (part for block in blocks for part in boxes.within(found, block))
+            sizes[largest] = sum(elements_bytes(boxes.size(part), layout.dtype, PACKED) for part in parts)
+        else:
+            sizes[largest] = elements_bytes(most_elements(found, blocks), layout.dtype, form.narrowed)
+    return sizes
 
 
 def form_of(read: Read) -> Form:

@@ -3,6 +3,7 @@
 A pipeline's program runs on whatever comes: the summary, the narrowed elements or the filtered rows that it
 asked for, or else the plain elements, which the worker then reduces. So the choice can follow the other jobs,
 and never changes a result. The rank and the scheduler's plan of memory both make it here.
+Packed elements are always sent as asked.
 """
 
 from collections import Counter
@@ -18,6 +19,7 @@ from tailrace.protocol.arrays import boxes
 from tailrace.protocol.arrays.boxes import Box
 from tailrace.protocol.arrays.declaration import Layout
 from tailrace.protocol.arrays.particles import Column, ColumnRead
+from tailrace.protocol.arrays.summaries import PACKED
 from tailrace.protocol.control.jobs import AnalysisSpec, Read, Reads
 from tailrace.protocol.wire import documents
 
@@ -57,7 +59,7 @@ def choose(
     sent = dict(zip(asked, _within_passes(asked, held), strict=True))
     widened = _not_worth_narrowing(sent.values(), held)
     for read, form in sent.items():
-        if form.array in widened and not form.summary:
+        if form.array in widened and not form.summary and form.narrowed != PACKED:
             sent[read] = documents.plain(form)
     chosen = {}
     anyway: set[Read] = set()
@@ -119,9 +121,9 @@ def planned(
 
 
 def unreduced(spec: AnalysisSpec) -> AnalysisSpec:
-    """The same pipeline, with every reduction left to the workers."""
+    """The same pipeline, with every reduction but packing left to the workers."""
     plain = {
-        rank: documents.union(map(documents.plain, reads))
+        rank: documents.union(read if read.narrowed == PACKED else documents.plain(read) for read in reads)
         for rank, reads in spec.reads.items()
         if any(read.summary or read.narrowed for read in reads)
     }
@@ -164,7 +166,7 @@ def whole_columns(read: Read, declared: Iterable[Column]) -> list[Read]:
 
 def _not_worth_narrowing(reads: Iterable[Read], held: Mapping[str, Holding]) -> set[str]:
     """The arrays whose narrowed and plain elements together would be no smaller than the plain ones alone."""
-    elements = [read for read in reads if not (read.summary or read.lists)]
+    elements = [read for read in reads if not (read.summary or read.lists or read.narrowed == PACKED)]
     widened = set()
     for array in {read.array for read in elements if read.narrowed}:
         (dtype, blocks, _), own = held[array], [read for read in elements if read.array == array]

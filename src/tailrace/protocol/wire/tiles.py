@@ -3,6 +3,7 @@
 Pipelines share the elements that they have in common, with two exceptions. One that would otherwise keep a
 far larger tile alive on its own gets a second copy of its few elements. So does one whose share would take
 long to work out, or would break into many boxes, as rows do where they cross columns.
+Packed elements are shared only as whole reads, since a value depends on the others in its group.
 
 Summaries have tiles of their own, unless all their readers wait for a tile of elements anyway. Particles
 always have their own, since those may have to wait for room.
@@ -18,6 +19,7 @@ from msgspec.structs import replace
 
 from tailrace.protocol.arrays import boxes
 from tailrace.protocol.arrays.declaration import Block, Layout
+from tailrace.protocol.arrays.summaries import PACKED
 from tailrace.protocol.control.jobs import Read, Steps
 from tailrace.protocol.wire import documents, pushdown
 
@@ -180,6 +182,8 @@ class _Sharing:
             if (other := next(taken.meeting(read), None)) is None:
                 fresh.append(read)
                 continue
+            if read.narrowed == PACKED:
+                return None
             rest = boxes.subtract(read.box, other.box)
             if (added := added + max(0, len(rest) - 1)) > self._spare_boxes:
                 return None
