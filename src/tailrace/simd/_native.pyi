@@ -7,9 +7,10 @@ def chain(
 ) -> tuple[int, int]:
     """Run a `chains.Chain` in float32 or float64. Returns whether it overflowed, and whether it underflowed.
 
-    The arrays hold aligned floats. `walk` has two int64 for each axis, the fastest first: its number and its
-    length. `ending` is -1 to store the values in `out`, or the code of the operation that reduces them into
-    it. `out` must be contiguous along the fastest axis, unless that is reduced. Sums are float64.
+    The arrays hold booleans or aligned floats. `walk` has two int64 for each axis, the fastest first: its
+    number and its length. `ending` is -1 to store the values in `out`, or the code of the operation that
+    reduces them into it. `out` must be contiguous along the fastest axis, unless that is reduced. Sums are
+    float64.
     """
 
 _Reduction: TypeAlias = tuple[Any, ...]

@@ -1,31 +1,12 @@
 /* A chain of elementwise arithmetic in one pass over memory, rounded as NumPy rounds each operation.
  *
- * All steps run on one stretch of the walk before the next is begun, so their results stay in the L1 cache. A stretch
- * may span many rows. Where it ends depends on the shape alone, so a sum has the same bits whatever the strides. */
+ * The values of one stretch of the walk are computed, and then stored or reduced while they are in the L1 cache. A
+ * stretch may span many rows. Where it ends depends on the shape alone, so a sum has the same bits whatever the strides. */
 
 #define LENGTH (Py_ssize_t)(CHAIN_STRETCH_BYTES / sizeof(REAL))
+#define WIDTH (Py_ssize_t)(LANES * sizeof(float) / sizeof(REAL))
 
-#define EACH(value)                                                                                                    \
-    _Pragma("GCC unroll 4") for (Py_ssize_t i = 0; i < count; i++) result[i] = (value);                                \
-    break
-
-TARGET INLINE void TYPED(operate)(int operation, const REAL *a, const REAL *b, REAL *restrict result,
-                                  Py_ssize_t count) {
-    switch (operation) {
-    case ADD: EACH(a[i] + b[i]);
-    case SUBTRACT: EACH(a[i] - b[i]);
-    case MULTIPLY: EACH(a[i] * b[i]);
-    case DIVIDE: EACH(a[i] / b[i]);
-    case SQUARE: EACH(a[i] * a[i]);
-    case NEGATE: EACH(-a[i]);
-    case ABSOLUTE: EACH(sizeof(REAL) == sizeof(float) ? fabsf(a[i]) : fabs(a[i]));
-    case MINIMUM: EACH((a[i] < b[i]) | (a[i] != a[i]) ? a[i] : b[i]);
-    case MAXIMUM: EACH((a[i] > b[i]) | (a[i] != a[i]) ? a[i] : b[i]);
-    case ROOT: EACH(sizeof(REAL) == sizeof(float) ? sqrtf(a[i]) : sqrt(a[i]));
-    }
-}
-
-#undef EACH
+#include "evaluate.h"
 
 /* Fills `to` in whole vectors. The last one overlaps the one before, which is quicker than a loop over the rest. */
 #define FILL(value)                                                                                                    \
@@ -41,54 +22,67 @@ TARGET INLINE void TYPED(operate)(int operation, const REAL *a, const REAL *b, R
 TARGET INLINE void TYPED(load_row)(const Cursor *cursor, REAL *restrict to, Py_ssize_t count) {
     const char *from = cursor->at;
     Py_ssize_t stride = cursor->axis->stride;
-    if (count >= LANES && !stride) {
-        REAL number = cursor->is_single ? *(const float *)from : *(const double *)from;
-        FILL(number)
-    } else if (count >= LANES && cursor->is_single && stride == sizeof(float)) {
-        prefetch_ahead(from, count * stride);
-        FILL(((const float *)from)[first + lane])
-    } else if (count >= LANES && !cursor->is_single && stride == sizeof(double)) {
-        prefetch_ahead(from, count * stride);
-        FILL(((const double *)from)[first + lane])
-    } else
+    int item_bytes = cursor->item_bytes;
+    if (count < LANES || (stride && stride != item_bytes)) {
         for (Py_ssize_t i = 0; i < count; i++, from += stride)
-            to[i] = cursor->is_single ? *(const float *)from : *(const double *)from;
+            to[i] = element_at(from, item_bytes);
+        return;
+    }
+    prefetch_ahead(from, count * stride);
+    if (!stride) {
+        REAL number = element_at(from, item_bytes);
+        FILL(number)
+    } else if (item_bytes == sizeof(float))
+        FILL(((const float *)from)[first + lane])
+    else if (item_bytes == sizeof(double))
+        FILL(((const double *)from)[first + lane])
+    else
+        for (Py_ssize_t i = 0; i < count; i++)
+            to[i] = from[i] != 0;
 }
 
 #undef FILL
 
-/* Returns an operand's next stretch: where it lies if it can be used as it is, and otherwise as a copy in `room`. */
-TARGET INLINE const REAL *TYPED(load_stretch)(Cursor *cursor, REAL *room, Py_ssize_t count) {
-    int has_type = cursor->is_single == (sizeof(REAL) == sizeof(float));
-    if (has_type && cursor->axis->stride == sizeof(REAL) && cursor->axis->left >= count) {
-        const REAL *values = (const REAL *)cursor->at;
-        move_on(cursor, count);
-        return values;
-    }
+/* Copies an operand's next stretch. If that is less than a vector, its last element fills the rest. */
+TARGET static void TYPED(copy_stretch)(Cursor *cursor, REAL *room, Py_ssize_t count) {
     for (Py_ssize_t done = 0, part; done < count; done += part) {
         part = Py_MIN(count - done, cursor->axis->left);
         TYPED(load_row)(cursor, room + done, part);
         move_on(cursor, part);
     }
-    return room;
+    for (Py_ssize_t i = count; i < WIDTH; i++)
+        room[i] = room[count - 1];
 }
 
 TARGET INLINE double TYPED(sum_of)(const REAL *values, Py_ssize_t count) {
-    typedef double Sums __attribute__((vector_size(LANES / 2 * sizeof(double))));
-    typedef REAL Terms __attribute__((vector_size(LANES / 2 * sizeof(REAL)), aligned(sizeof(REAL)), may_alias));
-    Sums even = {0}, odd = {0};
+    enum { TERMS = LANES / 2 };
+    typedef double Sums __attribute__((vector_size(TERMS * sizeof(double))));
+#define ADD_TO(sums, first)                                                                                            \
+    do {                                                                                                               \
+        Sums terms;                                                                                                    \
+        for (int lane = 0; lane < TERMS; lane++)                                                                       \
+            terms[lane] = (values + (first))[lane];                                                                    \
+        sums += terms;                                                                                                 \
+    } while (0)
+    /* There are four sums, so that no addition waits for the one before it. */
+    Sums a = {0}, b = {0}, c = {0}, d = {0};
     Py_ssize_t i = 0;
-    for (; i + LANES <= count; i += LANES) {
-        even += __builtin_convertvector(*(const Terms *)(values + i), Sums);
-        odd += __builtin_convertvector(*(const Terms *)(values + i + LANES / 2), Sums);
+    for (; i + 4 * TERMS <= count; i += 4 * TERMS) {
+        ADD_TO(a, i);
+        ADD_TO(b, i + TERMS);
+        ADD_TO(c, i + 2 * TERMS);
+        ADD_TO(d, i + 3 * TERMS);
     }
-    double rest = 0, total = 0;
+    for (; i + TERMS <= count; i += TERMS)
+        ADD_TO(a, i);
+#undef ADD_TO
+    double total = 0;
     for (; i < count; i++)
-        rest += values[i];
-    even += odd;
-    for (int lane = 0; lane < LANES / 2; lane += 2)
-        total += even[lane] + even[lane + 1];
-    return total + rest;
+        total += values[i];
+    a = (a + b) + (c + d);
+    for (int lane = 0; count >= TERMS && lane < TERMS; lane += 2)
+        total += a[lane] + a[lane + 1];
+    return total;
 }
 
 TARGET INLINE REAL TYPED(extreme_of)(int ending, const REAL *values, Py_ssize_t count) {
@@ -117,7 +111,9 @@ TARGET INLINE void TYPED(end_each)(const Chain *chain, const REAL *restrict valu
         EACH(REAL, (*place < values[i]) | (*place != *place) ? *place : values[i])
     else if (chain->ending == MAXIMUM)
         EACH(REAL, (*place > values[i]) | (*place != *place) ? *place : values[i])
-    else if (chain->out.is_single)
+    else if (chain->out.item_bytes == 1)
+        EACH(char, values[i] != 0)
+    else if (chain->out.item_bytes == sizeof(float))
         EACH(float, values[i])
     else
         EACH(double, values[i])
@@ -126,7 +122,7 @@ TARGET INLINE void TYPED(end_each)(const Chain *chain, const REAL *restrict valu
 #undef EACH
 
 /* Stores or reduces a stretch. Along a reduced axis, the result's cursor stays in one place. */
-TARGET INLINE void TYPED(end_stretch)(Chain *chain, const REAL *values, Py_ssize_t count) {
+TARGET OUT_OF_LINE void TYPED(end_stretch)(Chain *chain, const REAL *values, Py_ssize_t count) {
     Cursor *out = &chain->out;
     for (Py_ssize_t part; count; count -= part, values += part) {
         part = Py_MIN(count, out->axis->left);
@@ -148,41 +144,44 @@ TARGET INLINE void TYPED(end_stretch)(Chain *chain, const REAL *values, Py_ssize
     }
 }
 
-TARGET INLINE void TYPED(run_stretch)(Chain *chain, Py_ssize_t count, const REAL **slots, REAL (*scratch)[LENGTH]) {
-    const char *in_place[CHAIN_SLOTS];
-    int streams = 0, end = chain->operands + chain->steps;
-    for (int slot = 0; slot < chain->operands; slot++) {
-        Cursor *cursor = chain->cursors + slot;
-        int is_number = cursor->axes <= 1 && !cursor->axis->stride;
-        if (!is_number || !slots[slot])
-            slots[slot] = TYPED(load_stretch)(cursor, scratch[slot], count);
-        if (slots[slot] != scratch[slot])
-            in_place[streams++] = (const char *)slots[slot];
+/* Computes a stretch's values, in runs of one length. Each operand has a room for what cannot be read in place. */
+TARGET OUT_OF_LINE void TYPED(compute_stretch)(Chain *chain, REAL (*rooms)[LENGTH], REAL *values, Py_ssize_t count,
+                                               Py_ssize_t run) {
+    const void *runs[CHAIN_OPERANDS];
+    for (int slot = 0; slot < chain->operands; slot++)
+        if (chain->is_copied[slot])
+            TYPED(copy_stretch)(chain->cursors + slot, rooms[slot], count);
+    for (Py_ssize_t done = 0; done < count; done += run) {
+        for (int slot = 0; slot < chain->operands; slot++) {
+            Cursor *cursor = chain->cursors + slot;
+            if (chain->is_copied[slot]) {
+                runs[slot] = rooms[slot] + done;
+                continue;
+            }
+            runs[slot] = cursor->at;
+            if (chain->sources[slot] == NUMBER)
+                *rooms[slot] = element_at(cursor->at, cursor->item_bytes), runs[slot] = rooms[slot];
+            move_on(cursor, run);
+        }
+        TYPED(evaluate)(chain, runs, values + done, Py_MAX(run, WIDTH));
     }
-    /* Each step, and the ending, prefetches a share of what is read in place. In one burst, the prefetches would
-     * wait for each other, and the memory would then idle during the arithmetic. */
-    const unsigned char *step = chain->code;
-    for (int slot = chain->operands, fetched = 0;; slot++, step += STEP_BYTES, fetched += chain->share_bytes) {
-        for (int stream = 0; stream < streams && fetched < CHAIN_STRETCH_BYTES; stream++)
-            prefetch_ahead(in_place[stream] + fetched, chain->share_bytes);
-        if (slot == end)
-            break;
-        TYPED(operate)(step[0], slots[step[1]], slots[step[2]], scratch[slot], count);
-        slots[slot] = scratch[slot];
-    }
-    TYPED(end_stretch)(chain, slots[end - 1], count);
 }
 
+/* A layer is as many of the fastest axes as fit in a stretch, and a sheet is those and one more. Each sheet is cut into
+ * stretches of whole layers, as evenly as can be. So an operand's row either divides a stretch or spans all of it. */
 TARGET static void TYPED(chain)(Chain *chain) {
-    _Alignas(CACHE_LINE_BYTES) REAL scratch[CHAIN_SLOTS][LENGTH];
-    const REAL *slots[CHAIN_SLOTS] = {0};
-    int lines = CHAIN_STRETCH_BYTES / CACHE_LINE_BYTES;
-    chain->share_bytes = (lines + chain->steps) / (chain->steps + 1) * CACHE_LINE_BYTES;
-    Py_ssize_t left = chain->size;
-    for (; left >= LENGTH; left -= LENGTH)
-        TYPED(run_stretch)(chain, LENGTH, slots, scratch);
-    if (left)
-        TYPED(run_stretch)(chain, left, slots, scratch);
+    _Alignas(CACHE_LINE_BYTES) REAL rooms[CHAIN_OPERANDS][LENGTH], values[LENGTH];
+    Py_ssize_t run = choose_sources(chain, sizeof(REAL), WIDTH), layer = 1, layers = 1;
+    for (int n = 0; n < chain->axes && layer * layers <= LENGTH; n++)
+        layer *= layers, layers = chain->walk[n][1];
+    Py_ssize_t stretches = (layers - 1) / (LENGTH / layer) + 1, fewest = layers / stretches, longer = layers % stretches;
+    for (Py_ssize_t done = 0; done < chain->size; done += layer * layers)
+        for (Py_ssize_t n = 0; n < stretches; n++) {
+            Py_ssize_t count = (fewest + (n < longer)) * layer;
+            TYPED(compute_stretch)(chain, rooms, values, count, Py_MIN(run, count));
+            TYPED(end_stretch)(chain, values, count);
+        }
 }
 
 #undef LENGTH
+#undef WIDTH

@@ -1,33 +1,57 @@
 /* What a chain works on: arrays of any strides, which are broadcast to one shape and walked in one order. */
 
-/* Slots number a chain's operands and then its steps' results. A step is an operation and two slots. */
-enum { ADD, SUBTRACT, MULTIPLY, DIVIDE, SQUARE, NEGATE, ABSOLUTE, MINIMUM, MAXIMUM, ROOT, OPERATIONS };
+/* The operations up to WHERE take a second argument. `chains.py` lists them in the same order. */
+enum {
+    LOAD, ADD, SUBTRACT, MULTIPLY, DIVIDE, MINIMUM, MAXIMUM,
+    LESS, LESS_EQUAL, GREATER, GREATER_EQUAL, EQUAL, NOT_EQUAL, WHERE,
+    SQUARE, NEGATE, ABSOLUTE, ROOT, NOT, IS_NAN, IS_FINITE, ROUND_TO_SINGLE, SAVE, OPERATIONS
+};
+/* Where that argument is: in a saved result, in one number, or in a row of the chain's type or of float32. */
+enum { SAVED, NUMBER, ROW, ROW_OF_SINGLES, SOURCES };
 /* A chain ends by reducing its values with ADD, MINIMUM or MAXIMUM, or by storing them. */
 #define STORE (-1)
-#define STEP_BYTES 3
-#define CHAIN_SLOTS 40
-#define CHAIN_STRETCH_BYTES 1024
+/* Slots number a chain's operands and then its steps' results. */
+#define CHAIN_OPERANDS 40
+#define CHAIN_SLOTS 128
+#define CHAIN_INSTRUCTIONS (5 * CHAIN_SLOTS)
+#define CHAIN_STRETCH_BYTES 4096
+#define ACCUMULATOR_VECTORS 8
+/* Rows of fewer vectors than this are copied end to end, since they would leave most of the accumulator idle. */
+#define SHORT_ROW_VECTORS 3
 /* A long sum is added up from subtotals of this many stretches, so that its rounding errors grow slowly. */
 #define SUBTOTAL_STRETCHES 128
+
+typedef struct {
+    unsigned char code; /* It arrives as the operation, and becomes `operation * SOURCES + source` before the walk. */
+    unsigned char slot;
+    unsigned char condition; /* For WHERE: the slot in which its condition was saved. */
+} Instruction;
 
 /* A place in an array. Axes that continue each other in memory count as one, and the fastest comes first.
  * A row is a line along that axis. */
 typedef struct {
     char *at;
-    int is_single, axes;
+    int item_bytes, axes; /* The elements are booleans, float32 or float64. */
     struct {
         Py_ssize_t left, stride, length;
     } axis[PyBUF_MAX_NDIM];
 } Cursor;
 
 typedef struct {
-    const unsigned char *code;
-    Py_ssize_t steps, operands, size;
-    int share_bytes; /* How much of an operand each step prefetches. */
-    int ending, subtotal_stretches;
+    Instruction instructions[CHAIN_INSTRUCTIONS];
+    Py_ssize_t length, operands, size;
+    const int64_t (*walk)[2]; /* Each axis' number and length, the fastest axis first. */
+    int axes;
+    unsigned char sources[CHAIN_OPERANDS], is_copied[CHAIN_OPERANDS];
+    unsigned char streams[CHAIN_OPERANDS]; /* The operands that are prefetched. */
+    int stream_count, ending, subtotal_stretches;
     double subtotal;
-    Cursor out, cursors[CHAIN_SLOTS];
+    Cursor out, cursors[CHAIN_OPERANDS];
 } Chain;
+
+INLINE double element_at(const char *place, int item_bytes) {
+    return item_bytes == 1 ? *place != 0 : value_at(place, item_bytes);
+}
 
 /* Moves on by `count` elements, which must lie within the row. */
 INLINE void move_on(Cursor *cursor, Py_ssize_t count) {
@@ -42,9 +66,9 @@ INLINE void move_on(Cursor *cursor, Py_ssize_t count) {
 }
 
 /* Puts the cursor on an array's first element. `walk` has each axis' number and length, the fastest axis first.
- * Returns whether the array holds aligned floats and can be broadcast to those lengths. */
+ * Returns whether the array holds booleans or aligned floats, and can be broadcast to those lengths. */
 static int start_cursor(Cursor *cursor, const Py_buffer *view, const int64_t (*walk)[2], int axes) {
-    cursor->at = view->buf, cursor->is_single = !strcmp(view->format, "f"), cursor->axes = 0;
+    cursor->at = view->buf, cursor->item_bytes = view->itemsize, cursor->axes = 0;
     cursor->axis->left = cursor->axis->length = 1, cursor->axis->stride = 0;
     for (int n = 0; n < axes; n++) {
         Py_ssize_t own = walk[n][0] - (axes - view->ndim), length = walk[n][1];
@@ -60,5 +84,44 @@ static int start_cursor(Cursor *cursor, const Py_buffer *view, const int64_t (*w
         }
         cursor->axis[last].left = cursor->axis[last].length *= length;
     }
-    return view->ndim <= axes && (cursor->is_single || !strcmp(view->format, "d"));
+    return view->ndim <= axes && strlen(view->format) == 1 && strchr("?fd", *view->format);
+}
+
+/* A stencil's operands are shifts of one array. The cache still has what the foremost has read this far back. */
+#define TRAIL_BYTES (256 << 10)
+
+/* Whether an operand needs prefetching. It does not if it repeats one row, or follows closely behind another. */
+static int is_stream(const Chain *chain, int slot) {
+    const Cursor *own = chain->cursors + slot;
+    for (const Cursor *other = chain->cursors; other < chain->cursors + chain->operands; other++) {
+        uintptr_t lead = (uintptr_t)other->at - (uintptr_t)own->at;
+        if (lead && lead < TRAIL_BYTES && other->axes == own->axes &&
+            !memcmp(other->axis, own->axis, own->axes * sizeof *own->axis))
+            return 0;
+    }
+    return own->axis->stride && (own->axes < 2 || own->axis[1].stride);
+}
+
+/* Decides how each operand is read, for vectors of `width` elements of `real_bytes`, and completes the instructions.
+ * Returns the longest run: how many values can be computed before an operand that is read in place ends its row. */
+static Py_ssize_t choose_sources(Chain *chain, int real_bytes, int width) {
+    Py_ssize_t run = chain->size;
+    chain->stream_count = 0;
+    for (int slot = 0; slot < chain->operands; slot++) {
+        const Cursor *cursor = chain->cursors + slot;
+        Py_ssize_t stride = cursor->axis->stride, row = cursor->axis->length;
+        int is_readable = stride == cursor->item_bytes && (stride == real_bytes || stride == sizeof(float));
+        chain->is_copied[slot] = row < SHORT_ROW_VECTORS * width || (stride && !is_readable);
+        chain->sources[slot] = chain->is_copied[slot] || stride == real_bytes ? ROW : stride ? ROW_OF_SINGLES : NUMBER;
+        if (chain->is_copied[slot])
+            continue;
+        run = Py_MIN(run, row);
+        if (is_stream(chain, slot))
+            chain->streams[chain->stream_count++] = slot;
+    }
+    for (Instruction *next = chain->instructions; next < chain->instructions + chain->length; next++) {
+        int reads_operand = next->code <= WHERE && next->slot < chain->operands;
+        next->code = next->code * SOURCES + (reads_operand ? chain->sources[next->slot] : SAVED);
+    }
+    return run;
 }

@@ -14,6 +14,7 @@
 
 #define CACHE_LINE_BYTES 64
 #define INLINE static inline __attribute__((always_inline))
+#define OUT_OF_LINE static __attribute__((noinline))
 
 #include "fold.h"
 #include "histogram.h"
@@ -84,17 +85,21 @@ static void choose_loops(long lanes) {
     narrow_loops = widest_loops(Py_MIN(lanes, FEW_FEATURES));
 }
 
-static int is_runnable(const Chain *chain) {
-    int valid = chain->operands > 0 && chain->operands + chain->steps <= CHAIN_SLOTS;
-    for (Py_ssize_t n = 0; n < chain->steps; n++) {
-        const unsigned char *step = chain->code + n * STEP_BYTES;
-        valid &= step[0] < OPERATIONS && Py_MAX(step[1], step[2]) < chain->operands + n;
-    }
+/* Returns whether the instructions are valid, and within the chain's limits. */
+static int read_instructions(Chain *chain, const char *code, Py_ssize_t code_bytes) {
+    chain->length = code_bytes / sizeof(Instruction);
+    if (chain->operands < 1 || chain->operands > CHAIN_OPERANDS || chain->length > CHAIN_INSTRUCTIONS)
+        return 0;
+    memcpy(chain->instructions, code, chain->length * sizeof(Instruction));
+    int valid = 1;
+    for (const Instruction *next = chain->instructions; next < chain->instructions + chain->length; next++)
+        valid &= next->code < OPERATIONS && Py_MAX(next->slot, next->condition) < CHAIN_SLOTS;
     return valid;
 }
 
 /* The views are the operands' and then the result's. Returns whether they all fit the walk and the ending. */
 static int start_cursors(Chain *chain, int is_single, const Py_buffer *views, const int64_t (*walk)[2], int axes) {
+    chain->walk = walk, chain->axes = axes;
     Cursor *out = &chain->out;
     const Py_buffer *result = views + chain->operands;
     int fits = axes <= PyBUF_MAX_NDIM && start_cursor(out, result, walk, axes);
@@ -109,8 +114,10 @@ static int start_cursors(Chain *chain, int is_single, const Py_buffer *views, co
         return 0;
     switch (chain->ending) {
     case STORE: return out->axis->stride || chain->size == 1;
-    case ADD: return !out->is_single;
-    default: return (chain->ending == MINIMUM || chain->ending == MAXIMUM) && out->is_single == is_single;
+    case ADD: return out->item_bytes == sizeof(double);
+    case MINIMUM:
+    case MAXIMUM: return out->item_bytes == (is_single ? sizeof(float) : sizeof(double));
+    default: return 0;
     }
 }
 
@@ -118,14 +125,14 @@ static PyObject *chain(PyObject *module, PyObject *args) {
     Chain chain;
     PyObject *operands, *out, *result = NULL;
     const int64_t (*walk)[2];
-    Py_ssize_t walk_bytes;
+    const char *code;
+    Py_ssize_t code_bytes, walk_bytes;
     int is_single;
-    if (!PyArg_ParseTuple(args, "y#pO!y#iO", &chain.code, &chain.steps, &is_single, &PyTuple_Type, &operands, &walk,
+    if (!PyArg_ParseTuple(args, "y#pO!y#iO", &code, &code_bytes, &is_single, &PyTuple_Type, &operands, &walk,
                           &walk_bytes, &chain.ending, &out))
         return NULL;
-    chain.steps /= STEP_BYTES;
     chain.operands = PyTuple_Size(operands);
-    if (!is_runnable(&chain))
+    if (!read_instructions(&chain, code, code_bytes))
         return PyErr_Format(PyExc_ValueError, "a chain is too long or empty, or has a step that is not valid");
     Py_buffer views[CHAIN_SLOTS + 1];
     int held = 0;
@@ -137,7 +144,8 @@ static PyObject *chain(PyObject *module, PyObject *args) {
             int raised;
             Py_BEGIN_ALLOW_THREADS
             feclearexcept(FE_OVERFLOW | FE_UNDERFLOW);
-            (is_single ? loops->chain32 : loops->chain64)(&chain);
+            if (chain.size)
+                (is_single ? loops->chain32 : loops->chain64)(&chain);
             raised = fetestexcept(FE_OVERFLOW | FE_UNDERFLOW);
             Py_END_ALLOW_THREADS
             result = Py_BuildValue("ii", raised & FE_OVERFLOW, raised & FE_UNDERFLOW);

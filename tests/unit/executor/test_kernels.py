@@ -275,7 +275,7 @@ def test_the_native_module_refuses_what_it_would_misread():
     with pytest.raises(ValueError, match="float32 or float64"):
         _native.gather(bytearray(40), [(np.zeros(4, np.int16), 0, 0, (4, 4, bytes(16), 0, 0, 0))], True)
     with pytest.raises(ValueError, match="not valid"):
-        _native.chain(bytes([0, 0, 1]), False, (np.zeros(4),), b"", -1, np.empty(4))
+        _native.chain(bytes([0, 200, 0]), False, (np.zeros(4),), b"", -1, np.empty(4))
     with pytest.raises(ValueError, match="fit its walk"):
         _native.chain(b"", False, (np.zeros(3),), np.array([0, 4]).tobytes(), -1, np.empty(4))
     with pytest.raises(ValueError, match="features"):

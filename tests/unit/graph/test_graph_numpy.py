@@ -433,7 +433,8 @@ def test_fused_arithmetic_equals_numpy_to_the_bit(data, dtype, order, tile_eleme
             lambda x: x,
         )
     ]
-    ufuncs = st.sampled_from([*chains.UFUNCS, np.positive, np.floor])
+    arithmetic = [f for f in chains.FUNCTIONS if {"f->f", "ff->f"} & {*getattr(f, "types", ())}]
+    ufuncs = st.sampled_from([*arithmetic, np.positive, np.floor])
     with np.errstate(all="ignore"), patch.object(elementwise, "TILE_ELEMENTS", tile_elements):
         for ufunc in data.draw(st.lists(ufuncs, min_size=1, max_size=40)):
             other = data.draw(st.sampled_from([(0.3, 0.3), (2, 2), (np.float32(0.7),) * 2, *terms]))

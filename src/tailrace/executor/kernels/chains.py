@@ -1,6 +1,6 @@
-"""Float arithmetic, and perhaps a reduction of its values, in one native pass over the operands."""
+"""Float arithmetic and comparisons, and perhaps a reduction of their values, in one native pass."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from functools import cached_property, lru_cache
 from math import prod
@@ -11,36 +11,50 @@ import numpy as np
 from tailrace.executor.kernels.reducers import Array, Reducer, Variance
 from tailrace.simd import _native
 
-UFUNCS = (
-    *(np.add, np.subtract, np.multiply, np.divide, np.square),
-    *(np.negative, np.absolute, np.minimum, np.maximum, np.sqrt),
+COMPARISONS = (np.less, np.less_equal, np.greater, np.greater_equal, np.equal, np.not_equal)
+FUNCTIONS: tuple[Callable[..., Any], ...] = (
+    *(np.add, np.subtract, np.multiply, np.divide, np.minimum, np.maximum, *COMPARISONS, np.where),
+    *(np.square, np.negative, np.absolute, np.sqrt, np.logical_not, np.isnan, np.isfinite, np.float32),
 )
-"""The operations that a chain can hold, in the order of the native loop's codes."""
+"""What a step can do, in the order of the native loop's codes. `np.float32` rounds a value to that type."""
 DTYPES = SINGLE, DOUBLE = np.dtype(np.float32), np.dtype(np.float64)
 SLOTS = 38
-"""The most operands and steps in a chain. The native loop has two more slots, which a variance needs."""
+"""The most operands and operations in a chain. The native loop has room for roundings and a variance too."""
 
-_STORE = -1
+_STORE, _LOAD, _SAVE = -1, 0, len(FUNCTIONS) + 1
+_READABLE = (*DTYPES, np.dtype(bool))
+_CODES = {function: code for code, function in enumerate(FUNCTIONS, 1)}
 _NEUTRAL: dict[np.ufunc, float] = {np.add: 0.0, np.minimum: np.inf, np.maximum: -np.inf}
+_BOOLEAN_FOLDS: dict[np.ufunc, np.ufunc] = {np.logical_and: np.minimum, np.logical_or: np.maximum}
+_SWAPPED: dict[Any, Any] = {
+    **{ufunc: ufunc for ufunc in (np.add, np.multiply, np.equal, np.not_equal)},
+    np.less: np.greater,
+    np.less_equal: np.greater_equal,
+    np.greater: np.less,
+    np.greater_equal: np.less_equal,
+}
+"""What gives the same value if the two arguments change places."""
 
-Step: TypeAlias = tuple[np.ufunc, tuple[int, ...]]
+Step: TypeAlias = tuple[Callable[..., Any], tuple[int, ...]]
 
 
 @dataclass(frozen=True)
 class Chain:
     """Steps name their arguments by slot: the operands, and then the steps' results. The last is the value.
 
-    Operands are numbers and arrays of floats, with any strides. They are broadcast against each other, and
-    converted to `dtype` as they are read.
+    Operands are numbers, and arrays of floats or booleans with any strides. They are broadcast against each
+    other, and converted to `dtype` as they are read. True and false are 1 and 0 in that type.
     """
 
     operands: int
     steps: tuple[Step, ...]
     dtype: np.dtype[Any]
+    value_dtype: np.dtype[Any] | None = None
+    """The type of the values, if they are exact in a narrower one than `dtype`, as a comparison's are."""
 
     def __call__(self, *operands: Any) -> Array:
         arrays, walk = _prepare(operands)
-        return self._run(arrays, walk, _STORE, walk.empty(self.dtype))
+        return self._run(arrays, walk, _STORE, walk.empty(self._stored_dtype))
 
     def fill(self, out: Array, *operands: Any) -> None:
         """Stores the values in an array of either type, which must be contiguous along its fastest axis."""
@@ -50,15 +64,17 @@ class Chain:
     def can_reduce(self, reducer: Reducer) -> bool:
         if isinstance(reducer, Variance):
             return reducer.dtype == self.dtype == DOUBLE
+        is_boolean = self._stored_dtype.kind == "b"
         if reducer.ufunc is np.add:
-            return reducer.dtype == DOUBLE
-        return reducer.ufunc in _NEUTRAL and reducer.dtype == self.dtype
+            return reducer.dtype == DOUBLE or (is_boolean and reducer.dtype == np.int64)
+        return reducer.ufunc in _NEUTRAL | _BOOLEAN_FOLDS and reducer.dtype == self._stored_dtype
 
     def reduce(self, reducer: Reducer, *operands: Any) -> Array:
         """Returns the reducer's partial result for the chain's values, without storing those."""
         arrays, walk = _prepare(operands)
         if not isinstance(reducer, Variance):
-            return self._fold(arrays, walk, reducer.ufunc, reducer)
+            ufunc = _BOOLEAN_FOLDS.get(reducer.ufunc, reducer.ufunc)
+            return self._fold(arrays, walk, ufunc, reducer).astype(reducer.dtype, copy=False)
         count = prod(walk.shape[axis] for axis in reducer.axes)
         mean = self._fold(arrays, walk, np.add, reducer)
         mean /= count
@@ -68,9 +84,9 @@ class Chain:
         return partial
 
     def _fold(self, arrays: tuple[Array, ...], walk: "_Walk", ufunc: np.ufunc, reducer: Reducer) -> Array:
-        out = walk.empty(reducer.dtype, reducer.axes)
+        out = walk.empty(DOUBLE if ufunc is np.add else self.dtype, reducer.axes)
         out.fill(_NEUTRAL[ufunc])
-        return self._run(arrays, walk, UFUNCS.index(ufunc), out)
+        return self._run(arrays, walk, _CODES[ufunc], out)
 
     def _run(self, arrays: tuple[Array, ...], walk: "_Walk", ending: int, out: Array) -> Array:
         overflows, underflows = _native.chain(
@@ -83,9 +99,33 @@ class Chain:
             np.square(1e-300)
         return out
 
+    @property
+    def _stored_dtype(self) -> np.dtype[Any]:
+        return self.dtype if self.value_dtype is None else self.value_dtype
+
     @cached_property
     def _code(self) -> bytes:
-        return bytes(n for ufunc, slots in self.steps for n in (UFUNCS.index(ufunc), slots[0], slots[-1]))
+        """The steps as instructions for the native loop, which keeps the latest value in an accumulator.
+
+        An instruction is a code, the slot of its other argument, and the slot of a condition.
+        """
+        code: list[tuple[int, int, int]] = [] if self.steps else [(_LOAD, self.operands - 1, 0)]
+        held = None
+        for result, (function, slots) in enumerate(self.steps, self.operands):
+            condition = 0
+            if function is np.where:
+                condition, slots = slots[0], slots[1:]
+                if condition < self.operands:  # A condition is read only from among the saved values.
+                    code += [(_LOAD, condition, 0), (_SAVE, condition, 0)]
+                    held = condition
+            if slots[-1] == held and function in _SWAPPED:
+                function, slots = _SWAPPED[function], slots[::-1]
+            if slots[0] != held:
+                code.append((_LOAD, slots[0], 0))
+            code += [(_CODES[function], slots[1] if len(slots) > 1 else 0, condition), (_SAVE, result, 0)]
+            held = result
+        read = {slot for operation, *slots in code if operation != _SAVE for slot in slots}
+        return b"".join(bytes(line) for line in code if line[0] != _SAVE or line[1] in read)
 
     @cached_property
     def _squared_deviations(self) -> "Chain":
@@ -129,7 +169,7 @@ def _prepare(operands: Sequence[Any]) -> tuple[tuple[Array, ...], _Walk]:
 
 
 def _as_native(operand: Any) -> Array:
-    if isinstance(operand, np.ndarray) and operand.dtype in DTYPES and operand.flags.aligned:
+    if isinstance(operand, np.ndarray) and operand.dtype in _READABLE and operand.flags.aligned:
         # The types of ctypes and h5py spell out the machine's own byte order, which the native loop refuses.
         return np.asarray(operand.view(operand.dtype.type))
     return np.array(operand, DOUBLE)

@@ -8,11 +8,10 @@ from typing import Any
 
 import numpy as np
 
-from tailrace.executor.kernels import chains
 from tailrace.executor.kernels.chains import Chain
 from tailrace.executor.kernels.elementwise import Arrangement, Kernel, Operation, broadcasting
+from tailrace.graph.ir.chaining import chain_of, fits_a_chain, has_room_for
 from tailrace.graph.ir.expressions import Elementwise, Expression, Selection, in_order
-from tailrace.graph.ir.precision import is_cast
 
 
 def kernel(root: Expression) -> Kernel:
@@ -73,8 +72,8 @@ def _fused(root: Expression) -> Expression:
     for last, members in groups.items():
         function, operands = last.function, last.operands
         # A single ufunc gains from a chain only if it is the whole kernel, which may end in a reduction.
-        if _fits_a_chain(last) and (len(members) > 1 or sum(prod(x.shape) > 1 for x in groups) == 1):
-            function, operands = _chain(members)
+        if fits_a_chain(last) and (len(members) > 1 or sum(prod(x.shape) > 1 for x in groups) == 1):
+            function, operands = chain_of(members)
         operands = [done.get(x, x) if isinstance(x, Expression) else x for x in operands]
         done[last] = Elementwise(function, operands, last.dtype)
     return done.get(root, root)
@@ -83,68 +82,19 @@ def _fused(root: Expression) -> Expression:
 def _groups(order: Sequence[Elementwise]) -> dict[Elementwise, list[Elementwise]]:
     """Divides operations into groups that run as one, each under its last member. All stay in order.
 
-    An operation joins a chain if it has the chain's type, and nothing outside the chain uses its value.
+    An operation joins a chain if nothing outside the chain uses its value.
     """
     groups: dict[Elementwise, list[Elementwise]] = defaultdict(list)
     using: dict[Expression, set[Elementwise]] = defaultdict(set)
     for x in reversed(order):
         last = x
-        if len(using[x]) == 1 and _fits_a_chain(x):
+        if len(using[x]) == 1 and fits_a_chain(x):
             (user,) = using[x]
             members = [x, *groups[user]]
-            if user.dtype == x.dtype and _fits_a_chain(user) and _slots(members) <= chains.SLOTS:
+            if fits_a_chain(user) and has_room_for(members):
                 last = user
         groups[last].insert(0, x)
         for operand in x.operands:
             if isinstance(operand, Expression):
                 using[operand].add(last)
     return dict(reversed(groups.items()))
-
-
-def _is_float(x: Any) -> bool:
-    if isinstance(x, Expression):
-        return x.dtype in chains.DTYPES
-    return isinstance(x, int | float | np.floating)
-
-
-def _only_converts(x: Elementwise) -> bool:
-    """Such an operation takes no step, since a chain converts its operands as it reads them."""
-    return x.function is np.positive or is_cast(x)
-
-
-def _fits_a_chain(x: Elementwise) -> bool:
-    return (
-        (x.function in chains.UFUNCS or _only_converts(x))
-        and x.dtype in chains.DTYPES
-        and prod(x.shape) > 1
-        and all(map(_is_float, x.operands))
-    )
-
-
-def _key(operand: Any) -> Any:
-    """Tells operands apart. Equal numbers may differ, as 0.0 and -0.0 do."""
-    return operand if isinstance(operand, Expression) else float(operand).hex()
-
-
-def _outside_operands(members: Sequence[Elementwise]) -> list[Any]:
-    operands = {_key(operand): operand for x in members for operand in x.operands}
-    inside = set(members)
-    return [operand for key, operand in operands.items() if key not in inside]
-
-
-def _slots(members: Sequence[Elementwise]) -> int:
-    return len(members) + len(_outside_operands(members))
-
-
-def _chain(members: Sequence[Elementwise]) -> tuple[Chain, Sequence[Any]]:
-    operands = _outside_operands(members)
-    slots = {_key(operand): slot for slot, operand in enumerate(operands)}
-    steps: list[Any] = []
-    for x in members:
-        arguments = tuple(slots[_key(operand)] for operand in x.operands)
-        if _only_converts(x):
-            slots[x] = arguments[0]
-        else:
-            slots[x] = len(operands) + len(steps)
-            steps.append((x.function, arguments))
-    return Chain(len(operands), tuple(steps), members[-1].dtype), operands

@@ -1,0 +1,180 @@
+"""Random expressions, fused into chains, against the same NumPy calls made one after the other."""
+
+import operator
+import sys
+
+import numpy as np
+import pytest
+
+from tailrace.executor.kernels.chains import Chain
+from tailrace.executor.kernels.reducers import Fold, Variance
+from tailrace.graph.ir.fields import Constant
+from tailrace.graph.ir.fusing import kernel
+from tailrace.simd import _native
+from tests.unit.harness import Simulation
+
+DOUBLE = np.dtype(float)
+TIME = 0.1
+NUMBERS = [0, -0.0, 3, 0.1, -0.7, 2**24 + 1, 1e-60, 1e60, np.inf, np.nan, np.float32(0.1), np.float64(0.1)]
+ODD_VALUES = [np.nan, np.inf, -np.inf, 0.0, -0.0, 0.1, 3, 2**24, 1e-42, 3e38]
+LENGTHS = [1, 1, 2, 3, 5, 7, 8, 15, 16, 17, 23, 24, 47, 48, 49, 65, 100, 129, 511, 513, 1024, 1025, 2100]
+ARITHMETIC = [operator.add, operator.sub, operator.mul, operator.truediv]
+COMPARISONS = [operator.lt, operator.le, operator.gt, operator.ge, operator.eq, operator.ne]
+UNARY = [
+    abs,
+    operator.neg,
+    operator.pos,
+    np.square,
+    np.sqrt,
+    lambda x: x.astype("f4"),
+    lambda x: x.astype("f8"),
+]
+TESTS = [np.isnan, np.isfinite, np.logical_not, lambda x: x.astype(bool)]
+LOGIC = [operator.and_, operator.or_, operator.xor, np.logical_and, operator.eq, lambda a, b: a & ~b]
+
+
+@pytest.fixture(autouse=True, params=[16, 8, 4])
+def lanes(request):
+    _native.limit_lanes(request.param)
+    with np.errstate(all="ignore"):
+        yield request.param
+    _native.limit_lanes(sys.maxsize)
+
+
+class RandomMaths:
+    """With the same seed, it makes the same calls on virtual arrays as on NumPy's."""
+
+    def __init__(self, seed, x, y, mask, time):
+        self.rng, self.arrays, self.mask, self.time = np.random.default_rng(seed), [x, y], mask, time
+
+    def pick(self, choices):
+        return choices[self.rng.integers(len(choices))]
+
+    def operand(self, depth):
+        return self.floats(depth) if self.rng.random() < 0.6 else self.pick([*NUMBERS, self.time, self.time])
+
+    def floats(self, depth):
+        if not depth:
+            return self.pick(self.arrays)
+        first, kind = self.floats(depth - 1), self.rng.integers(8)
+        if kind < 2:
+            value = self.pick([*UNARY, np.floor])(first)  # A chain has to end at `np.floor`.
+        elif kind == 2:
+            value = first * self.booleans(depth - 1)
+        else:
+            pair = [first, self.operand(depth - 1)][:: self.pick([1, -1])]
+            if kind == 3:
+                value = np.where(self.booleans(depth - 1), *pair)
+            elif kind == 4:
+                # NumPy leaves it open which of 0.0 and -0.0 is larger. Adding zero makes them one.
+                value = self.pick([np.minimum, np.maximum])(*pair) + 0
+            else:
+                value = self.pick(ARITHMETIC)(*pair)
+        self.arrays.append(value)
+        return value
+
+    def booleans(self, depth):
+        kind = self.rng.integers(5)
+        if kind == 0:
+            return (
+                self.pick(LOGIC)(self.booleans(depth - 1), self.booleans(depth - 1)) if depth else self.mask
+            )
+        if kind == 1:
+            return self.pick(TESTS)(self.floats(depth))
+        return self.pick(COMPARISONS)(*[self.floats(depth), self.operand(depth)][:: self.pick([1, -1])])
+
+
+def random_shape(rng):
+    while np.prod(shape := rng.choice(LENGTHS, rng.integers(1, 5))) > 20_000:
+        pass
+    return tuple(shape.tolist())
+
+
+def random_floats(rng, shape):
+    is_odd = rng.random(shape) < rng.choice([0, 0.001, 0.3])
+    return np.where(is_odd, rng.choice(ODD_VALUES, shape), rng.normal(size=shape)).astype(
+        rng.choice(["f4", "f4", "f8"])
+    )
+
+
+def with_random_strides(rng, array):
+    """The same values inside a larger array, perhaps with gaps, reversed, or with permuted axes."""
+    if rng.random() < 0.3:
+        return array
+    order = rng.permutation(array.ndim) if rng.random() < 0.3 else np.arange(array.ndim)
+    steps = rng.choice([1, 1, 1, 1, 2, -1], array.ndim)
+    larger = np.empty((array.shape * abs(steps) + rng.integers(2, size=array.ndim))[order], array.dtype)
+    spaced = larger.transpose(np.argsort(order))[*[slice(None, None, step) for step in steps]]
+    (part := spaced[*map(slice, array.shape)])[...] = array
+    return part
+
+
+def chunk_of(field, arrays, rng):
+    if isinstance(field, Constant):
+        return field.form[0]
+    return np.array(TIME) if field.weak else with_random_strides(rng, arrays[field.identity])
+
+
+def assert_reductions(fused, chunks, expected, axes):
+    exact = [Fold(axes, ufunc, expected.dtype) for ufunc in (np.minimum, np.maximum)]
+    exact += [Fold(axes, ufunc, np.dtype(bool)) for ufunc in (np.logical_and, np.logical_or)]
+    exact += [Fold(axes, np.add, np.dtype(np.int64))] * (expected.dtype == bool)
+    for fold in exact:
+        np.testing.assert_array_equal(fused.reduce(fold, *chunks), fold.start(expected), strict=True)
+    largest = abs(expected[np.isfinite(expected)].astype(float)).max(initial=0)
+    for reducer, scale in (
+        (Fold(axes, np.add, DOUBLE), largest),
+        (Variance(axes, DOUBLE, 0), largest + largest**2),
+    ):
+        if largest < 1e100:  # Otherwise the order of the terms decides whether a sum overflows.
+            found, tolerance = fused.reduce(reducer, *chunks), 1e-14 * scale * expected.size
+            np.testing.assert_allclose(found, reducer.start(expected), 1e-12, tolerance, strict=True)
+
+
+@pytest.mark.parametrize("batch", range(2))
+def test_a_fused_expression_has_numpys_elements_and_reductions(lanes, batch):
+    for number in range(100):
+        rng = np.random.default_rng(seed := (lanes, batch, number))
+        shape = random_shape(rng)
+        y_shape, mask_shape = np.where(rng.random((2, len(shape))) < 0.3, 1, shape)
+        arrays = {
+            "x": random_floats(rng, shape),
+            "y": random_floats(rng, y_shape),
+            "mask": rng.random(mask_shape) < 0.5,
+        }
+        sim = Simulation({name: array[None] for name, array in arrays.items()}, (1,))
+        make, depth = rng.choice([RandomMaths.floats, RandomMaths.booleans]), rng.integers(1, 6)
+        expected = make(RandomMaths(seed, *arrays.values(), TIME), depth)
+        expression = make(RandomMaths(seed, *[sim[name] for name in arrays], sim["x"].time), depth).expression
+        chunks = [chunk_of(view.field, arrays, rng) for view in expression.views]
+        fused = kernel(expression)
+        found = fused.compute(*chunks)
+        np.testing.assert_array_equal(found, expected, f"seed {seed}", strict=True)
+        np.testing.assert_array_equal(np.signbit(found[found == 0]), np.signbit(expected[found == 0]))
+        assert_reductions(
+            fused, chunks, expected, tuple(np.flatnonzero(rng.random(len(shape)) < 0.6).tolist())
+        )
+
+
+@pytest.mark.parametrize(
+    "analysis",
+    [
+        lambda x, y: x > 3,
+        lambda x, y: (x > 1) & ~(abs(y) < x.time),
+        lambda x, y: np.where(np.isfinite(x), x * y, 0),
+        lambda x, y: (x + x / 3) * y,
+    ],
+)
+def test_comparisons_choices_and_mixed_types_are_one_chain(analysis):
+    sim = Simulation({"x": np.ones((1, 9), "f4"), "y": np.ones((1, 9))})
+    (operation,) = kernel(analysis(sim["x"], sim["y"]).expression).tiled
+    assert isinstance(operation.function, Chain)
+
+
+@pytest.mark.parametrize("shape", [(0,), (0, 70), (70, 0), (3, 0, 2000)])
+def test_an_empty_array_has_no_values_and_counts_nothing(shape):
+    above, empty = Chain(2, ((np.greater, (0, 1)),), DOUBLE, np.dtype(bool)), np.ones(shape)
+    np.testing.assert_array_equal(above(empty, 0), empty > 0, strict=True)
+    for axis in range(len(shape)):
+        count = Fold((axis,), np.add, np.dtype(np.int64))
+        np.testing.assert_array_equal(above.reduce(count, empty, 0), count.start(empty > 0), strict=True)
