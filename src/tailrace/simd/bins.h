@@ -19,16 +19,17 @@ TARGET static void VARIANT(compute_bins)(const Bins *axis, const double *values,
         bins[n] = capped > -last ? capped : -last;
         any_near |= fabs(fabs(place - bins[n] - 0.5) - 0.5) <= margin;
     }
-    for (int n = 0; any_near && n < count; n++)
-        if (bins[n] >= 0)
-            bins[n] += (values[n] >= axis->edges[bins[n] + 1] && bins[n] < last) - (values[n] < axis->edges[bins[n]]);
+    for (int n = 0; any_near && n < count; n++) {
+        int bin = Py_MAX(bins[n], 0);
+        bins[n] += ((values[n] >= axis->edges[bin + 1]) & (bin < axis->bins - 1)) - (values[n] < axis->edges[bin]);
+    }
 }
 
-/* Takes one more axis into each sample's place among the totals. A sample outside the edges gets a negative place. */
+/* Takes one more axis into each sample's place among the totals. A sample outside the edges gets the place -1. */
 TARGET static void VARIANT(place_on_axis)(const Bins *axis, const double *values, int count, int *restrict places) {
     double low = *axis->edges, high = axis->edges[axis->bins];
     int bins[HISTOGRAM_BATCH], length = axis->bins;
     (axis->margin < EVEN_MARGIN ? VARIANT(compute_bins) : VARIANT(search_bins))(axis, values, count, bins);
     for (int n = 0; n < count; n++)
-        places[n] = (places[n] * length + bins[n]) | (((values[n] >= low) & (values[n] <= high)) - 1);
+        places[n] = (places[n] * length + bins[n]) | (((values[n] >= low) & (values[n] <= high) & (places[n] >= 0)) - 1);
 }

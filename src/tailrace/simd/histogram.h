@@ -4,6 +4,10 @@
 #define HISTOGRAM_BATCH 512
 #define MOST_BINS (1 << 29) /* In all axes together. Places then fit an int. */
 #define EVEN_MARGIN 0.25
+/* An addition to a bin waits for the one before it. So up to FEW_BINS bins have several counters each, which
+ * neighbouring samples use in turn. */
+#define FEW_BINS 1024
+#define COUNTERS 8
 
 typedef struct {
     const double *edges;
@@ -43,8 +47,15 @@ static Bins bins_between(const Py_buffer *view) {
 
 static void fill_histogram(PlaceOnAxis *place_on_axis, const Histogram *work) {
     Bins axes[HISTOGRAM_AXES];
-    for (int axis = 0; axis < work->axes; axis++)
+    int bins = 1;
+    for (int axis = 0; axis < work->axes; axis++) {
         axes[axis] = bins_between(work->edges + axis);
+        bins *= axes[axis].bins;
+    }
+    /* The first row counts the samples outside the edges. */
+    int64_t counters[1 + FEW_BINS][COUNTERS];
+    int counted_bins = !work->weights && bins <= FEW_BINS ? bins : 0;
+    memset(counters, 0, (1 + counted_bins) * sizeof *counters);
     double room[HISTOGRAM_BATCH];
     Py_ssize_t samples = *work->values->shape;
     for (Py_ssize_t first = 0; first < samples; first += HISTOGRAM_BATCH) {
@@ -52,9 +63,18 @@ static void fill_histogram(PlaceOnAxis *place_on_axis, const Histogram *work) {
         int places[HISTOGRAM_BATCH] = {0};
         for (int axis = 0; axis < work->axes; axis++)
             place_on_axis(axes + axis, as_doubles(work->values + axis, first, count, room), count, places);
+        if (counted_bins && count == HISTOGRAM_BATCH) {
+            for (const int *place = places; place < places + HISTOGRAM_BATCH; place += COUNTERS)
+                for (int turn = 0; turn < COUNTERS; turn++)
+                    (counters + 1)[place[turn]][turn]++;
+            continue;
+        }
         const double *weights = work->weights ? as_doubles(work->weights, first, count, room) : NULL;
         for (int n = 0; n < count; n++)
             if (places[n] >= 0)
                 work->totals[places[n]] += weights ? weights[n] : 1;
     }
+    for (int bin = 0; bin < counted_bins; bin++)
+        for (int turn = 0; turn < COUNTERS; turn++)
+            work->totals[bin] += counters[1 + bin][turn];
 }
