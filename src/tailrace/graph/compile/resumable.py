@@ -148,6 +148,9 @@ def _outlines(fields: Sequence[Field]) -> dict[Field, str]:
     """A rough digest of how each is computed. They must come after those that they are computed from."""
     found: dict[Field, str] = {}
     for field in fields:
+        if field.saved_as:
+            found[field] = _outlines(fields_behind([field.saved_as.view()]))[field.saved_as]
+            continue
         parts: list[object] = [field.saved_name, field.identity if isinstance(field, Source) else ""]
         for x in field.arguments if isinstance(field, Derived) else ():
             steps = in_order(x) if isinstance(x, Elementwise) else []

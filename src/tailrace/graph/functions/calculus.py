@@ -50,7 +50,31 @@ def _trapezoid(_: Any, y: VirtualArray, x: Any = None, dx: Any = 1.0, axis: int 
             widths = np.diff(y.aligned(x, [spatial]))[..., *[None] * spatial, :, *trailing]
         else:
             widths = np.diff(y.aligned(x, range(len(y.axes))), axis=-1 - len(trailing))
-    return ((along(y, axis, slice(1, None)) + along(y, axis, slice(-1))) * widths / 2.0).sum(axis)
+    by_pairs = ((along(y, axis, slice(1, None)) + along(y, axis, slice(-1))) * widths / 2.0).sum(axis)
+    weights = _weights(widths, y.shape[axis], len(y.axes) - spatial - 1)
+    if weights is None or y.dtype.kind != "f":
+        return by_pairs
+    # One sum with weights reads each element once, and needs nothing from a neighbouring rank.
+    weighted = (y * 0.5 * weights).sum(axis).expression
+    weighted.views[0].field.saved_as = by_pairs.expression.views[0].field
+    return by_pairs.altered(step=weighted)
+
+
+def _weights(widths: Any, length: int, later_axes: int) -> Any:
+    """For each point of an axis: the widths on its two sides, added up.
+
+    Returns None unless the widths are fixed, vary along that axis alone, and are finite with one sign.
+    Otherwise an infinite element would not give the NaN that it does in NumPy.
+    """
+    if isinstance(widths, VirtualArray) or (given := constant(widths)).dtype.kind not in "iuf":
+        return None
+    shape = (length - 1, *[1] * later_axes)
+    if given.ndim and (given.size != length - 1 or given.shape[-len(shape) :] != shape):
+        return None
+    line = np.broadcast_to(given.astype(float).ravel(), length - 1)
+    if not (np.isfinite(line).all() and ((line > 0).all() or (line < 0).all())):
+        return None
+    return np.convolve(line, [1, 1]).reshape(length, *shape[1:])
 
 
 @implements(np.gradient)

@@ -144,6 +144,8 @@ class Field(ABC):
     """For a float64 twin: the field that hides products, and that it was made from."""
     rounds_as_original = False
     """Whether it is the twin whose elements are the original's, except where those are out of range."""
+    saved_as: "Field | None" = None
+    """The field that saved states know it as, if it is only a quicker way to compute that one."""
     origin: Origin | None = None
     places: Places | None = None
     """The indices of its elements in the simulation's array, or None if no axis has any."""
