@@ -9,7 +9,7 @@ def chain(
 
     The arrays hold booleans or aligned floats. `walk` has two int64 for each axis, the fastest first: its
     number and its length. `ending` is -1 to store the values in `out`, or the code of the operation that
-    reduces them into it. `out` must be contiguous along the fastest axis, unless that is reduced. Sums are
+    reduces them into it. It must then be contiguous along the fastest axis, unless that is reduced. Sums are
     float64.
     """
 

@@ -111,6 +111,9 @@ TARGET INLINE void TYPED(end_each)(const Chain *chain, const REAL *restrict valu
         EACH(REAL, (*place < values[i]) | (*place != *place) ? *place : values[i])
     else if (chain->ending == MAXIMUM)
         EACH(REAL, (*place > values[i]) | (*place != *place) ? *place : values[i])
+    else if (chain->out.axis->stride != chain->out.item_bytes)
+        for (Py_ssize_t i = 0; i < count; i++)
+            set_element(out + i * chain->out.axis->stride, chain->out.item_bytes, values[i]);
     else if (chain->out.item_bytes == 1)
         EACH(char, values[i] != 0)
     else if (chain->out.item_bytes == sizeof(float))

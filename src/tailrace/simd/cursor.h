@@ -53,6 +53,15 @@ INLINE double element_at(const char *place, int item_bytes) {
     return item_bytes == 1 ? *place != 0 : value_at(place, item_bytes);
 }
 
+INLINE void set_element(char *place, int item_bytes, double value) {
+    if (item_bytes == 1)
+        *place = value != 0;
+    else if (item_bytes == sizeof(float))
+        *(float *)place = value;
+    else
+        *(double *)place = value;
+}
+
 /* Moves on by `count` elements, which must lie within the row. */
 INLINE void move_on(Cursor *cursor, Py_ssize_t count) {
     cursor->at += count * cursor->axis->stride;

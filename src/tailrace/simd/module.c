@@ -110,7 +110,7 @@ static int start_cursors(Chain *chain, int is_single, const Py_buffer *views, co
         chain->size *= walk[n][1];
     if (!fits || !chain->size)
         return fits;
-    if (out->axis->stride && out->axis->stride != result->itemsize)
+    if (chain->ending != STORE && out->axis->stride && out->axis->stride != result->itemsize)
         return 0;
     switch (chain->ending) {
     case STORE: return out->axis->stride || chain->size == 1;

@@ -327,13 +327,15 @@ def test_a_histogram_puts_the_values_beside_each_edge_where_numpy_does(dtype, ed
 @layouts
 @pytest.mark.parametrize("dtype", ["f4", "f8"])
 @pytest.mark.parametrize(("shape", "axis"), [((7,), 0), ((9, 31, 17), 0), ((9, 31, 1), 1), ((2, 3, 300), 2)])
+@np.errstate(invalid="ignore")
 def test_a_gradient_equals_numpy_to_the_bit(rng, layout, dtype, shape, axis, monkeypatch):
     monkeypatch.setattr("tailrace.executor.kernels.gradients.TILE_ELEMENTS", 0)
     values, uneven = rng.normal(size=shape).astype(dtype), np.geomspace(1, 2, shape[axis])
-    values.flat[3] = np.nan
+    values.flat[3], values.flat[-1] = np.nan, np.inf
     spacings = 0.3, 2, uneven, uneven.astype("f4"), np.arange(shape[axis]) * 0.5, np.arange(shape[axis]) ** 2
     for spacing, order in itertools.product(spacings, (1, 2)):
-        found = gradient(axis, order, 0, slice(None), layout(values), spacing)
-        np.testing.assert_array_equal(
-            found, np.gradient(values, spacing, axis=axis, edge_order=order), strict=True
-        )
+        seams = np.unique(rng.integers(1, shape[axis], rng.integers(4)))
+        chunks = [layout(chunk) for chunk in np.split(values, seams, axis)]
+        kept = slice(rng.integers(2), shape[axis] - rng.integers(2), rng.integers(1, 3))
+        expected = np.gradient(values, spacing, axis=axis, edge_order=order)[*[slice(None)] * axis, kept]
+        np.testing.assert_array_equal(gradient(axis, order, 0, kept, spacing, *chunks), expected, strict=True)

@@ -8,8 +8,10 @@ import pytest
 
 from tailrace.executor.kernels.chains import Chain
 from tailrace.executor.kernels.reducers import Fold, Variance
+from tailrace.graph.compile.resumable import _outlines
 from tailrace.graph.ir.fields import Constant
 from tailrace.graph.ir.fusing import kernel
+from tailrace.graph.ir.subexpressions import fields_behind
 from tailrace.simd import _native
 from tests.unit.harness import Simulation
 
@@ -178,3 +180,49 @@ def test_an_empty_array_has_no_values_and_counts_nothing(shape):
     for axis in range(len(shape)):
         count = Fold((axis,), np.add, np.dtype(np.int64))
         np.testing.assert_array_equal(above.reduce(count, empty, 0), count.start(empty > 0), strict=True)
+
+
+def random_field(rng):
+    """A simulation of one step with uneven blocks, one of its axes, and a spacing along that."""
+    shape = rng.integers(3, 40, rng.integers(1, 4))
+    values = rng.normal(size=(1, *shape)).astype(rng.choice(["f4", "f8"]))
+    values.flat[rng.integers(values.size, size=3)] = rng.choice([np.nan, np.inf, -np.inf, 1, 1], 3)
+    edges = [sorted({0, length, *rng.integers(length, size=2).tolist()}) for length in shape.tolist()]
+    axis = int(rng.integers(1, values.ndim))
+    even = np.arange(values.shape[axis])
+    uneven = np.cumsum(0.1 + rng.random(len(even)))
+    spacings = [0.3, -2, even, even * 0.5, even**2, uneven, -uneven, uneven.astype("f4"), np.sin(uneven)]
+    return (
+        Simulation({"x": values}, edges, order=rng.choice(["C", "F"])),
+        axis,
+        spacings[rng.integers(len(spacings))],
+    )
+
+
+def test_a_gradient_of_blocks_that_are_not_joined_has_numpys_bits(lanes, monkeypatch):
+    monkeypatch.setattr("tailrace.executor.kernels.gradients.TILE_ELEMENTS", 0)
+    for number in range(40):
+        sim, axis, spacing = random_field(np.random.default_rng((lanes, number)))
+        found, expected = (
+            np.gradient(x, spacing, axis=axis, edge_order=1 + number % 2)[
+                ..., number % 3 :: 1 + number % 5 // 3
+            ]
+            for x in (sim["x"], sim.arrays["x"])
+        )
+        np.testing.assert_array_equal(sim.values(found), expected, strict=True)
+
+
+def test_a_trapezoid_rule_with_weights_has_numpys_sums_and_infinities(lanes):
+    for number in range(40):
+        sim, axis, spacing = random_field(np.random.default_rng((lanes, number)))
+        sim.arrays["x"][...] = np.round(256 * sim.arrays["x"]) / 256  # Two of these add up exactly.
+        options = {"x" if np.ndim(spacing) else "dx": spacing, "axis": axis}
+        expected = np.trapezoid(sim.arrays["x"].astype(float), **options)
+        np.testing.assert_allclose(
+            sim.values(np.trapezoid(sim["x"], **options)), expected, 1e-12, 1e-12, strict=True
+        )
+
+
+def test_saved_lags_of_integrals_keep_the_names_that_release_0_6_gave_them():
+    integral = np.trapezoid(Simulation({"x": np.ones((3, 4, 5), "f4")})["x"], np.arange(5.0)).expression
+    assert _outlines(fields_behind([integral]))[integral.field] == "9baf056f"

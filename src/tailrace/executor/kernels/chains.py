@@ -57,7 +57,7 @@ class Chain:
         return self._run(arrays, walk, _STORE, walk.empty(self._stored_dtype))
 
     def fill(self, out: Array, *operands: Any) -> None:
-        """Stores the values in an array of either type, which must be contiguous along its fastest axis."""
+        """Stores the values in an array of either type. It may be one of the operands."""
         arrays, walk = _prepare([out, *operands])
         self._run(arrays[1:], walk, _STORE, out.view(out.dtype.type))
 

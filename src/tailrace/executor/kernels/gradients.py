@@ -1,21 +1,79 @@
 """`np.gradient` of one chunk, with the very bits that it gives for the whole array."""
 
+from collections.abc import Callable, Sequence
+from functools import partial
+from itertools import accumulate, pairwise
 from typing import Any
 
 import numpy as np
 
-from tailrace.executor.kernels.chains import DTYPES, Chain
+from tailrace.executor.kernels import ranges
+from tailrace.executor.kernels.chains import DOUBLE, DTYPES, SINGLE, Chain
 from tailrace.executor.kernels.reducers import Array
 from tailrace.executor.kernels.tiles import TILE_ELEMENTS
 
-_END_PLANES = [0, 1, 2, -3, -2, -1]
-"""The planes that the one-sided differences at the two ends read."""
 _CENTRAL_DIFFERENCE = ((np.subtract, (0, 1)), (np.divide, (3, 2)))
-_WEIGHTED_SUM = (*[(np.multiply, (n, n + 3)) for n in range(3)], (np.add, (6, 7)), (np.add, (9, 8)))
+_NARROW_DIFFERENCE = ((np.subtract, (0, 1)), (np.float32, (3,)), (np.divide, (4, 2)))
+_WEIGHTED_SUM = (
+    *((np.multiply, (0, 3)), (np.multiply, (1, 4)), (np.add, (6, 7))),
+    *((np.multiply, (2, 5)), (np.add, (8, 9))),
+)
 
 
-def gradient(axis: int, edge_order: Any, start: int, kept: slice, chunk: Array, spacing: Any) -> Array:
-    """The chunk begins at `start` on the axis, and has a plane more than is kept on each inner side."""
+def gradient(axis: int, edge_order: Any, start: int, kept: slice, spacing: Any, *chunks: Array) -> Array:
+    """The chunks lie end to end on the axis, from `start`. On each inner side, one plane is not kept.
+
+    Chains compute the inner planes, from the chunks where they lie.
+    NumPy keeps small arrays, for which it is quicker, and the types that a chain does not have.
+    """
+    largest = max(chunks, key=np.size)
+    seams = [0, *accumulate(chunk.shape[axis] for chunk in chunks)]
+    count = seams[-1]
+
+    def planes(first: int, end: int) -> Array:
+        parts = [
+            _planes(chunk, axis, slice(max(first - low, 0), end - low))
+            for chunk, (low, high) in zip(chunks, pairwise(seams), strict=True)
+            if low < end and first < high
+        ]
+        return parts[0] if len(parts) == 1 else np.concatenate(parts, axis)
+
+    spacing = np.asarray(spacing)
+    if spacing.ndim and spacing.dtype.kind in "iu":
+        spacing = spacing.astype(float)
+    is_plain = {chunk.dtype for chunk in chunks} in ({SINGLE}, {DOUBLE})
+    is_plain &= spacing.dtype in DTYPES or spacing.dtype.kind in "iu"
+    if largest.size <= TILE_ELEMENTS or count < 3 or not is_plain:
+        return _by_numpy(axis, edge_order, start, kept, spacing, planes(0, count))
+    wanted = range(count)[kept]
+    shape = (*largest.shape[:axis], wanted[-1] + 1 - wanted[0], *largest.shape[axis + 1 :])
+    slopes = np.empty_like(largest, shape=shape)
+    # Between two cuts, the planes lie in one chunk, and so do their neighbours on either side.
+    cuts = {cut for seam in seams for cut in (seam - 1, seam, seam + 1) if wanted[0] < cut <= wanted[-1]}
+    for first, end in pairwise([wanted[0], *sorted(cuts), wanted[-1] + 1]):
+        out = _planes(slopes, axis, slice(first - wanted[0], end - wanted[0]))
+        if first == 0 or end == count:
+            low = min(first, count - 3)
+            own = slice(first - low, end - low)
+            out[...] = _by_numpy(axis, edge_order, start + low, own, spacing, planes(low, low + 3))
+        else:
+            neighbours = [planes(first + shift, end + shift) for shift in (-1, 0, 1)]
+            _fill(out, axis, neighbours, spacing, start + first)
+    return _planes(slopes, axis, slice(None, None, wanted.step))
+
+
+def in_range(
+    slopes: Callable[..., Array], axis: int, dtype: np.dtype[Any], spacing: Any, chunk: Array
+) -> Any:
+    """The slopes that the narrower `dtype` gives, but the chunk's own where those are out of its range."""
+    return ranges.stencil_in_range(partial(slopes, spacing), axis, dtype, chunk)
+
+
+def _planes(array: Array, axis: int, taken: slice) -> Array:
+    return array[(*[slice(None)] * axis, taken)]
+
+
+def _by_numpy(axis: int, edge_order: Any, start: int, kept: slice, spacing: Any, chunk: Array) -> Array:
     if not np.ndim(spacing):
         own = np.asarray(spacing).item()
     elif _is_even(own := spacing[start : start + chunk.shape[axis]]) and not _is_even(spacing):
@@ -27,39 +85,23 @@ def gradient(axis: int, edge_order: Any, start: int, kept: slice, chunk: Array, 
         chunk = np.pad(chunk, [widths if n == axis else (0, 0) for n in range(chunk.ndim)], "edge")
         kept = slice(kept.start + widths[0], kept.stop + widths[0], kept.step)
     with np.errstate(invalid="ignore"):
-        return _slopes(chunk.swapaxes(0, axis), own, edge_order)[kept].swapaxes(0, axis)
+        return _planes(np.gradient(chunk, own, axis=axis, edge_order=edge_order), axis, kept)
 
 
-def _slopes(planes: Array, spacing: Any, edge_order: Any) -> Array:
-    """`np.gradient` along the first axis. A chain computes the inner planes.
-
-    NumPy keeps small arrays, for which it is quicker, and the spacings for which its formula mixes types.
-    """
-    dtype, is_uneven = np.result_type(planes, spacing), bool(np.ndim(spacing))
-    if (
-        planes.size <= TILE_ELEMENTS
-        or len(planes) <= len(_END_PLANES)
-        or not {planes.dtype, dtype} <= {*DTYPES}
-        or (
-            is_uneven and (spacing.dtype not in DTYPES or _is_even(spacing) or _is_even(spacing[_END_PLANES]))
-        )
-    ):
-        return np.asarray(np.gradient(planes, spacing, axis=0, edge_order=edge_order))
-    slopes = np.empty_like(planes)
-    if is_uneven:
-        before, after = np.diff(spacing[:-1]), np.diff(spacing[1:])
-        both = before + after
-        weights = np.array(
-            [-after / (before * both), (after - before) / (before * after), before / (after * both)]
-        )
-        weights = np.expand_dims(weights, tuple(range(2, planes.ndim + 1)))
-        Chain(6, _WEIGHTED_SUM, dtype).fill(slopes[1:-1], *weights, planes[:-2], planes[1:-1], planes[2:])
-        spacing = spacing[_END_PLANES]
-    else:
-        Chain(3, _CENTRAL_DIFFERENCE, dtype).fill(slopes[1:-1], planes[2:], planes[:-2], 2.0 * spacing)
-    ends = np.gradient(planes[_END_PLANES], spacing, axis=0, edge_order=edge_order)
-    slopes[0], slopes[-1] = ends[0], ends[-1]
-    return slopes
+def _fill(out: Array, axis: int, neighbours: Sequence[Array], spacing: Array, start: int) -> None:
+    """Stores the slopes of the inner planes from `start` on, by NumPy's formulas and in its types."""
+    dtype = np.result_type(out, spacing) if spacing.ndim else out.dtype
+    if not spacing.ndim or _is_even(spacing):
+        distance = spacing[1] - spacing[0] if spacing.ndim else spacing.item()
+        steps = _CENTRAL_DIFFERENCE if dtype == out.dtype else _NARROW_DIFFERENCE
+        Chain(3, steps, dtype).fill(out, neighbours[2], neighbours[0], 2.0 * distance)
+        return
+    distances = np.diff(spacing[start - 1 : start + out.shape[axis] + 1])
+    distances = distances.reshape(-1, *[1] * (out.ndim - 1 - axis))
+    before, after = distances[:-1], distances[1:]
+    both = before + after
+    weights = -after / (before * both), (after - before) / (before * after), before / (after * both)
+    Chain(6, _WEIGHTED_SUM, dtype).fill(out, *neighbours, *weights)
 
 
 def _is_even(coordinates: Array) -> bool:

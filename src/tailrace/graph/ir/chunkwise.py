@@ -8,7 +8,7 @@ from typing import Any
 
 import numpy as np
 
-from tailrace.executor.kernels import chunkwise, gradients, ranges
+from tailrace.executor.kernels import chunkwise, gradients
 from tailrace.executor.program import CALL
 from tailrace.executor.templates import Varying
 from tailrace.graph.ir.expressions import Expression, as_slice, index_of, widest
@@ -224,8 +224,14 @@ class Gradient(Shifting):
 
     def build(self, graph: Graph, regions: Regions, lag: int) -> Tasks:
         along = regions.axes[self._axis]
-        wider = gather(graph, self._argument, regions.with_axis(self._axis, along.map(self._with_halo)), lag)
-        inputs = [wider, whole(graph, self._spacing, lag)]
+        wider = regions.with_axis(self._axis, along.map(self._with_halo))
+        # Staggered neighbours do not lie end to end, and `gradients.in_range` takes whole lines.
+        if self.blocks or self.rounds_as_original:
+            chunks = Groups(gather(graph, self._argument, wider, lag), np.ones(len(wider), int))
+        else:
+            parts = wider.cut_at(self.edges)
+            chunks = Groups(compute(graph, self._argument, parts.regions, lag), parts.counts)
+        inputs: list[Tasks | Groups] = [whole(graph, self._spacing, lag), chunks]
         return graph.add(CALL, (along.map(self._stencil),), inputs, self.nbytes(regions))
 
     def _with_halo(self, along: range) -> range:
@@ -237,5 +243,5 @@ class Gradient(Shifting):
         start = self._with_halo(along).start
         stencil = partial(gradients.gradient, self._axis, self._order, start, as_slice(along, start))
         if self.original and self.rounds_as_original:
-            return partial(ranges.stencil_in_range, stencil, self._axis, self.original.dtype)
+            return partial(gradients.in_range, stencil, self._axis, self.original.dtype)
         return stencil
