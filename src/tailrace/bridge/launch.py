@@ -93,6 +93,14 @@ def place_in_launch(size: int, comm: object) -> Place:
     return Place(process=_number_in(launcher.process))
 
 
+def process_in_launch() -> tuple[int | None, int | None]:
+    """This process's number and the number of processes. Each is None if the launcher does not tell it."""
+    launcher = _launcher(1)
+    if launcher is None or not launcher.process:
+        return 0, 1
+    return _number_in(launcher.process), _number_in(launcher.size)
+
+
 def _processes_of(comm: object) -> list[int]:
     """The numbers in the launch of an mpi4py communicator's ranks, unless it has all of them.
 

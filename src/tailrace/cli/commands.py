@@ -469,18 +469,23 @@ def replay(
 @flag("--libs", help="The linker's flags.")
 @flag("--fortran-module", help="The Fortran module's source.")
 @flag("--cmake-dir", help="Where CMake finds the package.")
-def config(cflags: bool, libs: bool, fortran_module: bool, cmake_dir: bool) -> None:
+@flag("--adios2-plugin", help="Where ADIOS2 finds the engine.")
+def config(cflags: bool, libs: bool, fortran_module: bool, cmake_dir: bool, adios2_plugin: bool) -> None:
     """Print what a C, C++ or Fortran build needs."""
     from tailrace.native import build
+    from tailrace.native.engine.build import plugin_dir
 
     wanted = {
         build.fortran_module: fortran_module,
         build.cflags: cflags,
         build.libs: libs,
         build.cmake_dir: cmake_dir,
+        plugin_dir: adios2_plugin,
     }
     if not any(wanted.values()):
-        raise click.UsageError("choose from --cflags, --libs, --fortran-module and --cmake-dir")
+        raise click.UsageError(
+            "choose from --cflags, --libs, --fortran-module, --cmake-dir and --adios2-plugin"
+        )
     print(*(answer() for answer, asked in wanted.items() if asked))
 
 

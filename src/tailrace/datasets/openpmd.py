@@ -1,6 +1,5 @@
 """The meshes and particles of an openPMD series, in SI units, with a step for each iteration."""
 
-from collections import defaultdict
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from pathlib import Path
@@ -12,8 +11,8 @@ import xarray as xr
 from xarray.backends import BackendArray
 from xarray.core import indexing
 
-_BASE_UNITS = ("m", "kg", "s", "A", "K", "mol", "cd")
-_OFFSET = "positionOffset"
+from tailrace.datasets import openpmd_standard as standard
+from tailrace.datasets.openpmd_standard import OFFSET, POSITION
 
 
 class _Series:
@@ -38,7 +37,7 @@ class _Series:
             component.load_chunk() if all(component.shape) else np.empty(component.shape, component.dtype)
         )
         self.series.flush()
-        return values[key] if component.unit_SI == 1 else values[key] * component.unit_SI
+        return standard.in_si(values[key], component.unit_SI)
 
 
 class _Component(BackendArray):
@@ -46,7 +45,7 @@ class _Component(BackendArray):
         self._series, self._mesh, self._component = series, mesh, component
         first = series.iteration(0).meshes[mesh][component]
         self.shape = (len(series.numbers), *first.shape)
-        self.dtype = _dtype(first)
+        self.dtype = standard.dtype_in_si(first.dtype, first.unit_SI)
 
     def __getitem__(self, key: indexing.ExplicitIndexer) -> Any:
         return indexing.explicit_indexing_adapter(key, self.shape, indexing.IndexingSupport.BASIC, self._read)
@@ -69,10 +68,14 @@ class _Species(Sequence["_Table"]):
         """By name: the record, its component and its type."""
         self.units: dict[str, str] = {}
         for key, record in series.iteration(first_step).particles[name].items():
-            for part, component in record.items() if key != _OFFSET else ():
+            for part, component in record.items() if key != OFFSET else ():
                 column = key if record.scalar else f"{key}/{part}"
-                self.columns[column] = key, part, np.dtype(float) if key == "position" else _dtype(component)
-                if unit := _units(record.unit_dimension):
+                self.columns[column] = (
+                    key,
+                    part,
+                    standard.column_dtype(key, component.dtype, component.unit_SI),
+                )
+                if unit := standard.units_of(record.unit_dimension):
                     self.units[column] = unit
 
     def __len__(self) -> int:
@@ -88,10 +91,10 @@ class _Species(Sequence["_Table"]):
         records = iteration.particles[self._name]
         values = self._series.load(records[key][part]).astype(dtype, copy=False)
         if records[key][part].constant:  # FBPIC gives its charge and mass the length 1.
-            (_, position), *_ = records["position"].items()
+            (_, position), *_ = records[POSITION].items()
             values = np.broadcast_to(values[:1], position.shape)
-        has_offset = key == "position" and _OFFSET in records
-        return values + self._series.load(records[_OFFSET][part]) if has_offset else values
+        has_offset = key == POSITION and OFFSET in records
+        return values + self._series.load(records[OFFSET][part]) if has_offset else values
 
 
 class _Table(Mapping[str, Any]):
@@ -115,11 +118,6 @@ def _species_in(iteration: Any) -> list[str]:
     return [name for name, records in iteration.particles.items() if len(records)]
 
 
-def _dtype(component: Any) -> np.dtype[Any]:
-    dtype: np.dtype[Any] = np.dtype(component.dtype)
-    return dtype if component.unit_SI == 1 else np.result_type(dtype, 1.0)
-
-
 @contextmanager
 def open_series(path: Path) -> Iterator[dict[str, Any]]:
     """A component of a vector is named as in `E/x`. The meshes are the first iteration's.
@@ -130,44 +128,47 @@ def open_series(path: Path) -> Iterator[dict[str, Any]]:
     try:
         if not series.numbers:
             raise ValueError("the series has no iterations")
-        times, grids = [], defaultdict[tuple[str, str], set[tuple[float, float]]](set)
+        times, shifts, grids = [], [], _grids(series.iteration(0))
         first_steps: dict[str, int] = {}
         for step in range(len(series.numbers)):
             iteration = series.iteration(step)
             first_steps = dict.fromkeys(_species_in(iteration), step) | first_steps
             times.append(iteration.time * iteration.time_unit_SI)
-            for name, mesh in iteration.meshes.items():
-                for axis, label in enumerate(mesh.axis_labels):
-                    grids[name, label].add((mesh.grid_global_offset[axis], mesh.grid_spacing[axis]))
+            shifts.append(standard.shifts(grids, _grids(iteration)))
         arrays: dict[str, Any] = {
             name: _Species(series, name, step, times) for name, step in first_steps.items()
         }
+        moving = {label for moved in shifts for label in moved}
         for name, mesh in series.iteration(0).meshes.items():
-            moving = [label for label in mesh.axis_labels if len(grids[name, label]) > 1]
             for part, _ in mesh.items():
-                array = _labelled(_Component(series, name, part), mesh, part, times)
-                arrays[name if mesh.scalar else f"{name}/{part}"] = array.drop_vars(moving)
+                grid = grids[_array_name(name, mesh, part)]
+                coords = {
+                    label: (label, axis.coords(), {"units": "m"})
+                    for label, axis in grid.axes.items()
+                    if label not in moving
+                }
+                values = indexing.LazilyIndexedArray(_Component(series, name, part))
+                arrays[_array_name(name, mesh, part)] = xr.DataArray(
+                    xr.Variable(("time", *grid.dims), values),
+                    {"time": times, **coords},
+                    attrs={"units": standard.units_of(mesh.unit_dimension)},
+                )
+        arrays.setdefault(standard.ITERATION, xr.DataArray(series.numbers, {"time": times}))
         yield arrays
     finally:
         series.series.close()
 
 
-def _labelled(values: _Component, mesh: Any, part: str, times: list[float]) -> xr.DataArray:
-    """A mesh in cylindrical geometry has a first axis without a label, which counts its modes."""
-    labels = list(mesh.axis_labels)
-    dims = ("time", *["mode"] * (len(values.shape) - 1 - len(labels)), *labels)
-    scales = np.broadcast_to(mesh.get_attribute("gridUnitSI"), len(labels))
-    positions = np.broadcast_to(mesh[part].position[-len(labels) :], len(labels))
-    coords: dict[str, Any] = {"time": times}
-    for axis, (label, length) in enumerate(zip(labels, values.shape[-len(labels) :], strict=True)):
-        places = (
-            mesh.grid_global_offset[axis] + (np.arange(length) + positions[axis]) * mesh.grid_spacing[axis]
-        )
-        coords[label] = (label, places * scales[axis], {"units": "m"})
-    variable = xr.Variable(dims, indexing.LazilyIndexedArray(values))
-    return xr.DataArray(variable, coords, attrs={"units": _units(mesh.unit_dimension)})
+def _array_name(name: str, mesh: Any, part: str) -> str:
+    return name if mesh.scalar else f"{name}/{part}"
 
 
-def _units(powers: Sequence[float]) -> str | None:
-    pairs = zip(_BASE_UNITS, powers, strict=True)
-    return " ".join(unit if power == 1 else f"{unit}^{power:g}" for unit, power in pairs if power) or None
+def _grids(iteration: Any) -> dict[str, standard.Grid]:
+    grids = {}
+    for name, mesh in iteration.meshes.items():
+        attributes = {key: mesh.get_attribute(key) for key in mesh.attributes}
+        for part, component in mesh.items():
+            grids[_array_name(name, mesh, part)] = standard.grid_of(
+                attributes, component.position, component.shape
+            )
+    return grids

@@ -46,29 +46,36 @@ def built() -> Path:
     compiler = shlex.split(os.environ.get("CC") or "cc")
     generated = {"environment.h": _environment_header(), **_cmake_package()}
     sources = [path.read_bytes() for path in sorted(PACKAGE.glob("*/*.[ch]"))]
-    digest = hashlib.sha256(repr((compiler, generated, sources)).encode()).hexdigest()[:16]
-    cache = Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache").absolute()
-    folder = cache / "tailrace" / digest
+    folder = cache_folder((compiler, generated, sources))
     if (folder / "libtailrace.a").exists():
         return folder
 
-    try:
-        folder.mkdir(parents=True, exist_ok=True)
-        workshop = TemporaryDirectory(dir=folder)
-    except OSError as error:
-        raise OSError(f"cannot build in {folder} ({error}); set XDG_CACHE_HOME elsewhere") from error
-    with workshop as scratch:
+    with scratch_in(folder) as scratch:
         for name, text in generated.items():
             Path(scratch, name).write_text(text)
         includes = [f"-I{path}" for path in (scratch, PACKAGE / "include", sysconfig.get_path("include"))]
         for name in SOURCES:
             source = f"{PACKAGE}/source/{name}.c"
-            _run([*compiler, "-O2", "-fPIC", *includes, "-c", source, "-o", f"{scratch}/{name}.o"])
-        _run(["ar", "rcs", f"{scratch}/libtailrace.a", *(f"{scratch}/{name}.o" for name in SOURCES)])
+            run([*compiler, "-O2", "-fPIC", *includes, "-c", source, "-o", f"{scratch}/{name}.o"])
+        run(["ar", "rcs", f"{scratch}/libtailrace.a", *(f"{scratch}/{name}.o" for name in SOURCES)])
         # Each move is atomic and the archive goes last, so the jobs of a parallel make may race.
         for name in (*generated, "libtailrace.a"):
             Path(scratch, name).replace(folder / name)
     return folder
+
+
+def cache_folder(inputs: object) -> Path:
+    """The folder for what is built from these inputs."""
+    cache = Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache").absolute()
+    return cache / "tailrace" / hashlib.sha256(repr(inputs).encode()).hexdigest()[:16]
+
+
+def scratch_in(folder: Path) -> TemporaryDirectory[str]:
+    try:
+        folder.mkdir(parents=True, exist_ok=True)
+        return TemporaryDirectory(dir=folder)
+    except OSError as error:
+        raise OSError(f"cannot build in {folder} ({error}); set XDG_CACHE_HOME elsewhere") from error
 
 
 def _environment_header() -> str:
@@ -121,10 +128,10 @@ def _c_string(text: str) -> str:
     return '"' + "".join(f"\\{byte:03o}" for byte in os.fsencode(text)) + '"'
 
 
-def _run(command: list[str]) -> None:
+def run(command: list[str], setting: str = "CC to a C compiler") -> None:
     try:
         failed = subprocess.run(command, stdout=subprocess.DEVNULL).returncode  # Ours is read as flags.
     except OSError as error:
-        raise OSError(f"cannot run {command[0]} ({error}); install it, or set CC to a C compiler") from error
+        raise OSError(f"cannot run {command[0]} ({error}); install it, or set {setting}") from error
     if failed:
         raise OSError(f"building the library failed, for the reason above: {shlex.join(command)}")

@@ -6,7 +6,7 @@ from collections.abc import Callable
 from ctypes import POINTER, c_char_p, c_double, c_int, c_void_p
 from dataclasses import dataclass, field
 from itertools import count
-from typing import Any, TypeAlias
+from typing import TYPE_CHECKING, Any, TypeAlias
 
 import numpy as np
 from numpy.typing import NDArray
@@ -15,6 +15,9 @@ from tailrace.bridge import Bridge, Receipt
 from tailrace.native import structs
 from tailrace.native.structs import CArray, CBlock, COptions, CReceipt, CTotals, Memory
 from tailrace.protocol.arrays.declaration import Block
+
+if TYPE_CHECKING:
+    from tailrace.native.engine.engines import Engines
 
 KEPT_RECEIPTS = 1024
 STATUSES = {"accepted": 0, "skipped": 1, "pending": 2}
@@ -34,6 +37,7 @@ SIGNATURES: dict[str, tuple[Any, ...]] = {
     "statistics": (c_void_p, POINTER(CTotals)),
     "fail": (c_void_p, c_char_p),
     "close": (c_void_p, c_double, POINTER(CTotals)),
+    "engine": (c_char_p,),
     "close_all": (c_int,),
 }
 """The members of `struct tailrace_calls`, in order. Each returns an int."""
@@ -100,6 +104,7 @@ class Calls:
         self._report = report
         self._open: dict[int, OpenBridge] = {}
         self._handles = count(1)
+        self._engines: Engines | None = None
 
     def open(
         self, address: bytes | None, rank: int, size: int, blocks: Pointer, length: int, options: Pointer
@@ -221,8 +226,18 @@ class Calls:
             self._report(f"tailrace_close: steps {list(undelivered)} were not delivered in time")
         return len(undelivered)
 
+    def engine(self, message: bytes) -> int:
+        if self._engines is None:  # Other ranks are spared these imports as they start.
+            from tailrace.native.engine.engines import Engines
+
+            self._engines = Engines(self._report)
+        self._engines.handle(message)
+        return 0
+
     def close_all(self, exit_status: int) -> int:
         failure = f"it exited with status {exit_status}" if exit_status else ""
+        if self._engines:
+            self._engines.close_all(failure)
         summaries = [each.bridge.close(failure=each.failure or failure) for each in self._open.values()]
         if undelivered := [step for summary in summaries for step in summary.undelivered]:
             self._report(f"at exit: steps {undelivered} were not delivered")

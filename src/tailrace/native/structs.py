@@ -80,6 +80,21 @@ class Memory(NamedTuple):
     is_column: bool = False
     """It is a column of particles, so each step's layout has its length."""
 
+    def at(self, address: int | None, name: str) -> NDArray[Any]:
+        typestr, shape, strides, offset, _ = self
+        if 0 in shape:
+            return np.empty(shape, typestr)
+        if not address:
+            raise ValueError(f"the data of {name!r} is a null pointer")
+        interface = {
+            "version": 3,
+            "typestr": typestr,
+            "shape": shape,
+            "strides": strides,
+            "data": (address + offset, True),
+        }
+        return np.asarray(SimpleNamespace(__array_interface__=interface))
+
 
 def text(name: bytes | None) -> str:
     if name is None:
@@ -147,19 +162,7 @@ def view(name: str, array: CArray, memory: Memory) -> NDArray[Any]:
         layout = array.layout[0]
         typestr, ndim = _element_type(name, layout).str, layout.ndim
         memory = Memory(typestr, tuple(layout.shape[:ndim]), tuple(layout.strides_bytes[:ndim]))
-    typestr, shape, strides, offset, _ = memory
-    if 0 in shape:
-        return np.empty(shape, typestr)
-    if not array.data:
-        raise ValueError(f"the data of {name!r} is a null pointer")
-    interface = {
-        "version": 3,
-        "typestr": typestr,
-        "shape": shape,
-        "strides": strides,
-        "data": (array.data + offset, True),
-    }
-    return np.asarray(SimpleNamespace(__array_interface__=interface))
+    return memory.at(array.data, name)
 
 
 def _column_memory(name: str, array: CArray, declared: Memory) -> Memory:

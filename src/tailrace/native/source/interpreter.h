@@ -18,8 +18,12 @@ struct tailrace_calls {
     int (*statistics)(tailrace_bridge *, tailrace_totals *);
     int (*fail)(tailrace_bridge *, const char *);
     int (*close)(tailrace_bridge *, double, tailrace_totals *);
+    int (*engine)(const char *);
     int (*close_all)(int);
 };
+
+/* For the ADIOS2 plugin: hands over one of the messages of engine/messages.py. Fails as the others do. */
+int tailrace_engine(const char *message);
 
 /* Leaves `calls` as it is on failure, and passes the cause to `report`. */
 void tailrace_start_interpreter(struct tailrace_calls *calls, void (*report)(const char *));

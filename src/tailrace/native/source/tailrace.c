@@ -162,4 +162,15 @@ int tailrace_close(tailrace_bridge *bridge, double timeout_s, tailrace_totals *t
     FORWARD(close, bridge, timeout_s, totals);
 }
 
+int tailrace_engine(const char *message) {
+    int result = TAILRACE_ERROR;
+    if (is_forked()) return result;
+    SHIELDED(pthread_once(&started, start));
+    if (!calls.engine) return result;
+    /* A host in Python may close its engines after it has finalized Python, and with it our bridges. */
+    if (!tailrace_interpreter_runs()) return 0;
+    SHIELDED(result = calls.engine(message));
+    return result;
+}
+
 const char *tailrace_error(void) { return error; }

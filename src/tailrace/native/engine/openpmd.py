@@ -1,0 +1,158 @@
+"""The step of a program that writes through openPMD. Its arrays are named as `tailrace replay` names them."""
+
+import re
+from collections.abc import Mapping
+from typing import Any, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from tailrace.bridge.particles.declaration import Particles
+from tailrace.datasets import openpmd_standard as standard
+from tailrace.native.engine.messages import GLOBAL_ARRAY, GLOBAL_VALUE, Attributes, dtype_of
+from tailrace.native.engine.settings import Settings, matches
+from tailrace.native.engine.steps import Chunk, Output, Species, Step, Variable, count_rows, joined
+
+_USUAL_PATH = re.compile(r"/data/(\d+/)?(fields|meshes|particles)/")
+_NUMBERED_TIME = re.compile(r"/data/(\d+)/time")
+
+
+class _Component(NamedTuple):
+    """A scalar record, or one component of a vector."""
+
+    attributes: Attributes
+    record: Attributes
+    dtype: np.dtype[Any]
+    written: Variable | None
+    """What this rank has put."""
+    is_constant: bool
+    """It has no variable, and the attributes `value` and `shape` stand for one."""
+
+    @property
+    def unit_si(self) -> float:
+        return float(self.attributes.first("unitSI", 1))
+
+    @property
+    def units(self) -> str | None:
+        return standard.units_of(self.record["unitDimension"].tolist())
+
+    def constant(self, shape: tuple[int, ...]) -> NDArray[Any]:
+        return np.broadcast_to(standard.in_si(self.attributes["value"], self.unit_si), shape)
+
+
+def is_openpmd(output: Output) -> bool:
+    if "/openPMD" in output.attributes:
+        return True
+    if not output.attributes and any(map(_USUAL_PATH.match, output.types)):
+        raise ValueError(
+            "this rank writes openPMD without its attributes, which the engine needs on every rank: "
+            "leave adios2.attribute_writing_ranks out of openPMD's options"
+        )
+    return False
+
+
+def read_step(output: Output, settings: Settings) -> Step | None:
+    """Returns None if the step has no iteration."""
+    if (found := _find_iteration(output.attributes)) is None:
+        return None
+    number, base = found
+    iteration = output.attributes.under(base)
+    step = Step(time=float(iteration["time"][0]) * float(iteration.first("timeUnitSI", 1)), iteration=number)
+    if settings.rank == 0:
+        step.fields[standard.ITERATION] = Variable(GLOBAL_VALUE, (), [Chunk((), np.array(number, np.int64))])
+
+    meshes_path = f"{base}/{output.attributes.first('/meshesPath', 'meshes/')}"
+    for name, component in _components(output, meshes_path, 1, settings).items():
+        if component.written or (component.is_constant and settings.rank == 0):
+            step.fields[name] = _mesh(component)
+
+    particles_path = f"{base}/{output.attributes.first('/particlesPath', 'particles/')}"
+    by_species: dict[str, dict[str, _Component]] = {}
+    for path, component in _components(output, particles_path, 2, settings).items():
+        name, _, column = path.partition("/")
+        if not column.startswith("particlePatches/"):
+            by_species.setdefault(name, {})[column] = component
+    step.particles = {name: _species(name, columns, settings) for name, columns in by_species.items()}
+    return step
+
+
+def _find_iteration(attributes: Attributes) -> tuple[int, str] | None:
+    """The number and the path of the step's iteration."""
+    encoding = attributes.first("/iterationEncoding")
+    if encoding == "variableBased":
+        found = [(int(number), "/data") for number in attributes.get("/data/snapshot", ())]
+    else:
+        numbered = filter(None, map(_NUMBERED_TIME.fullmatch, attributes))
+        found = [(int(match[1]), f"/data/{match[1]}") for match in numbered]
+    if encoding == "groupBased" or len(found) > 1:
+        raise ValueError(
+            "the engine needs each openPMD iteration in a step of its own: choose the variable-based or "
+            "file-based encoding, and close each iteration before the next"
+        )
+    return found[0] if found else None
+
+
+def _components(output: Output, group: str, record_depth: int, settings: Settings) -> dict[str, _Component]:
+    """By their paths within the group. The first `record_depth` parts of such a path name the record."""
+    attributes = output.attributes
+    values = (name.removesuffix("/value") for name in attributes if name.endswith("/value"))
+    constants = {path for path in values if f"{path}/shape" in attributes}
+    components = {}
+    for path in sorted(constants | output.types.keys()):
+        if path.startswith(group) and not matches(name := path.removeprefix(group), settings.ignore):
+            is_constant = path not in output.types
+            components[name] = _Component(
+                attributes.under(path),
+                attributes.under(group + "/".join(name.split("/")[:record_depth])),
+                attributes[f"{path}/value"].dtype if is_constant else dtype_of(output.types[path]),
+                output.variables.get(path),
+                is_constant,
+            )
+    return components
+
+
+def _mesh(component: _Component) -> Variable:
+    if component.written:
+        shape, unit_si = component.written.shape, component.unit_si
+        chunks = [Chunk(start, standard.in_si(values, unit_si)) for start, values in component.written.chunks]
+    else:
+        shape = tuple(component.attributes["shape"].tolist())
+        chunks = [Chunk((0,) * len(shape), component.constant(shape))]
+    grid = standard.grid_of(component.record, component.attributes.get("position", [0.0]), shape)
+    return Variable(GLOBAL_ARRAY, shape, chunks, component.units, grid)
+
+
+def _species(name: str, components: Mapping[str, _Component], settings: Settings) -> Species:
+    rows = count_rows(name, {column: part.written for column, part in components.items() if part.written})
+    if settings.rank == 0 and all(component.is_constant for component in components.values()):
+        rows = int(next(iter(components.values())).attributes["shape"][0])
+    dtypes = {
+        column: standard.column_dtype(record, component.dtype, component.unit_si)
+        for column, component in components.items()
+        if (record := column.partition("/")[0]) != standard.OFFSET
+    }
+    units = {column: unit for column in dtypes if (unit := components[column].units)}
+    for column, component in components.items():
+        # ADIOS2 keeps the attributes of an earlier step, at which the species may have been empty.
+        if rows and not component.written and not component.attributes.first("shape"):
+            raise ValueError(f"this rank has put {rows} rows of {name!r}, but not their column {column!r}")
+
+    def load(column: str) -> NDArray[Any]:
+        if (component := components[column]).written:
+            return standard.in_si(joined(component.written), component.unit_si)
+        return component.constant((rows,)) if rows else np.empty(0, component.dtype)
+
+    def table() -> dict[str, NDArray[Any]]:
+        columns = {column: load(column).astype(dtype, copy=False) for column, dtype in dtypes.items()}
+        for path, offset in components.items():
+            record, _, axis = path.partition("/")
+            position = f"{standard.POSITION}/{axis}"
+            if (
+                record == standard.OFFSET
+                and position in columns
+                and (offset.written or offset.attributes.first("value"))
+            ):
+                columns[position] = columns[position] + load(path)
+        return columns
+
+    return Species(Particles(dtypes, units), table)

@@ -1,0 +1,70 @@
+"""The engine's parameters, as the program's settings file gives them."""
+
+import difflib
+from collections.abc import Mapping
+from fnmatch import fnmatchcase
+from typing import Annotated
+
+import msgspec
+
+from tailrace.bridge.launch import process_in_launch
+from tailrace.protocol.wire.documents import PUT_TIMEOUT_S
+
+Count = Annotated[int, msgspec.Meta(ge=1)]
+Seconds = Annotated[float, msgspec.Meta(ge=0)]
+
+
+class Settings(msgspec.Struct, rename="pascal", frozen=True):
+    """docs/adios2.md explains each."""
+
+    address: str
+    rank: int
+    ranks: Count
+    ignore: str = ""
+    static: str = ""
+    particles: str = ""
+    time: str | None = None
+    first_wait: Seconds = 60.0
+    step_wait: Seconds = 0.0
+    first_step: int | None = None
+    interval: Count | None = None
+    checkpoint_interval: Count | None = None
+    first_checkpoint: int = 0
+    put_timeout: float = PUT_TIMEOUT_S
+    buffer_bytes: int | None = None
+
+    def is_checkpoint(self, iteration: int) -> bool:
+        since_first, interval = iteration - self.first_checkpoint, self.checkpoint_interval
+        return interval is not None and since_first >= 0 and since_first % interval == 0
+
+
+def read_settings(parameters: Mapping[str, str]) -> Settings:
+    """As in ADIOS2, case does not matter. Other engines' parameters are ignored, since openPMD adds some."""
+    names = {field.encode_name.lower(): field.encode_name for field in msgspec.structs.fields(Settings)}
+    given: dict[str, str | int | None] = dict(zip(("Rank", "Ranks"), process_in_launch(), strict=True))
+    for key, value in parameters.items():
+        if key.lower() in names:
+            given[names[key.lower()]] = value
+        elif alike := difflib.get_close_matches(key.lower(), names, n=1, cutoff=0.82):
+            raise ValueError(f"the engine has no parameter {key!r}: did you mean {names[alike[0]]}?")
+    if not given.get("Address"):
+        raise ValueError("the engine needs the parameter Address: the path of the cluster's contact file")
+    if untold := [name for name in ("Rank", "Ranks") if given[name] is None]:
+        raise ValueError(
+            f"the launcher does not tell the engine its {' and '.join(untold)}: give that parameter"
+        )
+    try:
+        return msgspec.convert(given, Settings, strict=False)
+    except msgspec.ValidationError as error:
+        raise ValueError(f"a parameter of the engine is wrong: {str(error).replace('$.', '')}") from None
+
+
+def listed(names: str) -> list[str]:
+    return [name.strip() for name in names.split(",") if name.strip()]
+
+
+def matches(name: str, patterns: str) -> bool:
+    """Whether one of the patterns, which commas separate, fits the name or a group that it lies in."""
+    return any(
+        fnmatchcase(name, pattern) or fnmatchcase(name, f"{pattern}/*") for pattern in listed(patterns)
+    )

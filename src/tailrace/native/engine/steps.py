@@ -1,0 +1,80 @@
+"""One rank's step: as the program wrote it, and as Tailrace's arrays."""
+
+from collections.abc import Callable, Mapping
+from dataclasses import dataclass, field
+from typing import Any, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from tailrace.bridge.particles.declaration import Particles
+from tailrace.datasets.openpmd_standard import Grid
+from tailrace.native.engine.messages import Attributes
+
+
+class Chunk(NamedTuple):
+    """What one call of `Put` gave."""
+
+    start: tuple[int, ...]
+    values: NDArray[Any]
+
+
+@dataclass
+class Variable:
+    kind: str
+    shape: tuple[int, ...]
+    chunks: list[Chunk]
+    units: str | None = None
+    grid: Grid | None = None
+
+
+class Output(NamedTuple):
+    """A step in ADIOS2's terms. Each variable's chunks are sorted by their start."""
+
+    variables: dict[str, Variable]
+    """Those of which this rank has put something."""
+    types: dict[str, str]
+    """Those of all variables that are defined."""
+    attributes: Attributes
+
+
+class Species(NamedTuple):
+    declaration: Particles
+    table: Callable[[], Mapping[str, NDArray[Any]]]
+    """It joins this rank's chunks, so it is called only if a job wants them."""
+
+
+@dataclass
+class Step:
+    fields: dict[str, Variable] = field(default_factory=dict)
+    particles: dict[str, Species] = field(default_factory=dict)
+    time: float | None = None
+    iteration: int | None = None
+    """The program's own number for the step, if it tells one."""
+
+
+def count_rows(species: str, columns: Mapping[str, Variable]) -> int:
+    """This rank's number of particles. It must have put the same rows of every column."""
+    spans = {name: _spans(variable) for name, variable in columns.items()}
+    first = next(iter(spans.values()), [])
+    if any(other != first for other in spans.values()):
+        raise ValueError(
+            f"a rank must put the same rows of each column of {species!r}, but put {spans}"[:1000]
+        )
+    return sum(stop - start for start, stop in first)
+
+
+def _spans(column: Variable) -> list[tuple[int, int]]:
+    """The runs of consecutive rows. The chunks of a local array have no start, and follow each other."""
+    spans: list[tuple[int, int]] = []
+    stop = 0
+    for chunk in column.chunks:
+        start = chunk.start[0] if chunk.start else stop
+        stop = start + len(chunk.values)
+        spans.append((spans.pop()[0] if spans and spans[-1][1] == start else start, stop))
+    return spans
+
+
+def joined(column: Variable) -> NDArray[Any]:
+    parts = [chunk.values for chunk in column.chunks]
+    return parts[0] if len(parts) == 1 else np.concatenate(parts)

@@ -1,0 +1,250 @@
+"""The ADIOS2 engine, loaded by the real library into programs that know nothing of Tailrace."""
+
+import importlib.util
+import json
+import os
+import subprocess
+import sys
+from contextlib import contextmanager
+from pathlib import Path
+
+import numpy as np
+import openpmd_api
+import pytest
+import xarray as xr
+
+from tests.cluster import commands
+from tests.cluster.native import BARE, HERE, need_to_link, run, running
+from tests.cluster.playing import published, values
+from tests.system import BIN, PATIENCE_S
+
+ADIOS2 = Path(importlib.util.find_spec("adios2").origin).parent
+PLUGIN = {"PluginName": "tailrace", "PluginLibrary": "tailrace_adios2", "StepWait": str(PATIENCE_S)}
+
+
+@pytest.fixture(scope="module")
+def environment(tmp_path_factory):
+    need_to_link("c++")
+    folder = run(BIN / "tailrace", "config", "--adios2-plugin", env=os.environ | {"ADIOS2_ROOT": str(ADIOS2)})
+    home = str(tmp_path_factory.mktemp("home"))  # ADIOS2 crashes without one.
+    return BARE | {"HOME": home, "ADIOS2_PLUGIN_PATH": folder.strip(), "OPENBLAS_NUM_THREADS": "1"}
+
+
+@contextmanager
+def submitted(client, recipe, name):
+    job = client.submit(recipe, name=name)
+    try:
+        yield job
+    finally:
+        job.cancel()
+
+
+def plain_recipe(arrays):
+    return {
+        "sample": arrays["phi"][:, ::109, ::257] + 0,
+        "sum": arrays["phi"].sum(axis=(1, 2)),
+        "load": arrays["load"] + arrays["mesh/area"].sum(),
+        "count": arrays["e"].count(),
+        "last": arrays["e"]["id"].max(),
+    }
+
+
+@pytest.mark.parametrize("order", "CF")
+def test_a_settings_file_connects_a_compiled_program(order, environment, cluster, client, tmp_path):
+    libraries = [ADIOS2 / "libadios2_cxx.so", ADIOS2 / "libadios2_core.so", f"-Wl,-rpath,{ADIOS2}"]
+    run("c++", f"-I{ADIOS2}/include", HERE / "adios2_writer.cpp", *libraries, "-o", tmp_path / "writer")
+    parameters = PLUGIN | {"address": cluster.address, "Static": "mesh", "Particles": "e"}
+    lines = "".join(f'<parameter key="{key}" value="{value}"/>' for key, value in parameters.items())
+    settings = tmp_path / "adios2.xml"
+    settings.write_text(
+        f'<adios-config><io name="output"><engine type="plugin">{lines}</engine></io></adios-config>'
+    )
+    with submitted(client, plain_recipe, order) as job:
+        command = f"exec ./writer {settings} $PMI_RANK {order}"
+        run(BIN / "mpiexec", "-n", "2", "sh", "-c", command, env=environment, cwd=tmp_path)
+        results = published(job.latest())
+        assert (job.latest().ending, job.latest().labels("sum").units) == ("closed", "V")
+
+    step, i, j = np.ogrid[:4, :1200, :1800]
+    phi = 1e7 * step + 1e4 * i + j
+    np.testing.assert_array_equal(values(results["sample"]), phi[:, ::109, ::257])
+    np.testing.assert_array_equal(values(results["sum"]), phi.sum(axis=(1, 2)))
+    np.testing.assert_array_equal(values(results["load"]), 10 * step[:, 0] + [6, 7])
+    assert values(results["count"]) == [0, 3, 6, 9]
+    assert values(results["last"]) == [0, 2**60, 2**60 + 1, 2**60 + 2]
+    assert [result.time for result in results["sum"]] == [0, 0.5, 1, 1.5]
+
+
+FIELD = np.random.default_rng(0).normal(size=(6, 8, 5))
+COUNTS = [0, 7, 1, 0, 300, 20]
+
+
+def store(component, data, edges):
+    component.reset_dataset(openpmd_api.Dataset(data.dtype, data.shape))
+    for start, stop in zip([0, *edges], [*edges, len(data)], strict=True):
+        if stop > start:
+            component[start:stop] = data[start:stop].copy()
+
+
+def write_series(path, steps=range(6), speed=0, edges=lambda step: [3, 4]):
+    """Iteration 10 n has FIELD[n] and COUNTS[n] particles. Returns the files."""
+    options = {} if "%" in path.name else {"iteration_encoding": "variable_based"}
+    series = openpmd_api.Series(str(path), openpmd_api.Access.create, json.dumps(options))
+    for step in steps:
+        iteration = series.write_iterations()[10 * step]
+        iteration.time, iteration.time_unit_SI = step / 3, 1e-15
+        mesh = iteration.meshes["E"]
+        mesh.axis_labels, mesh.grid_spacing = ["z", "x"], [0.25 + 1e-15 * speed * step, 1 / 3]
+        mesh.grid_global_offset = [-1 + speed * step, 2]
+        mesh.unit_dimension = {openpmd_api.Unit_Dimension.L: -3}
+        mesh["z"].position, mesh["z"].unit_SI = [0.5, 0], 2.0
+        store(mesh["z"], FIELD[step] / 2, edges(step))
+        species, rows = iteration.particles["e"], np.arange(COUNTS[step])
+        store(species["position"]["z"], rows.astype("f4"), [len(rows) // 3])
+        store(species["id"], 2**60 + rows.astype("u8"), [len(rows) // 3])
+        species["position"]["z"].unit_SI = 0.5
+        for component, value in [(species["positionOffset"]["z"], 1e9 + step), (species["charge"], -1.5)]:
+            component.reset_dataset(openpmd_api.Dataset(np.dtype(float), rows.shape))
+            component.make_constant(value)
+        iteration.close()
+    series.close()
+    return sorted(path.parent.glob(path.name.replace("%03T", "*")))
+
+
+def play(files, environment, cluster, ranks=2, **parameters):
+    given = json.dumps(PLUGIN | {"Address": str(cluster.address)} | parameters)
+    run(
+        BIN / "mpiexec",
+        "-n",
+        str(ranks),
+        sys.executable,
+        HERE / "adios2_copier.py",
+        given,
+        *files,
+        env=environment,
+    )
+
+
+def openpmd_recipe(arrays):
+    e = arrays["e"]
+    return {
+        "field": arrays["E/z"][:, :],
+        "iteration": arrays["iteration"] + 0,
+        "z": e["position/z"].sum(),
+        "charge": e["charge"].sum(),
+        "last": e["id"].max(),
+    }
+
+
+def tables(job):
+    return {
+        name: job.latest().results(name, timeout=PATIENCE_S).to_xarray() for name in job.latest().analyses
+    }
+
+
+@pytest.mark.parametrize(("name", "ranks"), [("data.bp5", 2), ("data_%03T.bp5", 4)])
+def test_openpmd_gives_the_same_arrays_live_as_in_a_replay(
+    name, ranks, environment, cluster, client, tmp_path
+):
+    files = write_series(tmp_path / name)
+    with submitted(client, openpmd_recipe, f"live-{ranks}") as job:
+        play(files, environment, cluster, ranks)
+        live = tables(job)
+    with submitted(client, openpmd_recipe, f"replay-{ranks}") as job:
+        assert commands.run("replay", cluster.address, tmp_path / name)[0] == 0
+        for analysis, table in tables(job).items():
+            xr.testing.assert_identical(
+                table.value.drop_vars("run", errors="ignore"),
+                live[analysis].value.drop_vars("run", errors="ignore"),
+            )
+
+    field = live["field"].value
+    np.testing.assert_array_equal(field, FIELD)
+    np.testing.assert_allclose(live["field"].time, np.arange(6) / 3e15, rtol=1e-15)
+    np.testing.assert_allclose(field.x, 2 + np.arange(5) / 3, rtol=1e-15)
+    assert (field.z[0], field.z.units, field.units) == (-0.875, "m", "m^-3")
+    assert list(live["iteration"].value) == [0, 10, 20, 30, 40, 50]
+    assert list(live["z"].value) == [(1e9 + step + np.arange(n) / 2).sum() for step, n in enumerate(COUNTS)]
+    assert list(live["charge"].value) == [-1.5 * n for n in COUNTS]
+    assert live["last"].value.values.tolist() == [n and 2**60 + n - 1 for n in COUNTS]
+
+
+def averaging_recipe(arrays):
+    import tailrace
+
+    return {"mean": tailrace.time_average(arrays["E/z"])}
+
+
+def test_a_restart_goes_on_from_the_checkpoints_iteration(environment, cluster, client, tmp_path):
+    parameters = {"Interval": "10", "CheckpointInterval": "20"}
+    with submitted(client, averaging_recipe, "restart") as job:
+        play(write_series(tmp_path / "first.bp5", range(4)), environment, cluster, **parameters)
+        play(write_series(tmp_path / "second.bp5", range(3, 6)), environment, cluster, 3, **parameters)
+        results = published(job.latest())["mean"]
+    assert [(result.step, result.since) for result in results] == [(3, 0), (4, 0), (5, 0)]
+    np.testing.assert_allclose(results[-1].value, FIELD.mean(axis=0))
+
+
+SCRIPT = """
+import json, sys, adios2, numpy as np
+adios = adios2.Adios()
+io = adios.declare_io("output")
+io.set_engine("plugin")
+io.set_parameters(json.loads(sys.argv[1]))
+def write(name, length=4, dtype=float, shape=4):
+    stream.write(name, np.ones(length, dtype), [shape], [0], [length])
+with adios2.Stream(io, "unused", "w") as stream:
+    for step in range(3):
+        stream.begin_step()
+        write("phi")
+        exec(sys.argv[2])
+        stream.end_step()
+"""
+
+
+def fail(environment, parameters, statement="pass"):
+    command = [sys.executable, "-c", SCRIPT, json.dumps(PLUGIN | parameters), statement]
+    with running(*command, env=environment, stderr=subprocess.PIPE) as host:
+        errors = host.communicate(timeout=PATIENCE_S)[1]
+    assert host.returncode == 1
+    return errors.splitlines()[-1]
+
+
+@pytest.mark.parametrize(
+    ("parameters", "statement", "words"),
+    [
+        ({"Address": ""}, "", "needs the parameter Address"),
+        ({"Intervall": "10"}, "", "did you mean Interval?"),
+        ({"FirstWait": "soon"}, "", "FirstWait"),
+        ({"Time": "t"}, "", "no such single value"),
+        ({"Particles": "ions"}, "", "no variable begins with 'ions/'"),
+        ({}, "stream.write('local', np.ones(3), [], [], [3])", "'local' has no global shape"),
+        ({}, "write('/data/0/fields/rho')", "attribute_writing_ranks"),
+    ],
+)
+def test_a_mistake_is_named_before_a_cluster_is_needed(parameters, statement, words, environment, tmp_path):
+    assert words in fail(environment, {"Address": str(tmp_path / "none.json")} | parameters, statement)
+
+
+@pytest.mark.parametrize(
+    ("statement", "words"),
+    [
+        ("step == 1 and write('late')", "'late' was not in the first step"),
+        ("step == 0 and write('mesh')", "Static or Ignore"),
+        ("write('growing', 4 + step, shape=4 + step)", "'growing' has changed"),
+    ],
+)
+def test_a_step_that_cannot_be_carried_aborts_the_run(statement, words, environment, cluster, client):
+    with submitted(client, lambda arrays: {"sum": arrays["phi"].sum(axis=1)}, f"abort-{len(words)}") as job:
+        assert words in fail(environment, {"Address": str(cluster.address)}, statement)
+        assert [result.value for result in published(job.latest())["sum"] if result.status == "ok"] == [4]
+        assert words in job.latest().aborted
+
+
+def test_blocks_that_overlap_are_refused(environment, cluster):
+    assert "overlap" in fail(environment, {"Address": str(cluster.address)}, "write('phi', 2)")
+
+
+def test_a_missing_adios2_is_named(tmp_path):
+    code, _, errors = commands.run("config", "--adios2-plugin", env={"ADIOS2_ROOT": str(tmp_path)})
+    assert code == 1 and "needs ADIOS2 2.12 or later" in errors
