@@ -13,6 +13,7 @@ import openpmd_api
 import pytest
 import xarray as xr
 
+import tailrace
 from tests.cluster import commands
 from tests.cluster.native import BARE, HERE, need_to_link, run, running
 from tests.cluster.playing import published, values
@@ -28,6 +29,40 @@ def environment(tmp_path_factory):
     folder = run(BIN / "tailrace", "config", "--adios2-plugin", env=os.environ | {"ADIOS2_ROOT": str(ADIOS2)})
     home = str(tmp_path_factory.mktemp("home"))  # ADIOS2 crashes without one.
     return BARE | {"HOME": home, "ADIOS2_PLUGIN_PATH": folder.strip(), "OPENBLAS_NUM_THREADS": "1"}
+
+
+@pytest.fixture(scope="module")
+def launch(environment, cluster, tmp_path_factory):
+    """A function that runs one of the C++ programs on some ranks, with these parameters in its XML file."""
+    folder = tmp_path_factory.mktemp("programs")
+
+    def launch(program, arguments, ranks=2, **parameters):
+        if not (folder / program).exists():
+            libraries = [ADIOS2 / "libadios2_cxx.so", ADIOS2 / "libadios2_core.so", f"-Wl,-rpath,{ADIOS2}"]
+            run(
+                "c++",
+                f"-I{ADIOS2}/include",
+                HERE / f"adios2_{program}.cpp",
+                *libraries,
+                "-o",
+                folder / program,
+            )
+        parameters = PLUGIN | {"address": cluster.address} | parameters
+        lines = "".join(f'<parameter key="{key}" value="{value}"/>' for key, value in parameters.items())
+        engine = f'<engine type="plugin">{lines}</engine>'
+        (folder / "adios2.xml").write_text(f'<adios-config><io name="output">{engine}</io></adios-config>')
+        run(
+            BIN / "mpiexec",
+            "-n",
+            str(ranks),
+            folder / program,
+            "adios2.xml",
+            *arguments,
+            env=environment,
+            cwd=folder,
+        )
+
+    return launch
 
 
 @contextmanager
@@ -50,20 +85,11 @@ def plain_recipe(arrays):
 
 
 @pytest.mark.parametrize("order", "CF")
-def test_a_settings_file_connects_a_compiled_program(order, environment, cluster, client, tmp_path):
-    libraries = [ADIOS2 / "libadios2_cxx.so", ADIOS2 / "libadios2_core.so", f"-Wl,-rpath,{ADIOS2}"]
-    run("c++", f"-I{ADIOS2}/include", HERE / "adios2_writer.cpp", *libraries, "-o", tmp_path / "writer")
-    parameters = PLUGIN | {"address": cluster.address, "Static": "mesh", "Particles": "e"}
-    lines = "".join(f'<parameter key="{key}" value="{value}"/>' for key, value in parameters.items())
-    settings = tmp_path / "adios2.xml"
-    settings.write_text(
-        f'<adios-config><io name="output"><engine type="plugin">{lines}</engine></io></adios-config>'
-    )
+def test_a_settings_file_connects_a_compiled_program(order, launch, client):
     with submitted(client, plain_recipe, order) as job:
-        command = f"exec ./writer {settings} $PMI_RANK {order}"
-        run(BIN / "mpiexec", "-n", "2", "sh", "-c", command, env=environment, cwd=tmp_path)
+        launch("writer", [order], Static="mesh", Particles="e")
         results = published(job.latest())
-        assert (job.latest().ending, job.latest().labels("sum").units) == ("closed", "V")
+        assert (job.latest().ending, tables(job)["sum"].value.units) == ("closed", "V")
 
     step, i, j = np.ogrid[:4, :1200, :1800]
     phi = 1e7 * step + 1e4 * i + j
@@ -111,20 +137,6 @@ def write_series(path, steps=range(6), speed=0, edges=lambda step: [3, 4]):
     return sorted(path.parent.glob(path.name.replace("%03T", "*")))
 
 
-def play(files, environment, cluster, ranks=2, **parameters):
-    given = json.dumps(PLUGIN | {"Address": str(cluster.address)} | parameters)
-    run(
-        BIN / "mpiexec",
-        "-n",
-        str(ranks),
-        sys.executable,
-        HERE / "adios2_copier.py",
-        given,
-        *files,
-        env=environment,
-    )
-
-
 def openpmd_recipe(arrays):
     e = arrays["e"]
     return {
@@ -143,12 +155,10 @@ def tables(job):
 
 
 @pytest.mark.parametrize(("name", "ranks"), [("data.bp5", 2), ("data_%03T.bp5", 4)])
-def test_openpmd_gives_the_same_arrays_live_as_in_a_replay(
-    name, ranks, environment, cluster, client, tmp_path
-):
+def test_openpmd_gives_the_same_arrays_live_as_in_a_replay(name, ranks, launch, cluster, client, tmp_path):
     files = write_series(tmp_path / name)
     with submitted(client, openpmd_recipe, f"live-{ranks}") as job:
-        play(files, environment, cluster, ranks)
+        launch("copier", files, ranks)
         live = tables(job)
     with submitted(client, openpmd_recipe, f"replay-{ranks}") as job:
         assert commands.run("replay", cluster.address, tmp_path / name)[0] == 0
@@ -170,19 +180,17 @@ def test_openpmd_gives_the_same_arrays_live_as_in_a_replay(
 
 
 def averaging_recipe(arrays):
-    import tailrace
-
     return {"mean": tailrace.time_average(arrays["E/z"])}
 
 
-def test_a_restart_goes_on_from_the_checkpoints_iteration(environment, cluster, client, tmp_path):
+def test_a_restart_goes_on_from_the_checkpoints_iteration(launch, client, tmp_path):
     parameters = {"Interval": "10", "CheckpointInterval": "20"}
     with submitted(client, averaging_recipe, "restart") as job:
-        play(write_series(tmp_path / "first.bp5", range(4)), environment, cluster, **parameters)
-        play(write_series(tmp_path / "second.bp5", range(3, 6)), environment, cluster, 3, **parameters)
+        launch("copier", write_series(tmp_path / "first.bp5", range(4)), **parameters)
+        launch("copier", write_series(tmp_path / "second.bp5", range(3, 6)), 3, **parameters)
         results = published(job.latest())["mean"]
     assert [(result.step, result.since) for result in results] == [(3, 0), (4, 0), (5, 0)]
-    np.testing.assert_allclose(results[-1].value, FIELD.mean(axis=0))
+    np.testing.assert_allclose(results[-1].value, np.trapezoid(FIELD, axis=0) / 5)
 
 
 SCRIPT = """

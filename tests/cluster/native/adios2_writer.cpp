@@ -1,8 +1,9 @@
-/* An ADIOS2 program that knows nothing of Tailrace. Its arguments are a settings file, its rank of two,
+/* An ADIOS2 program for two ranks, which knows nothing of Tailrace. Its arguments are a settings file,
  * and C or F for the order of its memory. The value of phi is 1e7 * step + 1e4 * i + j. */
 #include <adios2.h>
 
 #include <algorithm>
+#include <cstdlib>
 #include <string>
 #include <vector>
 
@@ -10,8 +11,8 @@ constexpr size_t ROWS = 600, COLUMNS = 900;  // Of a block, which is large enoug
 constexpr size_t HELD_ROWS = ROWS + 3, HELD_COLUMNS = COLUMNS + 5;
 
 int main(int, char **arguments) {
-    const size_t rank = std::stoul(arguments[2]);
-    const bool is_fortran = arguments[3][0] == 'F';
+    const size_t rank = std::stoul(std::getenv("PMI_RANK"));
+    const bool is_fortran = arguments[2][0] == 'F';
     adios2::ADIOS adios(arguments[1]);
     adios2::IO io = adios.DeclareIO("output", is_fortran ? adios2::ArrayOrdering::ColumnMajor
                                                          : adios2::ArrayOrdering::Auto);

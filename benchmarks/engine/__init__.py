@@ -1,0 +1,1 @@
+"""The ADIOS2 engine: its cost, and a check on WarpX."""
