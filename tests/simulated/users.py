@@ -283,7 +283,8 @@ class Simulation:
                     0.2,
                     node.machine.join.buffer_bytes,
                     node.machine.outbox,
-                    lambda *_: self.overfull.add(step),
+                    node.machine.held_bytes,
+                    lambda make_room, _: (make_room(), self.overfull.add(step)),
                 )
                 self.with_particles.add((rank, step))
                 reservation.copy_particles({"e": own}, limits)

@@ -1,5 +1,6 @@
 """The bridge as a simulation calls it."""
 
+import gc
 import os
 import secrets
 import socket
@@ -129,9 +130,13 @@ class Bridge:
             blocks,
         )
         self._arguments = PutArguments(declared, index(first_step))
-        self._lock = threading.RLock()  # A signal handler may call `close` while its thread is inside `put`.
+        # A signal handler may call `close` while its thread holds either lock.
+        self._lock = threading.RLock()
+        """It guards the state machine. The background thread takes it, so `put` never waits for it."""
+        self._step_lock = threading.RLock()
+        """It makes the simulation's own threads take turns with the next step."""
         self._copying: int | None = None
-        """The step that `put` is copying under the lock."""
+        """The step that `put` is copying."""
         self._shell = RankShell(self._machine, contact.check(address), self._lock)
         self._prompt_by_default, self._prompt_on_request = AcceptancePredictor(4), AcceptancePredictor(2)
         self._shell.after_flush = self._update_predictors
@@ -159,7 +164,7 @@ class Bridge:
             ),
             timeout,
         )
-        with self._lock:
+        with self._step_lock, self._lock:
             for name in released if machine.admitted else ():
                 machine.wants(name)  # Where the answer is still no, `put` must go on doing without the array.
         if machine.waiting.fatal:
@@ -170,7 +175,7 @@ class Bridge:
         """Whether the next step may read any of this rank's blocks of the array. If not, `put` needs none."""
         self._check_process()
         self._arguments.require(name)
-        with self._lock:
+        with self._step_lock, self._lock:
             return self._machine.wants(name)
 
     def buffer(self, name: str, order: Literal["C", "F"] = "C") -> Any:
@@ -188,7 +193,7 @@ class Bridge:
             raise ValueError(f"{name!r} are particles, which have no size to lend: put your own columns")
         if order not in ("C", "F"):
             raise ValueError(f"order must be 'C' or 'F', not {order!r}")
-        with self._lock:
+        with self._step_lock, self._lock:
             rooms = {key: self._machine.lend(key) for key in blocks_of({name: held}, name)}
         lent = [self._arguments.lend(key, order, room) for key, room in rooms.items()]
         return lent if isinstance(held, list) else lent[0]
@@ -208,19 +213,33 @@ class Bridge:
 
         `checkpoint`, on all ranks, says that the simulation can later restart at the step after this one.
         """
+        # A full garbage collection walks all of the solver's objects, so it must wait until `put` is over.
+        is_collecting = gc.isenabled()
+        try:
+            if is_collecting:
+                gc.disable()
+            return self._put(arrays, time, wait, checkpoint)
+        finally:
+            if is_collecting:
+                gc.enable()
+
+    def _put(
+        self, arrays: Mapping[str, Any], time: float | None, wait: bool | None, checkpoint: bool
+    ) -> Receipt:
         # The solver has emptied the caches, so each call here costs microseconds. Leave work to the shell.
         began = perf_counter()
         machine, shell = self._machine, self._shell
         self._check_process()
-        checked = self._arguments.check(arrays, machine.position, machine.promise.unwanted)
-        timestamp = float(machine.position if time is None else time)
-        if machine.position == machine.blocks_since[-1]:
+        step = machine.position
+        checked = self._arguments.check(arrays, step, machine.unwanted)
+        timestamp = float(step if time is None else time)
+        if step == machine.blocks_since[-1]:
             machine.statics.keep(checked)
         starved = shell.was_starved(began)
         if starved and machine.needs_news:
             shell.catch_up(self._catch_up_s(began) / 2)
         wait_until = None
-        with self._lock:
+        with self._step_lock:
             if machine.closing:
                 raise ValueError("the bridge is closed")
             # A signal handler may put a step in the middle of another put.
@@ -240,6 +259,7 @@ class Bridge:
                                 self.put_timeout,
                                 machine.join.buffer_bytes,
                                 machine.outbox,
+                                machine.held_bytes,
                                 await_room,
                             ),
                         )
@@ -248,12 +268,12 @@ class Bridge:
                             (receipt.step, timestamp, reservation, orders, lent, began, perf_counter())
                         )
                     else:  # With nothing to send, the step may be accepted at once.
-                        machine.finish(receipt.step, timestamp, [])
+                        shell.call_with_lock(partial(machine.finish, receipt.step, timestamp, []))
                     self._copying, receipt.hurry = interrupted, shell.hurry
-                    if wait or (wait is None and machine.session and machine.session.assignment.small):
+                    if wait or (wait is None and (session := machine.session) and session.assignment.small):
                         wait_until = self._plan_wait(receipt, wait, began, starved)
             except BaseException:
-                machine.interrupt(receipt.step)
+                shell.call_with_lock(partial(machine.interrupt, receipt.step))
                 shell.send_after(0)
                 raise
             finally:
@@ -288,7 +308,7 @@ class Bridge:
         declared = checked_declaration(arrays, self.rank, self.size)
         check_copy_time(blocks := owned_blocks(declared), self.put_timeout)
         packed, statics = assembly.pack(blocks), Statics(blocks)
-        with self._lock:
+        with self._step_lock, self._lock:
             if self._machine.closing:
                 raise ValueError("the bridge is closed")
             self._arguments = PutArguments(declared, self._machine.position)
@@ -312,6 +332,7 @@ class Bridge:
         self._check_process()
         outbox = self._machine.outbox
         with self._lock:
+            self._machine.note_puts()
             session = self._machine.session
             return Statistics(
                 accepted=outbox.totals["accepted"],
@@ -336,7 +357,7 @@ class Bridge:
             return self._summary
         machine, shell, outbox = self._machine, self._shell, self._machine.outbox
         timeout_s = None if timeout == "auto" else limit_s(timeout)
-        with self._lock:
+        with self._step_lock, self._lock:
             if self._copying is not None:  # That put cannot go on before this call returns.
                 machine.interrupt(self._copying)
             machine.close(failure, timeout_s)

@@ -1,7 +1,11 @@
-/* The kernel's timers, which put can set without waking the background thread. */
+/* System calls that keep the GIL, since getting it back may mean waiting for another thread.
+ *
+ * Put sets a timer of the kernel, and so does not wake the background thread.
+ */
 #define Py_LIMITED_API 0x030B0000
 #include <Python.h>
 #include <sys/timerfd.h>
+#include <unistd.h>
 
 static PyObject *timer(PyObject *Py_UNUSED(module), PyObject *Py_UNUSED(nothing)) {
     int fd = timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC | TFD_NONBLOCK);
@@ -18,9 +22,18 @@ static PyObject *arm(PyObject *Py_UNUSED(module), PyObject *arguments) {
     Py_RETURN_NONE;
 }
 
+static PyObject *reread(PyObject *Py_UNUSED(module), PyObject *arguments) {
+    int fd;
+    char text[128];
+    if (!PyArg_ParseTuple(arguments, "i", &fd)) return NULL;
+    ssize_t count = pread(fd, text, sizeof text, 0);
+    return count < 0 ? PyErr_SetFromErrno(PyExc_OSError) : PyBytes_FromStringAndSize(text, count);
+}
+
 static PyMethodDef methods[] = {
     {"timer", timer, METH_NOARGS, "A descriptor that becomes readable when its time has come."},
     {"arm", arm, METH_VARARGS, "arm(timer, delay_s): sets it, without waking anybody now."},
+    {"reread", reread, METH_VARARGS, "reread(fd): the first 128 bytes of an open file."},
     {NULL},
 };
 

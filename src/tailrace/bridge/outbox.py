@@ -100,9 +100,6 @@ class Outbox:
     def in_slots(self) -> list[int]:
         return [step for step, entry in self.entries.items() if entry.takes_slot and entry.copies != {}]
 
-    def held_bytes(self) -> int:
-        return sum([entry.buffer_bytes for entry in self.entries.values() if entry.copies != {}])
-
     def pending(self) -> list[int]:
         return [step for step, entry in self.entries.items() if entry.is_pending]
 

@@ -52,7 +52,9 @@ class RankShell(Shell[Rank]):
         self._locator.on_workers = self._learn_workers
         self.after_flush: Callable[[], None] = lambda: None
         """Runs in the background thread, with the lock held."""
-        self._changed = threading.Condition(lock)
+        self._lock: threading.RLock = lock
+        self._waiters: dict[threading.Lock, Callable[[], bool]] = {}
+        """For each waiting thread: the lock that it sleeps on, and the condition that ends its wait."""
         self.postponed: deque[tuple[int, float, Reservation, Orders, Arrays, float, float]] = deque()
         """The arguments of the calls of `_finish` that are due.
 
@@ -89,6 +91,7 @@ class RankShell(Shell[Rank]):
         return self.machine.waiting.awaited
 
     def start(self) -> None:
+        self._starvation.watch_this_thread()
         super().start()
         self._loop.add_reader(self._alarm, self._ring)
         self._loop.add_reader(self._rest_alarm, self._end_rest)
@@ -102,10 +105,20 @@ class RankShell(Shell[Rank]):
 
     def hurry(self, step: int) -> None:
         """Has the step replicated at once, because somebody waits for its verdict."""
-        with self._lock:
-            if step > self.machine.outbox.awaited and self._timer is not None:
-                self.machine.outbox.awaited = step
-                self.send_after(0)
+        if step > self.machine.outbox.awaited:
+            self.machine.outbox.awaited = step
+            self.send_after(0)
+
+    def call_with_lock(self, work: Callable[[], None]) -> None:
+        """Does the work now if the lock is free, and otherwise leaves it to the background thread."""
+        try:
+            if self._lock.acquire(blocking=False):
+                work()
+            else:
+                self._loop.call_soon_threadsafe(self._work_and_flush, work)
+        finally:
+            with suppress(RuntimeError):  # A flag would miss an interrupt that comes as `acquire` returns.
+                self._lock.release()
 
     def catch_up(self, timeout_s: float) -> None:
         """Lets the background thread catch up now, for a solver that will not let it run later.
@@ -138,8 +151,18 @@ class RankShell(Shell[Rank]):
         self._turn_ended_at, self._earlier_links = perf_counter(), frozenset(self.connections)
 
     def wait(self, until: Callable[[], bool], timeout: float | None) -> None:
-        with self._changed:
-            self._changed.wait_for(until, timeout)
+        """Waits for a condition, which is called with the lock, in either thread.
+
+        Unlike `threading.Condition`, it does not need that lock to return, so the timeout holds.
+        """
+        sleep = threading.Lock()
+        sleep.acquire()
+        self._waiters[sleep] = until
+        try:
+            self.call_with_lock(self._wake_waiters)
+            sleep.acquire(timeout=-1 if timeout is None else max(0.0, timeout))
+        finally:
+            self._waiters.pop(sleep, None)
 
     def was_starved(self, now: float) -> bool:
         return self._starvation.was_starved(now, self._due)
@@ -188,9 +211,9 @@ class RankShell(Shell[Rank]):
             if repr(error) != self._last_error:
                 self._last_error = repr(error)
                 self._log.exception("Tailrace's bridge has failed, and skips steps until that passes")
-        with self._changed:
+        with self._lock:
             self.after_flush()
-            self._changed.notify_all()
+            self._wake_waiters()
 
     def tick(self) -> None:
         super().tick()
@@ -206,11 +229,23 @@ class RankShell(Shell[Rank]):
         for alarm in (self._alarm, self._rest_alarm):
             self._loop.remove_reader(alarm)
             os.close(alarm)
+        self._starvation.close()
 
     @property
     def _due(self) -> float:
         """When the background thread should next have run."""
         return min(self._tick_due, self._alarm_due) if self._alarm_set else self._tick_due
+
+    def _work_and_flush(self, work: Callable[[], None]) -> None:
+        with self._lock:
+            work()
+        self.flush_soon()
+
+    def _wake_waiters(self) -> None:
+        self.machine.note_puts()
+        for sleep, until in self._waiters.copy().items():
+            if until() and self._waiters.pop(sleep, None) is not None:
+                sleep.release()
 
     def _learn_workers(self, addresses: list[str]) -> None:
         with self._lock:
@@ -314,6 +349,6 @@ class RankShell(Shell[Rank]):
         if self._flush_due or not polled:
             self._loop.call_soon(self._finish_catch_up, number, True)
             return
-        with self._changed:
+        with self._lock:
             self._catch_ups_done = number
-            self._changed.notify_all()
+            self._wake_waiters()

@@ -1,17 +1,19 @@
 """A rank as a state machine: it joins a run, puts its steps, and closes.
 
 This part lives as long as the bridge, and `RunSession` as long as one run. The simulation's thread calls
-`wants`, `lend`, `begin`, `finish` and `close`, and the shell does the rest.
+`wants`, `lend`, `begin` and `close`, and the shell does the rest. Only `begin` needs no lock. The rest of the
+machine learns of the steps that have begun in `note_puts`, before it acts on anything else.
 """
 
-from collections.abc import Sequence, Set
+from collections.abc import Collection, Sequence, Set
 from dataclasses import dataclass
 
 from msgspec.structs import replace
 
 from tailrace.bridge.arrays.blocks import BlockKey, array_name
-from tailrace.bridge.arrays.buffers import Promise, Reservation
+from tailrace.bridge.arrays.buffers import Buffers, Promise, Reservation
 from tailrace.bridge.arrays.statics import Statics
+from tailrace.bridge.handoff import Handoff
 from tailrace.bridge.outbox import Outbox
 from tailrace.bridge.receipt import Receipt
 from tailrace.bridge.run.links import Links
@@ -46,13 +48,12 @@ class Rank(Machine):
     def __init__(self, join: m.Join, blocks: Declaration) -> None:
         super().__init__()
         self.join, self.blocks = join, blocks
-        self.position = join.first_step
-        """The next step to be put."""
+        self.handoff = Handoff[Reservation](join.first_step)
         self.blocks_since = [join.first_step]
         """The first step of each of its declarations: that of the bridge, and one for each redistribution."""
         self.checkpoints: tuple[int, ...] = ()
         """The last two steps that were put as checkpoints."""
-        self.promise = Promise()
+        self.promise = Promise(join.first_step)
         self.outbox = Outbox(self._ship)
         self.statics = Statics(blocks)
         self.session: RunSession | None = None
@@ -72,6 +73,19 @@ class Rank(Machine):
         """The checkpoints as of each step that has begun. A later step may begin before it finishes."""
         self._owed: set[int] = set()
         """Steps that it voted for in a run that it has left. Other ranks may have had them accepted."""
+        self._unfinished: set[int] = set()
+        """The steps that have entered the outbox, and await `finish` or `interrupt`."""
+
+    @property
+    def position(self) -> int:
+        """The next step to be put."""
+        return self.handoff.position
+
+    @property
+    def unwanted(self) -> Collection[str]:
+        """The arrays that the next put may leave out."""
+        promise = self.promise
+        return promise.unwanted if promise.step == self.handoff.position else ()
 
     @property
     def connected(self) -> bool:
@@ -111,12 +125,17 @@ class Rank(Machine):
     @property
     def needs_news(self) -> bool:
         """Whether an offer of the next step may be lying unread, because some pipeline still lacks it."""
-        if self.session is None or (held := self.session.buffers.reserved.get(self.position)) is None:
+        step, session = self.position, self.session
+        if session is None or (held := session.buffers.reserved.get(step)) is None:
             return True
-        clauses = self.session.buffers.clauses
-        return any(
-            clause.pipeline not in held.readers and self.position in clause.steps for clause in clauses
-        )
+        clauses = session.buffers.clauses
+        return any(clause.pipeline not in held.readers and step in clause.steps for clause in clauses)
+
+    def held_bytes(self) -> int:
+        """The size of the pieces that it holds. `put` asks without the lock."""
+        entries = {step: taken.entry for step, taken in self.handoff.uncollected().items()}
+        entries |= self.outbox.entries
+        return sum([entry.buffer_bytes for entry in entries.values() if entry.copies != {}])
 
     @property
     def is_between_legs(self) -> bool:
@@ -156,7 +175,8 @@ class Rank(Machine):
 
     def wants(self, name: str) -> bool:
         """Whether the next step may read the array. A no holds until `release_wants`, whatever job comes."""
-        step, session = self.position, self._next_steps_session
+        self.note_puts()
+        step, session = self.position, self._session_of(self.position)
         if any(block.static for block in as_list(self.blocks[name])):
             return step == self.blocks_since[-1]
         if name in self.promise.unwanted or session is None:
@@ -174,12 +194,14 @@ class Rank(Machine):
 
     def release_wants(self) -> set[str]:
         """Lets the next step read the arrays that `wants` has said no to, and returns their names."""
+        self.note_puts()
         released, self.promise.unwanted = self.promise.unwanted, set()
         return released
 
     def lend(self, key: BlockKey) -> memoryview | None:
         """Returns the next step's piece from the block's offset on, if the block lies there as one part."""
-        if (session := self._next_steps_session) is None:
+        self.note_puts()
+        if (session := self._session_of(self.position)) is None:
             return None
         session.buffers.note_loan(array_name(key), self.position, self.promise)
         reservation = session.buffers.reserved.get(self.position)
@@ -190,33 +212,44 @@ class Rank(Machine):
 
     def begin(self, checkpoint: bool = False) -> tuple[Receipt, Reservation | None]:
         """Starts a put. Given a reservation, the caller cuts the step into it and calls `finish`."""
-        step, session = self.position, self._next_steps_session
-        self.position += 1
+        step, reservation = self.handoff.take()
         if checkpoint:
             self.checkpoints = (*self.checkpoints[-1:], step)
-        if self.promise.unwanted or self.promise.lent:
-            self.promise = Promise()
-        reservation = session.buffers.reserved.pop(step, None) if session else None
-        if reservation and session and not session.sent_end_marker:
-            entry = self.outbox.entries[step] = reservation.entry
-            entry.admitted = step in session.schedule.admitted
-            assert entry.receipt
+        if reservation:
+            assert reservation.entry.receipt
             if self.checkpoints and self.join.rank == 0:
                 self._marked[step] = self.checkpoints
-            if session is self.parked:
-                self.outbox.park([step])
-            return entry.receipt, reservation
-        if reservation or step in self._owed:
+            return reservation.entry.receipt, reservation
+        if step in self._owed:
             receipt = Receipt(step, "pending")
             receipt.settle("pending")
-            self.outbox.abandoned.append(step)
             return receipt, None
-        self.outbox.totals["skipped"] += 1
         return Receipt(step, "skipped"), None
 
+    def note_puts(self) -> None:
+        """Moves the steps that have begun into the outbox, or counts them as skipped or undelivered."""
+        for step, reservation in self.handoff.collect():
+            session, self.promise = self._session_of(step), Promise(step + 1)
+            if reservation and session and session.buffers.reserved.pop(step, None):
+                entry = reservation.entry
+                if not session.sent_end_marker:
+                    self.outbox.entries[step], entry.admitted = entry, step in session.schedule.admitted
+                    self._unfinished.add(step)
+                    if session is self.parked:
+                        self.outbox.park([step])
+                    continue
+            if reservation and reservation.entry.receipt:  # The rank has left the run that it voted in.
+                reservation.entry.receipt.settle("pending")
+            if reservation or step in self._owed:
+                self.outbox.abandoned.append(step)
+            else:
+                self.outbox.totals["skipped"] += 1
+
     def finish(self, step: int, time: float, tiles: Sequence[tuple[m.Copy, Payload]]) -> None:
+        marked = self._marked.pop(step, ())
+        if not self._end_put(step):
+            return
         if self.join.rank == 0:
-            marked = self._marked.pop(step, ())
             timestamp = m.TimestampCopy(m.Key(m.Kind.TIMESTAMP, step, 0), time, marked)
             tiles = [(timestamp, b""), *tiles]
         self.outbox.fill(step, tiles or [(m.Copy(m.Key(m.Kind.EMPTY, step, self.join.rank)), b"")])
@@ -231,14 +264,16 @@ class Rank(Machine):
 
     def interrupt(self, step: int) -> None:
         """The copy did not finish. The primary hears that the piece will never come."""
-        self.outbox.abandon([step])
-        self.outbox.abandon_parked([step])
+        if self._end_put(step):
+            self.outbox.abandon([step])
+            self.outbox.abandon_parked([step])
         if self.session:
             self.session.report_again()
 
     def redistribute(self, blocks: Declaration, declared: Packed, statics: Statics) -> None:
         """Holds these blocks from the next step on. The caller does the slow work, which needs no lock."""
-        self.blocks, self.statics, self.promise = blocks, statics, Promise()
+        self.note_puts()
+        self.blocks, self.statics, self.promise = blocks, statics, Promise(self.position)
         self.join = replace(self.join, declared=declared, redistributions=len(self.blocks_since))
         self.blocks_since.append(self.position)
         for session in filter(None, (self.session, self.parked)):
@@ -248,6 +283,7 @@ class Rank(Machine):
 
     def close(self, failure: str | None = "", timeout_s: float | None = None) -> None:
         """`failure` is as in `endings.last_words`."""
+        self.note_puts()
         timeout_s = TIMEOUTS.drain * TICK_S if timeout_s is None else timeout_s
         reason = endings.last_words(self.join.rank, failure)
         self.closing = self.closing or Closing(self.ticks, reason, timeout_s)
@@ -256,10 +292,12 @@ class Rank(Machine):
         """`close` has waited long enough. What is still pending stays so."""
         if self.session:
             self.session.leave_now(self._solver_state)
+            self._break_promises(self.session)
         self._forget_parked()
         self.outbox.abandon()
 
     def receive(self, link: Link, message: Message, payload: Payload) -> None:
+        self.note_puts()
         if self.lookup.owns(link):
             answer = self.lookup.hear(link, message)
             if isinstance(answer, m.Wait):
@@ -287,6 +325,7 @@ class Rank(Machine):
             self.session.watch(self.stall_s)
 
     def advance(self, now: float) -> None:
+        self.note_puts()
         if self.session:
             self.session.advance(self._solver_state, now)
             if self.session.has_left and not self.closing:
@@ -307,9 +346,8 @@ class Rank(Machine):
         elif self.lookup.needs_addresses and self.connected:  # Its holders are back, before any answer.
             self.lookup.succeeded()
 
-    @property
-    def _next_steps_session(self) -> RunSession | None:
-        is_promised = self.parked is not None and self.position in self.parked.buffers.reserved
+    def _session_of(self, step: int) -> RunSession | None:
+        is_promised = self.parked is not None and step in self.parked.buffers.reserved
         return self.parked if is_promised else None if self.is_between_legs else self.session
 
     @property
@@ -317,11 +355,18 @@ class Rank(Machine):
         """The schedule that holds for the next step."""
         return self.session.schedule if self.session and self.session.leg_end is None else Schedule()
 
+    def _end_put(self, step: int) -> bool:
+        """Returns whether the outbox has been waiting for the step's copy."""
+        self.note_puts()
+        is_awaited = step in self._unfinished
+        self._unfinished.discard(step)
+        return is_awaited
+
     @property
     def _solver_state(self) -> SolverState:
         failure = self.closing.failure if self.closing else ""
         return SolverState(
-            self.position, self.promise, self._phase, failure, self.stall_s, self._awaits_commit
+            self.handoff.collected, self.promise, self._phase, failure, self.stall_s, self._awaits_commit
         )
 
     @property
@@ -354,7 +399,7 @@ class Rank(Machine):
         links = session.links
         match message:
             case Schedule() if links.is_primary(link):
-                session.hear(message, self.position)
+                session.hear(message, self.handoff.collected)
             case m.Got():
                 self.outbox.confirm(message.keys)
                 links.answered(link, message)
@@ -394,8 +439,9 @@ class Rank(Machine):
                 self.session.links = Links(self, directions.run, self.join.rank)
                 self.outbox.unpark()
             else:
+                buffers = Buffers(self.blocks, self.join.buffer_bytes, self.handoff)
                 self.session = RunSession(
-                    self, self.join, self.blocks, directions.run, self.outbox, self.statics
+                    self, self.join.rank, directions.run, buffers, self.outbox, self.statics
                 )
                 if self.parked and legs.is_same_run(self.parked.run, directions.run):
                     self.session.schedule = Schedule(steering=self.parked.schedule.steering)
@@ -428,15 +474,20 @@ class Rank(Machine):
                 self.parked = session
                 self.outbox.park(list(self.outbox.entries))
             else:
-                self._owed.update(session.buffers.reserved)
+                self._break_promises(session)
         self.outbox.abandon()
         self.session = None
 
     def _forget_parked(self) -> None:
         if self.parked:
-            self._owed.update(self.parked.buffers.reserved)
+            self._break_promises(self.parked)
         self.outbox.abandon_parked()
         self.parked = None
+
+    def _break_promises(self, session: RunSession) -> None:
+        for step in list(session.buffers.reserved):
+            self._owed.add(step)  # This comes first, or a `put` in between would call the step skipped.
+            session.buffers.release(step)
 
     def _ship(self, message: Message, payload: Payload) -> None:
         if self.session:

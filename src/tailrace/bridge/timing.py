@@ -1,9 +1,14 @@
 """When `put` should wait, for a verdict or for the background thread, judging by the steps before."""
 
+import os
+import sys
 from collections import deque
+from contextlib import suppress
 from math import inf
 from time import perf_counter
+from typing import NamedTuple
 
+from tailrace.bridge import _copy
 from tailrace.bridge.receipt import Receipt
 from tailrace.protocol.state_machine import TICK_S
 
@@ -11,6 +16,8 @@ LONG_STEP_S = 4.0
 """With steps this long, a starved rank should wait: otherwise it resends a piece only in its next put."""
 TRIES, RETRY_STEPS = 3, 16
 """A rank tries until this many steps in a row were late, and then once in this many steps."""
+LEAST_GIL_WAIT_S = 0.02
+"""A late thread that has slept for less than this was short of a core, and not of the GIL."""
 
 
 class AcceptancePredictor:
@@ -55,27 +62,70 @@ class AcceptancePredictor:
             self._timed.popleft()
 
 
+class ThreadTimes(NamedTuple):
+    """What the kernel has counted for a thread."""
+
+    awake_s: float
+    """Its time on a core, and its finished waits for one."""
+    turns: int
+    """How often it has been given a core."""
+
+
 class StarvationDetector:
     """Whether the solver has kept the background thread from running.
 
     A solver that holds the GIL makes the thread late for its timers. `put` must then wait for it to catch up.
+    A crowded core makes it late too, but waiting would then only make `put` as late. The difference is that a
+    thread which lacks the GIL sleeps, and wakes after each of Python's switch intervals to ask again.
     """
 
     def __init__(self) -> None:
         self._late_s = 0.0
         """How long the thread has been overdue since the last put, up to its latest waking."""
+        self._gil_wait_s = 0.0
+        """The longest that it has slept through one such delay."""
         self._woke_at = 0.0
         self._last_put_at: float | None = None
+        self._times_file = -1
+        self._times_at_waking = ThreadTimes(0.0, 0)
+
+    def watch_this_thread(self) -> None:
+        with suppress(OSError):  # Some sandboxes lack the file. All lateness is then put down to the GIL.
+            self._times_file = os.open("/proc/thread-self/schedstat", os.O_RDONLY)
+
+    def close(self) -> None:
+        times_file, self._times_file = self._times_file, -1
+        with suppress(OSError):
+            os.close(times_file)
 
     def late_s(self, now: float, due: float) -> float:
         return self._late_s + max(0.0, now - max(due, self._woke_at))
 
     def woke(self, now: float, due: float) -> None:
-        self._late_s, self._woke_at = self.late_s(now, due), now
+        asleep_s = overdue_s = max(0.0, now - max(due, self._woke_at))
+        if times := self._read_times():
+            before, self._times_at_waking = self._times_at_waking, times
+            # A wait for a core that is still going on would pass for sleep, but it adds no turns.
+            most_s = (times.turns - before.turns) * sys.getswitchinterval()
+            asleep_s = min(overdue_s - (times.awake_s - before.awake_s), most_s)
+        self._late_s += overdue_s
+        self._gil_wait_s = max(self._gil_wait_s, asleep_s)
+        self._woke_at = now
 
     def was_starved(self, now: float, due: float) -> bool:
-        """Whether the thread was overdue for most of the step that ends now, or there was no such step."""
-        late_s, began = self._late_s if now < due else self.late_s(now, due), self._last_put_at
-        self._late_s = 0.0
+        """Whether the GIL made the thread late for most of the step that ends now, or there was none."""
+        if now - due > LEAST_GIL_WAIT_S:
+            self.woke(now, due)
+        late_s, gil_wait_s, began = self._late_s, self._gil_wait_s, self._last_put_at
+        self._late_s = self._gil_wait_s = 0.0
         self._last_put_at = self._woke_at = now
-        return began is None or (late_s > TICK_S and 2 * late_s > now - began)
+        return began is None or (
+            late_s > TICK_S and 2 * late_s > now - began and gil_wait_s > LEAST_GIL_WAIT_S
+        )
+
+    def _read_times(self) -> ThreadTimes | None:
+        try:
+            on_core_ns, queued_ns, turns = map(int, _copy.reread(self._times_file).split())
+        except OSError:
+            return None
+        return ThreadTimes((on_core_ns + queued_ns) / 1e9, turns) if turns else None

@@ -8,6 +8,7 @@ import pytest
 import tailrace
 from tailrace.bridge import api
 from tailrace.bridge.state_machine import Rank
+from tailrace.bridge.timing import StarvationDetector, ThreadTimes
 from tailrace.net import loops
 
 
@@ -66,3 +67,19 @@ def test_the_thread_catches_up_without_waiting_for_any_timer(bridge):
         return shell._catch_ups_done == shell._catch_ups_asked
 
     assert loops.call(catches_up_within_a_few_turns())
+
+
+@pytest.mark.parametrize(
+    ("awake_s", "turns", "is_starved"),
+    [
+        pytest.param(0.002, 200, True, id="the solver holds the GIL"),
+        pytest.param(0.9, 20, True, id="and its core is crowded"),
+        pytest.param(0.99, 20, False, id="only the core is crowded"),
+        pytest.param(0.0, 1, False, id="the thread is still in the queue"),
+    ],
+)
+def test_a_thread_that_is_a_second_late_is_waited_for_only_if_it_lacked_the_gil(awake_s, turns, is_starved):
+    detector = StarvationDetector()
+    detector.was_starved(0.0, due=0.0)
+    detector._read_times = lambda: ThreadTimes(awake_s, turns)
+    assert detector.was_starved(1.0, due=0.0) == is_starved

@@ -7,7 +7,7 @@ from numpy.testing import assert_array_equal
 from tailrace import Block, Particles
 from tailrace.bridge.arrays.arguments import PutArguments
 from tailrace.bridge.arrays.cutting import RankContract
-from tailrace.bridge.outbox import Outbox, OutboxEntry
+from tailrace.bridge.outbox import Outbox
 from tailrace.bridge.particles.limits import PutLimits
 from tailrace.bridge.particles.memory import RECENT_STEPS, ParticleMemory
 from tailrace.executor.pieces import ColumnReader, PartIndex, TooManyParticles
@@ -52,7 +52,7 @@ class Step:
         memory.pool.resize(1 << 20)
         memory.pool.add(np.full(1 << 20, 0xFF, np.uint8))
         arrays = PutArguments(DECLARED, 0).check({"e": given}, 0, ())
-        self.copied = cut.copy(arrays, limits or PutLimits(3, 0.2, None, Outbox(print), print), memory)
+        self.copied = cut.copy(arrays, limits or PutLimits(3, 0.2, None, Outbox(print), int, print), memory)
         self.tiles = cut.tiles(self.copied, 0, 3)
 
     def read(self, pipeline, wanted):
@@ -122,7 +122,7 @@ def test_filters_that_would_only_slow_the_put_are_left_to_the_worker(reads):
     ("put_timeout_s", "buffer_bytes", "limit"), [(13e-6, 10**6, "put_timeout"), (0.2, 13_000, "buffer_bytes")]
 )
 def test_beyond_a_limit_only_the_pipelines_that_do_not_fit_fail(put_timeout_s, buffer_bytes, limit):
-    limits = PutLimits(3, put_timeout_s, buffer_bytes, Outbox(print), print)
+    limits = PutLimits(3, put_timeout_s, buffer_bytes, Outbox(print), int, print)
     pipelines = [column("x")], [column("x"), column("id")], [column("x"), column("u")]
     step = Step(columns := table(1000), *pipelines, limits=limits)
     assert step.copied.nbytes == 12_000
@@ -134,9 +134,10 @@ def test_beyond_a_limit_only_the_pipelines_that_do_not_fit_fail(put_timeout_s, b
 
 @pytest.mark.parametrize("is_freed", [False, True])
 def test_a_put_waits_for_the_earlier_steps_that_are_in_its_way(is_freed):
-    outbox = Outbox(print)
-    outbox.entries[0] = OutboxEntry(buffer_bytes=8000)
-    limits = PutLimits(3, 0.2, 10_000, outbox, lambda *_: is_freed and outbox.abandon())
+    held_bytes = [8000]
+    limits = PutLimits(
+        3, 0.2, 10_000, Outbox(print), lambda: sum(held_bytes), lambda *_: is_freed and held_bytes.clear()
+    )
     assert Step(table(1000), [column("x")], limits=limits).copied.nbytes == 8000 * is_freed
 
 
@@ -147,7 +148,7 @@ def test_an_excess_is_only_offered_and_a_put_that_holds_the_gil_waits_for_the_an
     driven.hear("old", test_rank.admitted(0))
     rank, columns = driven.rank, table(5000)
     _, reservation = rank.begin()
-    reservation.copy_particles({"e": columns}, PutLimits(1, 0.2, None, rank.outbox, print))
+    reservation.copy_particles({"e": columns}, PutLimits(1, 0.2, None, rank.outbox, rank.held_bytes, print))
     rank.finish(0, 0.0, reservation.tiles({}, 0, 1))
     (have,) = driven.sent(m.Have | m.TileCopy)
     ((key, size_bytes),) = have.excess

@@ -12,6 +12,7 @@ from msgspec.structs import replace
 
 from tailrace.bridge.arrays.arguments import PutArguments
 from tailrace.bridge.arrays.buffers import Buffers, Promise
+from tailrace.bridge.handoff import Handoff
 from tailrace.bridge.run import run_session
 from tailrace.bridge.shell import RankShell
 from tailrace.bridge.state_machine import Rank
@@ -162,10 +163,10 @@ def test_the_first_lent_step_is_cut_like_the_later_ones(priority, has_summary):
 @pytest.mark.parametrize("slots", [1, 3, 6])
 def test_buffers_that_share_huge_pages_are_apart_and_within_the_budget(slots):
     length = (1 << 18) + 3
-    buffers = Buffers({"x": Block((length,), (0,), (length,), "float32")}, slots * 4 * length)
+    buffers = Buffers({"x": Block((length,), (0,), (length,), "float32")}, slots * 4 * length, Handoff(0))
     buffers.clauses = [Clause(1, -1, Steps(), [Read("x", ((0, length, 1),))])]
     for step in range(slots):
-        while buffers.renew(0, Promise()) is None or not buffers.reserve(step, EVERY_PIPELINE):
+        while buffers.renew(0, Promise(0)) is None or not buffers.reserve(step, EVERY_PIPELINE):
             task, buffers.deferred_task = buffers.deferred_task, None
             task()
         np.asarray(buffers.reserved[step].piece).fill(step + 1)
@@ -438,13 +439,13 @@ def watch_buffers(monkeypatch):
             Clause(n, -n, Steps(), [Read("x", ((0, stop, 1),))]) for n, stop in enumerate(stops, 1)
         ]
         for step in range(4):
-            while buffers.renew(0, Promise()) is None or not buffers.reserve(step, EVERY_PIPELINE):
+            while buffers.renew(0, Promise(0)) is None or not buffers.reserve(step, EVERY_PIPELINE):
                 buffers.stock()
                 task, buffers.deferred_task = buffers.deferred_task, None
                 task()
 
     monkeypatch.setattr(pages, "allocate", watched)
-    buffers = Buffers({"x": Block((LONG,), (0,), (LONG,), "float32")}, None)
+    buffers = Buffers({"x": Block((LONG,), (0,), (LONG,), "float32")}, None, Handoff(0))
     return read, counts, living
 
 
@@ -474,11 +475,11 @@ def test_a_change_of_the_contract_replaces_one_buffer_at_a_time_and_a_peek_none(
 
 def test_a_large_jobs_buffers_are_allocated_while_the_steps_promised_without_it_last(monkeypatch):
     _, counts, _ = watch_buffers(monkeypatch)
-    buffers = Buffers({"x": Block((LONG,), (0,), (LONG,), "float32")}, None)
+    buffers = Buffers({"x": Block((LONG,), (0,), (LONG,), "float32")}, None, Handoff(0))
 
     def settle(steps):
         while True:
-            if buffers.renew(steps.start, Promise()) is not None:
+            if buffers.renew(steps.start, Promise(0)) is not None:
                 all(
                     buffers.reserve(step, frozenset(clause.pipeline for clause in buffers.clauses))
                     for step in steps
@@ -497,7 +498,8 @@ def test_a_large_jobs_buffers_are_allocated_while_the_steps_promised_without_it_
     buffers.clauses = [probe, Clause(2, -2, Steps(8), [Read("x", ((0, LONG, 1),))])]
     settle(range(8))
     assert len(counts) == 4
-    buffers.reserved.clear()
+    for step in range(8):
+        buffers.release(step)
     settle(range(8, 12))
     assert (len(counts), list(buffers.reserved)) == (4, [8, 9, 10, 11])
 
@@ -506,10 +508,10 @@ def test_a_large_jobs_buffers_are_allocated_while_the_steps_promised_without_it_
 def test_a_forked_child_shares_only_the_buffers_that_were_lent():
     length = 1 << 21
     blocks = {"x": Block((length,), (0,), (length,), "float32")}
-    buffers = Buffers(blocks, None)
+    buffers = Buffers(blocks, None, Handoff(0))
     buffers.clauses = [Clause(1, -1, Steps(), [Read("x", ((0, length, 1),))])]
     for step in range(2):
-        while buffers.renew(0, Promise()) is None or not buffers.reserve(step, EVERY_PIPELINE):
+        while buffers.renew(0, Promise(0)) is None or not buffers.reserve(step, EVERY_PIPELINE):
             task, buffers.deferred_task = buffers.deferred_task, None
             task()
     lent = PutArguments(blocks, 0).lend("x", "C", buffers.reserved[0].piece)
@@ -604,6 +606,7 @@ def test_a_step_whose_run_is_over_stays_pending_as_does_one_that_others_may_have
         "pending",
         "skipped",
     ]
+    driven.rank.note_puts()
     assert driven.rank.outbox.undelivered() == [0, 1]
 
 

@@ -12,6 +12,7 @@ from math import ceil
 import numpy as np
 
 from tailrace.bridge.arrays.cutting import Arrays, Cut, Orders, RankContract
+from tailrace.bridge.handoff import Handoff
 from tailrace.bridge.outbox import OutboxEntry
 from tailrace.bridge.particles.cutting import Copied
 from tailrace.bridge.particles.limits import PutLimits
@@ -68,6 +69,7 @@ class Reservation:
 class Promise:
     """What the simulation has been told about its next step. No later contract may break it."""
 
+    step: int
     unwanted: set[str] = field(default_factory=set)
     """The arrays that `put` will not need."""
     lent: set[str] = field(default_factory=set)
@@ -79,7 +81,7 @@ class Promise:
 
 
 class Buffers:
-    def __init__(self, blocks: Declaration, budget_bytes: int | None) -> None:
+    def __init__(self, blocks: Declaration, budget_bytes: int | None, handoff: Handoff[Reservation]) -> None:
         self.clauses: list[Clause] = []
         """The latest clauses that the rank has received. A deferred task works `contract` out from them."""
         self.contract = RankContract(self.clauses, blocks)
@@ -93,7 +95,7 @@ class Buffers:
         """The arrays that the simulation has asked for a buffer for, and so is likely to again."""
         self.deferred_task: Callable[[], object] | None = None
         """The slow work that has to be done before a reservation which has just failed can succeed."""
-        self._blocks, self._budget_bytes = blocks, budget_bytes
+        self._blocks, self._budget_bytes, self._handoff = blocks, budget_bytes, handoff
         self._outdated: list[int] = []
         """The steps whose reservations were made under an earlier contract."""
 
@@ -151,8 +153,15 @@ class Buffers:
             return False
         receipt = Receipt(step, "pending", cut.nbytes, cut.distinct_bytes)
         entry = OutboxEntry(receipt, takes_slot=takes_slot, buffer_bytes=cut.bulk_bytes)
-        self.reserved[step] = Reservation(cut, piece, readers, entry, self.particles)
-        return True
+        reservation = Reservation(cut, piece, readers, entry, self.particles)
+        if is_in_time := self._handoff.place(step, reservation):
+            self.reserved[step] = reservation
+        return is_in_time
+
+    def release(self, step: int) -> None:
+        """Takes back the step's buffer, unless `put` has just taken it."""
+        if step in self.reserved and self._handoff.place(step, None):
+            del self.reserved[step]
 
     def note_loan(self, name: str, step: int, promise: Promise) -> None:
         """Notes that the simulation computes the array into the bridge's buffers, from this step on.

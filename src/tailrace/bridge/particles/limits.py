@@ -9,7 +9,10 @@ from tailrace.bridge.outbox import Outbox
 from tailrace.protocol.wire.documents import COPY_BYTES_PER_S, LEAST_SLOTS
 
 AwaitRoom: TypeAlias = Callable[[Callable[[], bool], float], None]
-"""Waits until the condition holds, or until `put` has only the given seconds left for its copy."""
+"""Waits until the condition holds, or until `put` has only the given seconds left for its copy.
+
+The condition is called with the bridge's lock.
+"""
 
 
 @dataclass(slots=True)
@@ -18,6 +21,7 @@ class PutLimits:
     put_timeout_s: float
     buffer_bytes: int | None
     outbox: Outbox
+    held_bytes: Callable[[], int]
     await_room: AwaitRoom
 
     def why_too_slow(self, size_bytes: int) -> str:
@@ -35,21 +39,25 @@ class PutLimits:
             budget_bytes = int(LEAST_SLOTS * COPY_BYTES_PER_S * self.put_timeout_s)
 
         def fits() -> bool:
-            return self.outbox.held_bytes() + size_bytes <= budget_bytes
+            return self.held_bytes() + size_bytes <= budget_bytes
 
         if not size_bytes or fits():
             return ""
         advice = f"its buffer_bytes is {budget_bytes:,}. Raise that, or read less."
-        if size_bytes <= budget_bytes:
+
+        def make_room() -> bool:
             for step in reversed(self.outbox.waiting_below(priority)):
                 if not fits():
                     self.outbox.give_up(
                         step, f"rank {self.rank} needed the room for a higher priority, and {advice}"
                     )
-            self.await_room(fits, size_bytes / COPY_BYTES_PER_S)
+            return fits()
+
+        if size_bytes <= budget_bytes:
+            self.await_room(make_room, size_bytes / COPY_BYTES_PER_S)
             if fits():
                 return ""
-        return f"{self._has(size_bytes)}, and holds {self.outbox.held_bytes():,} other bytes, but {advice}"
+        return f"{self._has(size_bytes)}, and holds {self.held_bytes():,} other bytes, but {advice}"
 
     def _has(self, size_bytes: int) -> str:
         return f"rank {self.rank} has {size_bytes:,} bytes of particles to read on this step"

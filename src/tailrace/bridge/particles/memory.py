@@ -22,8 +22,9 @@ class ParticleMemory:
 
     def take(self, size_bytes: int) -> memoryview:
         self._recent_bytes.append(size_bytes)
-        if self.pool.idle and size_bytes <= self.pool.size_bytes:
-            return self.pool.take(size_bytes)
+        # The size is checked afterwards, since the background thread may resize the pool meanwhile.
+        if self.pool.idle and len(room := self.pool.take(size_bytes)) == size_bytes:
+            return room
         return pages.allocate_in_a_hurry(size_bytes).data
 
     def follow_steps(self) -> None:

@@ -71,13 +71,14 @@ class Links:
 
         That is a control link to each holder, and a primary that has asked for the copies which it lacks.
         """
-        if any(self._machine.ticks < each.route_due_at for each in self._control_links.values()):
+        control_links = list(self._control_links.values())  # `put` asks without the lock.
+        if any(self._machine.ticks < link.route_due_at for link in control_links):
             return True
         if self._machine.ticks - self._asked_at >= TIMEOUTS.retry:
             return False
         if self.holders[0] in (away := self._refusing | self._unanswering):
             return False
-        opening = {each.address for each in self._control_links.values() if not each.is_open} - away
+        opening = {link.address for link in control_links if not link.is_open} - away
         return not self.connected or self._answers_due > 0 or not opening.isdisjoint(self.holders)
 
     @property

@@ -12,7 +12,6 @@ from tailrace.bridge.arrays.statics import Statics
 from tailrace.bridge.outbox import Outbox, OutboxEntry
 from tailrace.bridge.run.links import Links
 from tailrace.bridge.run.voter import Voter
-from tailrace.protocol.arrays.declaration import Declaration
 from tailrace.protocol.control.jobs import MOST_STEPS
 from tailrace.protocol.control.progress_report import NO_REVISION
 from tailrace.protocol.control.run_state import Schedule
@@ -42,18 +41,18 @@ class SolverState(NamedTuple):
 
 class RunSession:
     def __init__(
-        self, machine: Machine, join: m.Join, blocks: Declaration, run: str, outbox: Outbox, statics: Statics
+        self, machine: Machine, rank: int, run: str, buffers: Buffers, outbox: Outbox, statics: Statics
     ) -> None:
         self.run = run
-        self.links = Links(machine, run, join.rank)
+        self.links = Links(machine, run, rank)
         self.schedule = Schedule()
-        self.buffers = Buffers(blocks, join.buffer_bytes)
+        self.buffers = buffers
         self.voter = Voter(self.buffers, outbox)
         self.assignment = m.Assignment(0, NO_REVISION, [])
         self.sent_end_marker = False
         self.leg_end: int | None = None
         """The step from which the rank holds other blocks. To this leg of the run, it has stopped there."""
-        self._machine, self._rank, self._outbox, self._statics = machine, join.rank, outbox, statics
+        self._machine, self._rank, self._outbox, self._statics = machine, rank, outbox, statics
         self._admitted_before = frozenset[int]()
         """The steps on offer that an earlier epoch admitted."""
         self._adopted = (NO_REVISION, 0)
@@ -86,7 +85,8 @@ class RunSession:
         """All ranks do so before the same step, which voids their votes for the later ones."""
         if self.leg_end is None:
             self.leg_end = step
-            self.buffers.reserved.clear()
+            for promised in list(self.buffers.reserved):
+                self.buffers.release(promised)
 
     def hear(self, schedule: Schedule, position: int) -> None:
         if schedule.version <= self.schedule.version:

@@ -76,7 +76,7 @@ class Voter:
         for step in self._promised.keys() - schedule.admitted - {offer.step for offer in schedule.offers}:
             if not position <= step < schedule.unknown_before:
                 del self._promised[step]
-                self._buffers.reserved.pop(step, None)
+                self._buffers.release(step)
 
     def _has_voted_for(self, offer: Offer) -> bool:
         return offer.step in self._promised and self._promised[offer.step].issuperset(offer.readers)
