@@ -70,7 +70,7 @@ def compute(products: int) -> None:
         np.matmul(matrix, matrix, out=out)
 
 
-class _Ranks:
+class Ranks:
     """Lives in one process of the simulation, which calls the public methods by name."""
 
     def __init__(self, field: Field, ranks: list[int], arrivals: Any, index: int) -> None:
@@ -183,10 +183,10 @@ def _time_copy(copy: np.ndarray, chunk: np.ndarray) -> float:
     return time.monotonic() - began
 
 
-def _serve(pipe: Connection, cores: Sequence[int], *arguments: Any) -> None:
+def _serve(pipe: Connection, cores: Sequence[int], player: type[Ranks], *arguments: Any) -> None:
     os.sched_setaffinity(0, cores)
     threadpool_limits(1)
-    ranks = _Ranks(*arguments)
+    ranks = player(*arguments)
     while True:
         method, *arguments = pipe.recv()
         pipe.send(getattr(ranks, method)(*arguments))
@@ -195,7 +195,7 @@ def _serve(pipe: Connection, cores: Sequence[int], *arguments: Any) -> None:
 class Simulation:
     """Has a process for each entry of `cores`, which lists the cores that the process may use."""
 
-    def __init__(self, field: Field, cores: Sequence[Sequence[int]]) -> None:
+    def __init__(self, field: Field, cores: Sequence[Sequence[int]], player: type[Ranks] = Ranks) -> None:
         context = multiprocessing.get_context("forkserver")
         self.field = field
         self._arrivals = context.RawArray("q", len(cores))
@@ -203,13 +203,13 @@ class Simulation:
         self._pipes, self._processes = [], []
         for index, ranks in enumerate(np.array_split(range(field.ranks), len(cores))):
             near, far = context.Pipe()
-            arguments = far, cores[index], field, ranks.tolist(), self._arrivals, index
+            arguments = far, cores[index], player, field, ranks.tolist(), self._arrivals, index
             self._processes.append(context.Process(target=_serve, args=arguments, daemon=True))
             self._processes[-1].start()
             self._pipes.append(near)
             far.close()
         self.pids = [process.pid for process in self._processes]
-        self.reference = Reference.merge(self._call("reference"))
+        self.reference = Reference.merge(self.call("reference"))
 
     def __enter__(self) -> Self:
         return self
@@ -223,16 +223,16 @@ class Simulation:
 
     def join(self, address: str, first_step: int = 0, arrays: int = 1) -> None:
         self._step = first_step
-        self._call("join", address, first_step, arrays)
+        self.call("join", address, first_step, arrays)
 
     def wait_for_primaries(self) -> None:
-        self._call("wait_for_primaries")
+        self.call("wait_for_primaries")
 
     def wait_for_analysis(self) -> None:
-        self._call("wait_for_analysis")
+        self.call("wait_for_analysis")
 
     def leave(self) -> None:
-        self._call("leave")
+        self.call("leave")
 
     @property
     def barriers_reached(self) -> int:
@@ -244,11 +244,11 @@ class Simulation:
         steps = range(self._step, self._step + len(pace.periods_s))
         self._step = steps.stop
         lead_s = LEAD_S + pace.buffer * FILL_LEAD * pace.periods_s[0]
-        replies = self._call("play", steps.start, time.monotonic() + lead_s, pace)
+        replies = self.call("play", steps.start, time.monotonic() + lead_s, pace)
         timings, verdicts, pending, elapsed_s = zip(*replies, strict=True)
         return Played(steps, np.array(timings), *sum(verdicts), sum(pending), max(elapsed_s))
 
-    def _call(self, *request: Any) -> list[Any]:
+    def call(self, *request: Any) -> list[Any]:
         """Reads whichever answers first: a process that dies leaves the others in the barrier."""
         for pipe in self._pipes:
             pipe.send(request)
