@@ -111,7 +111,9 @@ def parse() -> argparse.Namespace:
     add = parser.add_argument
     add("--ranks", type=int, default=12, help="each takes a core, and the other cores are spare")
     add("--workers", type=int, default=2)
-    add("--chunk", type=int, nargs=3, default=(150, 125, 64), metavar="N", help="the float32 that a rank puts")
+    add(
+        "--chunk", type=int, nargs=3, default=(150, 125, 64), metavar="N", help="the float32 that a rank puts"
+    )
     add("--field-mb", type=float, default=48, help="of each of the solver's two fields")
     add("--seconds", type=float, default=1.0, help="of sweeps in a step")
     add("--rounds", type=int, default=60)
@@ -142,7 +144,9 @@ def measure(options: argparse.Namespace, stack: ExitStack) -> dict[str, Any]:
     simulation.wait_for_analysis()
     for job in jobs:
         analyst.follow(job)
-    sweeps, *_ = simulation.call("prepare", folder, round(1e6 * options.field_mb), options.seconds, spare_cores)
+    sweeps, *_ = simulation.call(
+        "prepare", folder, round(1e6 * options.field_mb), options.seconds, spare_cores
+    )
     analyst.play(Pace([0.0] * 4))
     phase = analyst.play(Pace([0.0] * 2 * options.rounds))
     return {

@@ -72,6 +72,13 @@ def test_slowdown_times_steps_with_and_without_a_bridge():
     assert figures["answers"]["checked"] == 3 * 5
 
 
+def test_allreduce_times_each_kind_of_step_and_checks_every_answer():
+    size = "--ranks 1 --workers 1 --chunk 4 4 16 --field-mb 1 --seconds 0.1 --rounds 2"
+    figures = json.loads(benchmark(f"allreduce {size} --jobs alert total --json"))
+    assert figures["threads_cpu_ms"]["median"] > 0
+    assert (figures["answers"]["checked"], figures["answers"]["wrong"]) == (2 * 8, 0)
+
+
 def test_pod_checks_its_modes():
     figures = json.loads(benchmark("pod --side 64 --ranks 4 --workers 2 --steps 30 --period 0.1 --json"))
     assert figures["answers"]["wrong"] == []

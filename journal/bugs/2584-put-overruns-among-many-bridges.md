@@ -1,6 +1,6 @@
 # 2584: A `put` overruns its bound when 128 bridges share a process
 
-State: open. Harm: promise. Found by the record tester.
+State: partly fixed. Harm: promise. Found by the record tester.
 
 ## How it showed
 
@@ -9,5 +9,15 @@ That part was then run once more, beside the same on 0.6.0. The worst put took 1
 
 ## Cause
 
-It was not traced. The likely cause is the wait for the GIL, since the check plays 128 ranks in each process.
-With at most 16 in a process, the worst of half a million puts amid faults took 39 ms ([unattended-checks.md](../unattended-checks.md)).
+The one background thread of such a process is often late, and `put` took that for a solver that holds the GIL. It waited for the thread, and then needed the bridge's lock and the GIL, of which neither is fair.
+[put-without-a-lock.md](../put-without-a-lock.md) has the traces. The two puts above left none.
+
+## Fix
+
+`put` takes no lock, and waits for a late thread only if that lacked the GIL.
+
+What remains: a put that does wait, such as a run's first, must get the GIL back from a thread that serves all the other bridges.
+
+## Test
+
+`tests/unit/bridge/test_handoff.py`, and the last test of `tests/unit/bridge/test_catch_up.py`.
