@@ -1,31 +1,35 @@
 """The mean over simulation time of the steps that an analysis used."""
 
+from dataclasses import replace
+from functools import partial
 from operator import itemgetter
-from typing import Any, TypeAlias
+from typing import TypeAlias
 
 import numpy as np
 from numpy.typing import NDArray
 
 from tailrace.analyses.arguments import require_numbers
 from tailrace.executor.failures import ClockError
-from tailrace.executor.kernels.chains import DOUBLE, Chain
 from tailrace.executor.kernels.moments import precise
-from tailrace.executor.packing import read_only
+from tailrace.executor.kernels.running_means import (
+    TURNS,
+    carried_mean,
+    frozen,
+    log_length,
+    next_mean,
+)
+from tailrace.executor.templates import Varying
 from tailrace.graph import VirtualArray
 from tailrace.graph.api.array import built_in_scan
 from tailrace.graph.blockwise.calls import Chunking, called, mapped
-from tailrace.graph.blockwise.scans import Initial
+from tailrace.graph.blockwise.scans import Initial, Turnover
 from tailrace.graph.ir.expressions import Expression
+from tailrace.graph.templates.regions import Edges, Regions
 from tailrace.protocol.control import clocks
 from tailrace.protocol.state.public_calls import check_version, public_call
 
 State: TypeAlias = tuple[Expression, Expression, Expression]
 """The first and the latest time, the mean so far, and the latest step."""
-
-_TRAPEZOID = Chain(
-    5, ((np.add, (1, 0)), (np.multiply, (5, 3)), (np.multiply, (2, 4)), (np.add, (6, 7))), DOUBLE
-)
-"""`(previous + step) * a + mean * b` in one pass, for the operands `step, previous, mean, a, b`."""
 
 
 @public_call
@@ -48,8 +52,17 @@ def time_average(x: VirtualArray, *, version: int | str | None = None) -> Virtua
 
 def _initial(first: tuple[Expression, Expression]) -> tuple[Initial, ...]:
     step, _ = first
-    mean = Initial.zeros(Chunking.of(step, precise(step.dtype)))
+    mean = replace(Initial.zeros(Chunking.of(step, precise(step.dtype))), turnover=_turnover(step))
     return Initial.of(np.full(2, np.nan)), mean, Initial.zeros(Chunking.of(step))
+
+
+def _turnover(step: Expression) -> Turnover | None:
+    """That of the mean, on average. The latest step in its log is the one that the state has anyway."""
+    largest_bytes = step.dtype.itemsize * int(step.all_parts().sizes().max(initial=0))
+    if (length := log_length(step.dtype, largest_bytes)) == 1:
+        return None
+    older_steps = (length - 1) / 2
+    return Turnover(1 / length, 1 + older_steps * step.dtype.itemsize / precise(step.dtype).itemsize)
 
 
 @clocks.following
@@ -57,8 +70,21 @@ def _advance(state: State, now: tuple[Expression, Expression]) -> tuple[State, E
     (times, mean, previous), (step, time) = state, now
     interval = called(_next_interval, times, time)
     times = mapped(itemgetter(0), interval, like=Chunking.of(times))
-    mean = mapped(_next_mean, mean, previous, step, called(itemgetter(1), interval), like=Chunking.of(mean))
-    return (times, mapped(read_only, mean, like=Chunking.of(mean)), step), mean
+    step, share = mapped(frozen, step, like=Chunking.of(step)), called(itemgetter(1), interval)
+    like = Chunking.of(mean)
+    updated = mapped(next_mean, mean, previous, step, share, like=like)
+    turns = partial(_turns, like.edges)
+    carried = mapped(carried_mean, updated, mean, previous, step, share, like=like, label=turns)
+    return (times, carried, step), updated
+
+
+def _turns(edges: Edges, chunks: Regions) -> Varying[int]:
+    """A worker often has every 2nd, 4th or 8th chunk. So a turn goes by the sum of the number's digits."""
+    numbers, digit_sums = chunks.cell_numbers(edges), np.zeros(len(chunks), int)
+    while numbers.any():
+        numbers, digits = divmod(numbers, TURNS)
+        digit_sums += digits
+    return Varying.of_integers(digit_sums % TURNS)
 
 
 def _next_interval(times: NDArray[np.float64], time: float) -> tuple[NDArray[np.float64], float | None]:
@@ -69,14 +95,3 @@ def _next_interval(times: NDArray[np.float64], time: float) -> tuple[NDArray[np.
     if time < latest:
         raise ClockError(time, float(latest))
     return np.array([start, time]), float((time - latest) / (time - start)) if time > start else None
-
-
-def _next_mean(mean: NDArray[Any], previous: NDArray[Any], step: NDArray[Any], share: float | None) -> Any:
-    if share is None:
-        return np.array(step, mean.dtype)
-    if mean.dtype == DOUBLE:
-        return _TRAPEZOID(step, previous, mean, share / 2, 1 - share)
-    updated = np.add(previous, step, dtype=mean.dtype)
-    updated *= share / 2
-    updated += (1 - share) * mean
-    return np.asarray(updated)

@@ -47,3 +47,18 @@ def test_states_of_several_megabytes_a_rank_outlive_a_worker():
         results["mean"][-1], np.trapezoid(phi.astype(float), times, axis=0) / times[-1], atol=1e-12
     )
     np.testing.assert_array_equal(results["total"], phi.cumsum(axis=0))
+
+
+def test_a_large_average_keeps_every_bit_through_a_crash_at_each_length_of_its_logs():
+    """The logs of the lost worker's four ranks all differ in length."""
+    phi = np.random.default_rng(0).standard_normal((14, 8, 270_000), np.float32)
+    times = np.arange(14.0) ** 1.5
+    with tailrace.LocalCluster(workers=2) as cluster, tailrace.Client(cluster.address) as client:
+        with run(cluster, {"phi": phi}, {"phi": (8,)}) as ranks:
+            job = client.submit({"mean": tailrace.time_average(client.array("phi"))})
+            ranks.put(7, times)
+            cluster.workers[0].kill()
+            ranks.put(7, times)
+        means = values(published(job)["mean"])
+    undisturbed = tailrace.evaluate(lambda x: {"mean": tailrace.time_average(x["phi"])}, {"phi": phi}, times)
+    np.testing.assert_array_equal(means, values(undisturbed["mean"]))

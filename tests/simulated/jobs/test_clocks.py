@@ -4,6 +4,8 @@ import numpy as np
 import pytest
 
 import tailrace
+from tailrace.executor import packing
+from tailrace.executor.kernels import running_means
 from tailrace.scheduler.placement import memory_plan
 from tests.simulated import campaign
 from tests.simulated.campaign import Campaign, HeadReader, Run
@@ -11,6 +13,10 @@ from tests.simulated.campaign import Campaign, HeadReader, Run
 
 def recipe(_, arrays):
     return {"mean": tailrace.time_average(arrays["x"]).min(axis=1)}
+
+
+def recipe_in_floats(edition, arrays):
+    return recipe(edition, {"x": arrays["x"].astype(float)})
 
 
 class FaultyRun(Run):
@@ -52,6 +58,20 @@ def test_an_average_covers_every_step_of_its_clock_and_no_stray_one(seed, is_lar
     monkeypatch.setattr(campaign, "recipe", recipe)
     if is_large:
         monkeypatch.setattr(memory_plan, "RUN_AHEAD_SHARE", 0)
+    check_averages(seed, is_large)
+
+
+@pytest.mark.parametrize("seed", range(5, 9))
+def test_so_does_one_that_keeps_a_log_of_its_steps_as_blobs(seed, monkeypatch):
+    monkeypatch.setattr(campaign, "recipe", recipe_in_floats)
+    monkeypatch.setattr(memory_plan, "RUN_AHEAD_SHARE", 0)
+    monkeypatch.setattr(running_means, "LEAST_LOGGED_BYTES", 0)
+    monkeypatch.setitem(running_means.LOG_LENGTHS, np.dtype(float), 4)
+    monkeypatch.setattr(packing, "APART_BYTES", 1)
+    check_averages(seed, is_large=True)
+
+
+def check_averages(seed, is_large):
     covered, restarts = [], 0
     for results in results_of(Campaign(seed), seed):
         behind = []

@@ -32,7 +32,7 @@ def kept_checkpoints(registry):
     return job.pipelines[0].past.checkpoints
 
 
-@pytest.mark.parametrize(("limit_bytes", "checkpoints"), [(3.0e9, 1), (3.2e9, 1), (3.5e9, 1), (3.6e9, 2)])
+@pytest.mark.parametrize(("limit_bytes", "checkpoints"), [(3.0e9, 1), (3.2e9, 1), (4.0e9, 1), (4.1e9, 2)])
 def test_a_recipe_keeps_as_many_checkpoints_as_fit_in_its_first_run_and_its_next(limit_bytes, checkpoints):
     cluster, run = (
         Cluster(4, 2, int(limit_bytes)),

@@ -1,0 +1,116 @@
+"""One chunk of a time average: its update, and the form in which the state carries it.
+
+A mean changes in every element on every step, and has up to twice a step's bytes. Sending it to the standby
+each time would cost more than computing it. So a large chunk's mean is saved only every few steps.
+In between, the state has that saved mean and a log of the steps since, which are replayed on each step. They
+are all blobs (see `protocol.wire.blobs`), so only the newest step travels.
+
+Replaying does the same operations in the same order as updating step by step, and so gives the same bits.
+"""
+
+from dataclasses import dataclass
+from functools import cache
+from math import lcm
+from typing import Any
+
+import numpy as np
+
+from tailrace.executor.kernels.chains import DOUBLE, SINGLE, Chain, Step
+from tailrace.executor.kernels.reducers import Array
+from tailrace.executor.packing import read_only
+
+LOG_LENGTHS: dict[np.dtype[Any], int] = {SINGLE: 4, DOUBLE: 2}
+"""By the steps' type: after how many steps the mean is saved again.
+
+With these lengths, a state and what a step adds to it take as much memory as two states without a log. A
+longer log would send less, but take more memory and more reading. See journal/large-state-path.md.
+"""
+TURNS = lcm(*LOG_LENGTHS.values())
+LEAST_LOGGED_BYTES = 256 << 10
+"""For a smaller chunk of a step, the messages about the log's blobs would cost more than the log saves."""
+
+
+@dataclass(frozen=True)
+class LoggedMean:
+    """Stands for the mean that `replay` returns."""
+
+    saved: Array
+    steps: tuple[Array, ...]
+    """The last step that `saved` has taken in, and each step since."""
+    shares: tuple[float, ...] = ()
+    """For each interval between those steps: its share of all the time up to its end."""
+    length: int = 1
+    """The mean is saved again once the log has this many intervals."""
+
+    def extended(self, step: Array, share: float) -> "LoggedMean":
+        return LoggedMean(self.saved, (*self.steps, step), (*self.shares, share), self.length)
+
+    def replay(self) -> Array:
+        if not self.shares:
+            return self.saved
+        weights = [weight for share in self.shares for weight in (share / 2, 1 - share)]
+        return _trapezoids(len(self.shares))(*reversed(self.steps), self.saved, *weights)
+
+
+def log_length(dtype: np.dtype[Any], size_bytes: int) -> int:
+    """That of a chunk whose steps have this type and size. It is 1 if the mean is saved on every step."""
+    return LOG_LENGTHS.get(dtype, 1) if size_bytes >= LEAST_LOGGED_BYTES else 1
+
+
+def frozen(step: Array) -> Array:
+    """The step as a log can keep it. A rank's piece is read-only already, and is not copied."""
+    step = np.asarray(step)
+    return read_only(step.copy("K")) if step.flags.writeable else step
+
+
+def next_mean(mean: Array | LoggedMean, previous: Array, step: Array, share: float | None) -> Array:
+    """The mean after the step. `share` is the last interval's share of all time, or None if none passed."""
+    dtype = DOUBLE if isinstance(mean, LoggedMean) else mean.dtype
+    if share is None:
+        return np.array(step, dtype)
+    if isinstance(mean, LoggedMean) or dtype == DOUBLE:
+        return _log(mean, previous).extended(step, share).replay()
+    updated = np.add(previous, step, dtype=dtype)
+    updated *= share / 2
+    updated += (1 - share) * mean
+    return np.asarray(updated)
+
+
+def carried_mean(
+    turn: int, updated: Array, mean: Array | LoggedMean, previous: Array, step: Array, share: float | None
+) -> Array | LoggedMean:
+    """What the state keeps for `updated`, which `next_mean` has returned for the remaining arguments.
+
+    A chunk's first log is shorter by its `turn`, so that the chunks do not all save their means together.
+    """
+    if share is None or (length := log_length(step.dtype, step.nbytes)) == 1:
+        return read_only(updated)
+    log = _log(mean, previous, length - turn % length).extended(step, share)
+    return log if len(log.shares) < log.length else LoggedMean(read_only(updated), (step,), length=length)
+
+
+def _log(mean: Array | LoggedMean, previous: Array, length: int = 1) -> LoggedMean:
+    """A state that is new, or has come from an earlier run, has a plain mean. This starts a log for it."""
+    if isinstance(mean, LoggedMean):
+        return mean
+    return LoggedMean(read_only(mean), (read_only(previous),), length=length)
+
+
+@cache
+def _trapezoids(count: int) -> Chain:
+    """The chain that does `mean = (previous + step) * a + mean * b` this many times, in one pass.
+
+    Its operands are the steps, latest first, then the first mean, and then `a` and `b` of each update.
+    """
+    operands, mean = 3 * count + 2, count + 1
+    operations: list[Step] = []
+    for update in range(count):
+        previous, a, result = count - update, count + 2 + 2 * update, operands + len(operations)
+        operations += [
+            (np.add, (previous, previous - 1)),
+            (np.multiply, (result, a)),
+            (np.multiply, (mean, a + 1)),
+            (np.add, (result + 1, result + 2)),
+        ]
+        mean = result + 3
+    return Chain(operands, tuple(operations), DOUBLE)
