@@ -68,7 +68,7 @@ def test_a_ranks_link_has_none_of_a_workers_powers(use, message):
 
 
 @encrypted_use
-@pytest.mark.parametrize("size_bytes", [32, 16 << 10, 1_000_003])
+@pytest.mark.parametrize("size_bytes", [32, (16 << 10) - 1, 16 << 10, 1_000_003, (1 << 20) + 1])
 def test_the_holder_of_a_forwarded_port_reads_neither_requests_nor_answers(use, size_bytes):
     frame, up, down = (m.Fetched("a private name"), os.urandom(size_bytes)), Direction(), Direction()
 
@@ -125,6 +125,37 @@ def test_the_holder_of_a_forwarded_port_can_send_nothing_of_their_own(use, forge
             assert "changed the traffic" in await link.far.get()
 
     uvloop.run(exchange())
+
+
+@pytest.mark.parametrize(
+    "forge",
+    [
+        lambda key, batch, next_key, next_batch: [key, batch[::-1], next_key, next_batch],
+        lambda key, batch, next_key, next_batch: [key, next_batch, next_key, batch],
+        lambda key, batch, next_key, next_batch: [key, batch, key, batch],
+        lambda key, batch, next_key, next_batch: [next_key, next_batch, key, batch],
+        lambda key, batch, next_key, next_batch: [key, next_key, next_batch],
+    ],
+    ids=["changed", "swapped", "repeated", "reordered", "dropped"],
+)
+def test_sealed_batches_open_only_as_they_were_sent(forge):
+    delivered, up, down = [], [], []
+    sender = tls.Tls("token", "head", frames.FrameReader(print), up, dialled=True)
+    reader = frames.FrameReader(lambda _, payload: delivered.append(bytes(payload)))
+    receiver = tls.Tls("token", "head", reader, down, dialled=False)
+    while up or down:
+        receiver.feed(up.pop(0) if up else b"")
+        sender.feed(down.pop(0) if down else b"")
+    payload = os.urandom(tls.BATCH_BYTES) * 2
+    frame = [frames.head(m.Beat(), len(payload)), payload]
+    sender.encrypt(frame)
+    assert up[2] != up[4]
+    receiver.feed(b"".join(up))
+    up.clear()
+    sender.encrypt(frame)
+    with pytest.raises(ClusterError, match="changed the traffic"):
+        receiver.feed(b"".join([up[0], *forge(*up[1:])]))
+    assert delivered == [payload]
 
 
 @pytest.mark.parametrize("impostor_dials", [True, False])

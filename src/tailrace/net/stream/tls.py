@@ -3,11 +3,20 @@
 Both ends derive the same key and certificate from the token and the name of the end that was dialled. Each
 presents that certificate, and trusts no other. The records travel inside checked segments, so damage on the
 way is mended before TLS could take it for tampering.
+
+Large data does not go through the `ssl` module, which takes four times as long as the cipher itself. It is
+**sealed** instead, by envelope encryption: each batch is encrypted with AES-GCM under a random key that is
+used only once. A TLS record carries that key, and the sealed batch follows the record. So TLS still fixes the
+order, and a batch that is changed, moved or repeated does not open. See journal/streams.md.
 """
 
+import secrets
 import ssl
+import struct
 from contextlib import suppress
 from functools import lru_cache
+
+import numpy as np
 
 from tailrace.errors import ClusterError
 from tailrace.net.stream.parsing import Reader
@@ -18,6 +27,13 @@ RECORD_BYTES = 16 << 10
 BATCH_BYTES = 1 << 20
 """This much is encrypted at a time. It stays in the cache, and the peer has few segments to confirm."""
 CACHED_CONTEXTS = 1024
+DATA, KEY = b"d", b"k"
+"""The first byte of each record says which of these it holds."""
+KEY_BYTES, TAG_BYTES = 32, 16
+KEY_RECORD = struct.Struct(f"<cI{KEY_BYTES}s")
+"""`KEY`, the size of the batch that follows, and its key."""
+NONCE = bytes(12)
+"""It can be fixed, because no key is used twice."""
 
 
 class Tls(Reader):
@@ -25,7 +41,12 @@ class Tls(Reader):
         self, token: str, name: str, reader: Reader, unsent: list[Payload], *, dialled: bool
     ) -> None:
         """`reader` gets the contents of the peer's records. Those for the peer are appended to `unsent`."""
+        from cryptography.hazmat.primitives.ciphers.aead import AESGCM  # Ranks do not pay for this import.
+
         super().__init__(inbox_bytes=0)
+        self._cipher_for = AESGCM
+        self._awaited: tuple[bytes, memoryview] | None = None
+        """The key of the sealed batch that is coming, and the buffer for it."""
         self.is_ready = False
         """Whether the handshake has passed, so that `encrypt` may be called."""
         self._reader, self._unsent = reader, unsent
@@ -36,22 +57,58 @@ class Tls(Reader):
 
     def encrypt(self, parts: list[Payload]) -> None:
         for part in parts:
+            if len(part) < RECORD_BYTES:
+                self._send_record(DATA + part)
+                continue
             for start in range(0, len(part), BATCH_BYTES):
-                self._session.write(part[start : start + BATCH_BYTES])
-                self._unsent.append(self._outgoing.read())
+                batch, key = memoryview(part)[start : start + BATCH_BYTES], secrets.token_bytes(KEY_BYTES)
+                self._send_record(KEY_RECORD.pack(KEY, len(batch), key))
+                self._unsent.append(self._cipher_for(key).encrypt(NONCE, batch, None))
+
+    def _send_record(self, contents: bytes) -> None:
+        self._session.write(contents)
+        self._unsent.append(self._outgoing.read())
 
     def _parse(self, ready: memoryview) -> int:
         self._incoming.write(ready)
         try:
             if not self.is_ready:
                 self._shake()
-            while self.is_ready and self._incoming.pending and (text := self._session.read(RECORD_BYTES)):
-                self._reader.feed(text)
+            while self.is_ready and self._incoming.pending and (record := self._session.read(RECORD_BYTES)):
+                if record.startswith(DATA):
+                    self._reader.feed(record[len(DATA) :])
+                else:
+                    self._await_batch(record)
+                    return len(ready) - len(self._incoming.read())
         except ssl.SSLWantReadError:
             pass
         except ssl.SSLError as error:
             raise ClusterError(f"somebody has changed the traffic on its way ({error.reason})") from None
         return len(ready)
+
+    def _await_batch(self, record: bytes) -> None:
+        if len(record) != KEY_RECORD.size:
+            raise ClusterError("the peer sent a record that holds neither data nor a key")
+        _, size_bytes, key = KEY_RECORD.unpack(record)
+        if size_bytes > BATCH_BYTES:
+            raise ClusterError(f"the peer sent an oversized batch ({size_bytes} bytes)")
+        self.unfilled = np.empty(size_bytes + TAG_BYTES, np.uint8).data
+        self._awaited = key, self.unfilled
+
+    def _finish(self) -> None:
+        """Opens a sealed batch. Within a large payload, it is decrypted straight into its final place."""
+        from cryptography.exceptions import InvalidTag
+
+        assert self._awaited
+        (key, sealed), self._awaited = self._awaited, None
+        cipher, room, size_bytes = self._cipher_for(key), self._reader.room(), len(sealed) - TAG_BYTES
+        try:
+            if size_bytes <= len(room):
+                self._reader.filled(cipher.decrypt_into(NONCE, sealed, None, room[:size_bytes]))
+            else:
+                self._reader.feed(cipher.decrypt(NONCE, sealed, None))
+        except InvalidTag:
+            raise ClusterError("somebody has changed the traffic on its way (a sealed batch)") from None
 
     def _shake(self) -> None:
         with suppress(ssl.SSLWantReadError):
