@@ -84,7 +84,7 @@ async def _with_program(directory: Directory, pipeline: Pipeline, spec: Analysis
     for count, number in enumerate(numbers):
         with suppress(ItemLostError):
             if item := await reader.read(
-                m.Key(m.Kind.PROGRAM, number, COORDINATOR, pipeline.id), pipeline.coordinators
+                m.Take(m.Key(m.Kind.PROGRAM, number, COORDINATOR, pipeline.id)), pipeline.coordinators
             ):
                 payloads.append(item[1])
         if len(payloads) <= count:

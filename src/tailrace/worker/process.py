@@ -247,6 +247,7 @@ class _StoreShell(Shell[Store]):
             isinstance(message, Copy) and message.key.kind is Kind.PROGRAM
         )
         if size_bytes >= REUSED_STATE_BYTES and (is_state or may_be_table):
+            self.connections[link].fillers = self._fillers
             return self._take_buffer(link, size_bytes)
         if size_bytes >= MAPPED_BYTES:
             return memoryview(mmap.mmap(-1, size_bytes, mmap.MAP_PRIVATE))

@@ -33,8 +33,8 @@ from tailrace.worker.ingest.lobby import Lobby
 from tailrace.worker.ingest.ranks import Ranks
 from tailrace.worker.ingest.timestamps import Timestamps, timestamp_of
 from tailrace.worker.pipelines import Pipelines
-from tailrace.worker.results.readers import slice_of
 from tailrace.worker.results.store import ResultStore
+from tailrace.worker.results.takes import Takes
 from tailrace.worker.storage import fencing
 from tailrace.worker.storage.programs import Programs
 from tailrace.worker.storage.replicas import Item, Replicas
@@ -78,6 +78,7 @@ class Store(Machine):
         self._control_links = ControlLinks(self, self._peers, self.view)
         self._ranks = Ranks(self, self._control_links, self._replicas, self.view)
         self._results = ResultStore(self, self._replicas, self.view)
+        self._takes = Takes(self, self._replicas)
         self._programs = Programs(self._replicas, self.view, self._tell)
         self._helpers = HelperManager(self, self._replicas, self.view, self._tell)
         services = Services(
@@ -183,6 +184,7 @@ class Store(Machine):
         self._incoming.pop(link, None)
         self._replicas.closed(link)
         self._results.closed(link)
+        self._takes.closed(link)
         self._helpers.closed(link)
         self._downloads.closed(link)
         self._surveys.closed(link)
@@ -225,6 +227,7 @@ class Store(Machine):
         if not self.refusal:
             self._scheduler_link.dial_if_due(self._registration())
         self._lobby.report()
+        self._takes.answer(self.view)
         if not (self._dirty or (self._relay and self._ranks.has_news)):
             return
         self._replicas.announce_more()
@@ -389,8 +392,7 @@ class Store(Machine):
             case m.Upload():
                 self.send(link, self._programs.upload(message, payload))
             case m.Take():
-                item = self._replicas.get(message.key)
-                self.send(link, *slice_of(item, message, self.view.complete_in))
+                self._takes.enter(link, message)
             case campaign_messages.Write():
                 self._helpers.write(link, message)
             case m.Probe(epoch):

@@ -2,10 +2,13 @@
 
 import asyncio
 import time
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
 from functools import cached_property
 from itertools import product
+from typing import TypeAlias
+
+from msgspec.structs import replace
 
 from tailrace.client import deadlines
 from tailrace.client.captures.shards import Sink, parts_within
@@ -21,6 +24,8 @@ from tailrace.protocol.wire import messages as m
 
 PARALLEL_READS = 4
 
+_Shard: TypeAlias = tuple[m.ShardCopy, memoryview]
+
 
 class RemoteShards:
     """The `ShardSource` of a job on a cluster."""
@@ -31,11 +36,10 @@ class RemoteShards:
         pipeline: Pipeline,
         find_plan: Callable[[], ShardPlan],
         share: int | None = None,
-        allocate: frames.Allocate = frames.allocate,
     ) -> None:
         """With `share`, it delivers only the bytes for that reader of a stream."""
         self._directory, self._pipeline, self._find_plan = directory, pipeline, find_plan
-        self._reader, self._share = ItemReader(directory, allocate), share
+        self._reader, self._share = ItemReader(directory), share
         self._watermark, self._ended = Watermark(), False
         """The latest watermark that it has seen, and whether that is the analysis' last."""
 
@@ -76,10 +80,51 @@ class RemoteShards:
         self._require_held(event)
         return list(self._latest(event).steps)
 
-    def deliver(self, event: Event, steps: Sequence[int], sink: Sink, timeout_s: float | None) -> None:
-        places = product(steps, self._spans)
-        keys = (m.Key(m.Kind.SHARD, step, partition, self._pipeline.id) for step, partition in places)
-        loops.call(self._deliver(event, keys, sink, timeout_s))
+    def deliver(
+        self,
+        event: Event,
+        steps: Sequence[int],
+        sink: Sink,
+        timeout_s: float | None,
+        allocate: frames.Allocate = frames.allocate,
+    ) -> None:
+        async def read(take: m.Take) -> _Shard:
+            with deadlines.within(timeout_s):
+                return await self._read(event, take, allocate)
+
+        loops.call(self._deliver(steps, self._spans, sink, read))
+
+    async def deliver_early(
+        self, step: int, sink: Sink, allocate: frames.Allocate, is_committed: Callable[[], bool]
+    ) -> int | None:
+        """Delivers each of a step's shards as soon as it is made, which may be before the step's commit.
+
+        Returns the epoch that they are all from, or None if some are missing. A later epoch may compute the
+        step again, so they count only if a coordinator in that same epoch says that the step is committed.
+        """
+        placement = self._directory.placement
+
+        async def read(take: m.Take) -> _Shard:
+            while placement.epoch == self._directory.placement.epoch:
+                holders = placement.holders(take.key.partition, self._placed_pipeline())
+                first = min(holders, key=lambda n: placement.members[n].address in self._reader.silent)
+                try:
+                    found = await self._reader.read(replace(take, epoch=placement.epoch), [first], allocate)
+                except ItemLostError:  # Until the commit, the shard may still be made.
+                    if is_committed():
+                        raise
+                    continue
+                match found:
+                    case m.ShardCopy() as copy, payload:
+                        return copy, payload
+                break
+            raise ItemLostError
+
+        try:
+            await self._deliver([step], self._spans, sink, read)
+        except (ItemLostError, CaptureLost):
+            return None
+        return placement.epoch
 
     def _latest(self, event: Event) -> Event:
         return (self._watermark.capture_index and self._watermark.capture_index.event_at(event.step)) or event
@@ -140,14 +185,20 @@ class RemoteShards:
         return pipeline
 
     async def _deliver(
-        self, event: Event, keys: Iterator[m.Key], sink: Sink, timeout_s: float | None
+        self,
+        steps: Sequence[int],
+        spans: dict[int, tuple[int, int]],
+        sink: Sink,
+        read: Callable[[m.Take], Awaitable[_Shard]],
     ) -> None:
+        places = product(steps, spans.items())
+
         async def take_turns() -> None:
-            for key in keys:
-                with deadlines.within(timeout_s):
-                    copy, payload = await self._read(event, key)
-                parts = parts_within(copy.parts, *self._spans[key.partition])
-                await asyncio.to_thread(sink, key.step, copy.time, parts, payload)
+            for step, (partition, span) in places:
+                copy, payload = await read(
+                    m.Take(m.Key(m.Kind.SHARD, step, partition, self._pipeline.id), *span)
+                )
+                await asyncio.to_thread(sink, step, copy.time, parts_within(copy.parts, *span), payload)
 
         readers = [asyncio.create_task(take_turns()) for _ in range(PARALLEL_READS)]
         try:
@@ -156,13 +207,13 @@ class RemoteShards:
             for reader in readers:
                 reader.cancel()
 
-    async def _read(self, event: Event, key: m.Key) -> tuple[m.ShardCopy, memoryview]:
+    async def _read(self, event: Event, take: m.Take, allocate: frames.Allocate) -> _Shard:
         """Reads one shard, trying its new holders after a failover."""
         directory, began = self._directory, time.monotonic()
         while time.monotonic() - began < directory.timeout_s:
             try:
-                holders = directory.placement.holders(key.partition, self._placed_pipeline())
-                match await self._reader.read(key, holders, self._spans[key.partition]):
+                holders = directory.placement.holders(take.key.partition, self._placed_pipeline())
+                match await self._reader.read(take, holders, allocate):
                     case m.ShardCopy() as copy, payload:
                         return copy, payload
             except ItemLostError:

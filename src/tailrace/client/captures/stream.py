@@ -1,7 +1,11 @@
 """Whole steps for an outside program, read straight from the workers that hold their shards."""
 
+import asyncio
+import threading
 import time
 import weakref
+from concurrent.futures import Future
+from contextlib import suppress
 from typing import Any, Self
 
 import numpy as np
@@ -62,41 +66,98 @@ class Stream(ResultIterator):
         return result
 
 
+class _Buffers:
+    """An array's memory is used again once the program has let go of it and of all its views."""
+
+    def __init__(self, subscription: Subscription) -> None:
+        self.spans = subscription.plan.spans[subscription.number]
+        self.span_pool = Pool(max(stop - start for start, stop in self.spans.values()), pages.allocate)
+        self._expressions = {name: x.expression for name, x in subscription.share.items()}
+        self._pools = {name: Pool(x.nbytes, pages.allocate) for name, x in self._expressions.items()}
+
+    def take_arrays(self) -> dict[str, NDArray[Any]]:
+        return {
+            name: np.frombuffer(self._pools[name].take(x.nbytes), x.dtype).reshape(x.shape)
+            for name, x in self._expressions.items()
+        }
+
+
+class _Assembly:
+    """One attempt to read a step. Each has its own arrays, so one that is given up changes no other's."""
+
+    def __init__(self, buffers: _Buffers) -> None:
+        self._buffers, self.arrays = buffers, buffers.take_arrays()
+
+    def place_for_span(self, answer: Message, size_bytes: int) -> memoryview:
+        """A span that is one contiguous stretch of an array is received right there."""
+        assert isinstance(answer, m.Slice) and isinstance(answer.copy, m.ShardCopy)
+        part, *others = parts_within(answer.copy.parts, *self._buffers.spans[answer.copy.key.partition])
+        target = self.arrays[part.array][*slices_of(part), ...]
+        if not others and part.order == "C" and target.flags.c_contiguous:
+            return target.reshape(-1).view(np.uint8).data
+        return self._buffers.span_pool.take(size_bytes)
+
+    def fill(self, step: int, time: float, parts: list[Part], payload: Payload) -> None:
+        for part in parts:  # NumPy copies nothing if the chunk was received in its place.
+            array = self.arrays[part.array]
+            array[slices_of(part)] = chunk_of(part, payload, array.dtype)
+
+
+class _EarlyRead:
+    """Reads a step while the workers are still making its second copy, and so before it is committed."""
+
+    def __init__(self, shards: RemoteShards, buffers: _Buffers, step: int) -> None:
+        self._step, self._assembly, self._committed = step, _Assembly(buffers), threading.Event()
+        reading = shards.deliver_early(
+            step, self._assembly.fill, self._assembly.place_for_span, self._committed.is_set
+        )
+        self._epoch: Future[int | None] = asyncio.run_coroutine_threadsafe(reading, loops.background())
+
+    async def arrays_of(self, step: int, epoch: int) -> dict[str, NDArray[Any]] | None:
+        """Returns its arrays, if they are those of this step as it was committed in this epoch."""
+        self._committed.set()
+        is_valid = step == self._step and epoch == await asyncio.wrap_future(self._epoch)
+        return self._assembly.arrays if is_valid else None
+
+    def cancel(self) -> None:
+        self._epoch.cancel()
+
+
 class _Steps(RunResults):
     """The job's results, with the reader's share of each step as its value."""
 
     def __init__(self, subscription: Subscription, job: JobEntry, timeout_s: float | None) -> None:
         (pipeline,) = job.pipelines
         super().__init__(RunJob(subscription.directory, job), pipeline, 0, timeout_s)
-        self._subscription = subscription
+        self._subscription, self._buffers = subscription, _Buffers(subscription)
         self._shards = RemoteShards(
-            subscription.directory,
-            pipeline,
-            lambda: subscription.plan,
-            subscription.number,
-            self._place_for_span,
+            subscription.directory, pipeline, lambda: subscription.plan, subscription.number
         )
-        self._pools = {
-            name: Pool(x.expression.nbytes, pages.allocate) for name, x in subscription.share.items()
-        }
-        """An array's memory is used again once the program has let go of it and of all its views."""
-        self._spans = subscription.plan.spans[subscription.number]
-        self._span_pool = Pool(max(stop - start for start, stop in self._spans.values()), pages.allocate)
-        self._arrays: dict[str, NDArray[Any]] = {}
-        """Those of the step that is being read."""
+        self._early_read: _EarlyRead | None = None
+        self._was_ok = False
+        """Whether the last result was. Waiting early for a skipped step costs the links that waited."""
+        self._epoch = 0
+        """That of the coordinator which gave the latest records."""
 
     def _read_next(self) -> Result:
         try:
+            if self._was_ok and (coming := self._pipeline.steps.between(self._step)):
+                self._early_read = _EarlyRead(self._shards, self._buffers, coming[0])
             result = self._next_before(FOREVER)
         except ClusterError:
             self._uncancelled_job(self._job.directory.placement)
             raise
+        finally:
+            if self._early_read:
+                self._early_read.cancel()
+                self._early_read = None
         if result is None:
             # Leaving before the scheduler knows of the end would cancel the job for the other readers.
             while not self._uncancelled_job(loops.call(self._job.directory.present_placement())).is_over:
                 time.sleep(TICK_S / 2)
             raise StopIteration
         loops.background().call_soon_threadsafe(self._subscription.move_to, result.step + 1)
+        self._was_ok = result.status == "ok"
         return result
 
     def _uncancelled_job(self, placement: Placement) -> JobEntry:
@@ -109,24 +170,16 @@ class _Steps(RunResults):
             "one of its readers has left or was silent for too long, or its job was cancelled"
         )
 
+    def _take(self, answer: m.Records, values: Payload) -> None:
+        self._epoch = answer.epoch
+        super()._take(answer, values)
+
     def _value_of(self, event: Event) -> dict[str, NDArray[Any]]:
-        self._arrays = arrays = {}
-        for name, x in self._subscription.share.items():
-            buffer = self._pools[name].take(x.expression.nbytes)
-            arrays[name] = np.frombuffer(buffer, x.dtype).reshape(x.expression.shape)
-
-        def fill(step: int, time: float, parts: list[Part], payload: Payload) -> None:
-            for part in parts:  # NumPy copies nothing if the chunk was received in its place.
-                arrays[part.array][slices_of(part)] = chunk_of(part, payload, arrays[part.array].dtype)
-
-        self._shards.deliver(event, event.steps, fill, self._timeout_s)
-        return arrays
-
-    def _place_for_span(self, answer: Message, size_bytes: int) -> memoryview:
-        """A span that is one contiguous stretch of an array is received right there."""
-        assert isinstance(answer, m.Slice) and isinstance(answer.copy, m.ShardCopy)
-        part, *others = parts_within(answer.copy.parts, *self._spans[answer.copy.key.partition])
-        target = np.atleast_1d(self._arrays[part.array])[slices_of(part)]
-        if not others and part.order == "C" and target.flags.c_contiguous:
-            return target.reshape(-1).view(np.uint8).data
-        return self._span_pool.take(size_bytes)
+        if self._epoch > self._job.directory.placement.epoch:
+            with suppress(ClusterError):  # The workers serve a stream while the scheduler is away.
+                loops.call(self._job.directory.describe_once())
+        elif self._early_read and (arrays := loops.call(self._early_read.arrays_of(event.step, self._epoch))):
+            return arrays
+        assembly = _Assembly(self._buffers)
+        self._shards.deliver(event, event.steps, assembly.fill, self._timeout_s, assembly.place_for_span)
+        return assembly.arrays

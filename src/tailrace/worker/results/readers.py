@@ -13,13 +13,10 @@ from tailrace.protocol.control.jobs import MAX_RESULT_BYTES
 from tailrace.protocol.state_machine import Link, Machine, Payload
 from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire import messages as m
-from tailrace.worker.storage.replicas import Item
 
 BATCH_RECORDS = 256
 SLICE_BYTES = 512 << 10
-"""The largest payload of one answer to a poll."""
-TAKEN_BYTES = 2 << 20
-"""That of an answer to a `Take`. Each costs a round trip, and the store waits while it is encrypted."""
+"""The largest payload of one answer."""
 SMALL_BYTES = 16 << 10
 """An answer of up to this size is always sent at once."""
 LARGE_ANSWERS = 2
@@ -31,14 +28,6 @@ ABANDONED_TICKS = 15
 """A transfer ends once no reader has asked for a slice of it for this long."""
 
 Found = Iterator[tuple[m.Record, Payload]]
-
-
-def slice_of(item: Item | None, take: m.Take, complete_in: int) -> tuple[m.Slice, Payload]:
-    """The answer to a `Take`."""
-    if item is None:
-        return m.Slice(None, complete_in=complete_in), b""
-    wanted = memoryview(item.payload)[take.offset : take.stop]
-    return m.Slice(item.copy, len(item.payload)), wanted[:TAKEN_BYTES]
 
 
 @dataclass(slots=True)

@@ -191,6 +191,7 @@ class ResultStore:
         asked = poll.step if poll.step >= 0 else max(log.oldest, latest + poll.step * pipeline.steps.stride)
         step = max(first, asked)
         answer = m.Records(step, oldest=log.oldest, ended=step >= end, latest=latest, end=end)
+        answer.epoch = self._view.epoch
         answer.aborted = self._why_aborted(pipeline) if end != FOREVER or answer.ended else ""
         if not log.oldest <= step < end:
             return answer, nothing

@@ -47,6 +47,8 @@ class Records(Message):
     """The step at which the results end, once that is known."""
     aborted: str = ""
     """With `end`: why the job's run was cut short, if it was."""
+    epoch: int = 0
+    """The worker's own, if there are records."""
 
     def is_news(self, asked: int) -> bool:
         return bool(self.records) or self.ended or self.step != asked or self.oldest > self.step >= 0
@@ -70,10 +72,12 @@ class Take(Message):
     key: Key
     offset: Annotated[int, Meta(ge=0)] = 0
     stop: Annotated[int, Meta(ge=0)] = FOREVER
+    epoch: int | None = None
+    """For an item that may be uncommitted: the worker waits for it, and gives it only in this epoch."""
 
 
 class Slice(Message):
-    """Answers `Take` at once. Payload: the next part of the item's own."""
+    """Answers `Take` within a second. Payload: the next part of the item's own."""
 
     copy: AnyCopy | None
     """None if the worker does not have the item."""
