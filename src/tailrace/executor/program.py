@@ -222,6 +222,17 @@ def load(
     `tables` has the contents of those tables that came apart from the program.
     """
     program = msgpack.decode(packed, type=Program)
+    open_page = page_opener(program, open_shared, tables)
+    for number, own in groupby(partitions, lambda partition: partition // program.width):
+        if number in program.pages:
+            for partition, record in open_page(number).records(list(own)):
+                yield partition, _on_loan(record, program.borrowed) if program.borrowed else record
+
+
+def page_opener(
+    program: Program, open_shared: Callable[[bytes], Any] | None = None, tables: Mapping[int, Payload] = {}
+) -> Callable[[int], Page]:
+    """Returns a function that opens a page by its number. What several pages share is opened once."""
 
     @cache
     def fetch(number: int) -> Any:
@@ -236,13 +247,13 @@ def load(
             is_lookup = module == __name__ and name in lookups
             return lookups[name] if is_lookup else super().find_class(module, name)
 
-    for number, own in groupby(partitions, lambda partition: partition // program.width):
-        if number in program.pages:
-            file = io.BytesIO(decompress(program.pages[number]))
-            with _naming_versions(file.readline().decode().strip()):
-                _, listed, table = Unpickler(file).load()
-            for partition, record in Page(listed, *unpack_columns(table, decompress)).records(list(own)):
-                yield partition, _on_loan(record, program.borrowed) if program.borrowed else record
+    def open_page(number: int) -> Page:
+        file = io.BytesIO(decompress(program.pages[number]))
+        with _naming_versions(file.readline().decode().strip()):
+            _, listed, table = Unpickler(file).load()
+        return Page(listed, *unpack_columns(table, decompress))
+
+    return open_page
 
 
 def _on_loan(record: Record, slots: Mapping[int, int]) -> Record:

@@ -1,13 +1,21 @@
 """Streams of whole steps, on real processes."""
 
 import asyncio
+import os
+import signal
 import sys
+from bisect import bisect_left
 from concurrent.futures import ThreadPoolExecutor
+from itertools import islice
+from unittest import mock
 
 import numpy as np
 import pytest
 
 import tailrace
+from tailrace.client import submission
+from tailrace.client.captures.stream import _Assembly
+from tailrace.net import loops
 from tailrace.protocol.control.jobs import MAX_RESULT_BYTES
 from tailrace.protocol.state.captures import MAX_EVENTS
 from tests.cluster.native import running
@@ -108,8 +116,7 @@ def test_a_fast_and_a_slow_shard_get_each_step_once_through_a_crash(victim):
             else:
                 placement = client.directory.placement
                 (pipeline,) = placement.pipelines().values()
-                address = placement.members[pipeline.coordinators[victim == "standby"]].address
-                next(worker for worker in cluster.workers if worker.address == address).kill()
+                workers_at(cluster, client, [pipeline.coordinators[victim == "standby"]])[0].kill()
             lower = threads.submit(list, slow)
             ranks.put(6)
         halves = [[value["phi"] for value in values(half.result())] for half in (upper, lower)]
@@ -134,6 +141,123 @@ def test_a_reader_that_stands_still_costs_another_job_no_step_and_is_told_what_i
         assert result.status == "skipped" or np.array_equal(result.value["phi"], phi[result.step])
 
 
+def put_until_skipped(ranks):
+    """Returns how many steps were accepted before."""
+    while all(bridge.wait_for_analysis(2) for bridge in ranks.bridges):
+        ranks.put()
+    ranks.put(admitted=False)
+    return ranks.step - 1
+
+
+def test_a_job_that_fits_beside_a_new_stream_also_fits_once_its_reader_stands_still():
+    phi = np.broadcast_to(field(1, (1500, 1000)), (200, 1500, 1000))
+    with tailrace.LocalCluster(2, "400MB") as cluster, tailrace.Client(cluster.address) as client:
+        with run(cluster, {"phi": phi}, {"phi": (2, 1)}) as ranks:
+            x = client.array("phi")
+            stream = client.stream({"phi": x}, timeout=60)
+
+            def is_refused(lag):
+                try:
+                    client.submit({"change": (x - x.lag(lag)).sum(axis=2)}).cancel()
+                except tailrace.JobRefused:
+                    return True
+                return False
+
+            longest = bisect_left(range(1, 64), True, key=is_refused)
+            assert 0 < longest < 63
+            ranks.put()
+            put_until_skipped(ranks)
+            job = client.submit({"change": (x - x.lag(longest)).sum(axis=2)})
+            ranks.put(longest + 1)
+        assert list(job.results("change", timeout=60))[-1].status == "ok"
+        assert next(stream).status == "ok"
+
+
+@pytest.mark.parametrize("priority", [0, 1])
+def test_a_stream_with_a_priority_has_the_other_jobs_skip_what_it_skips(cluster, client, priority):
+    phi = np.broadcast_to(field(1, (900, 800)), (200, 900, 800))
+    with run(cluster, {"phi": phi}, {"phi": (2, 1)}) as ranks:
+        x = client.array("phi")
+        stream = client.stream({"phi": x}, priority=priority, timeout=60)
+        job = client.submit({"rows": x.max(axis=2)})
+        ranks.put()
+        accepted = put_until_skipped(ranks)
+        read = [next(stream) for _ in range(accepted)]
+        ranks.put()
+    for results in [*read, *stream], job.results("rows", timeout=60):
+        assert [result.status for result in results] == ["ok"] * accepted + ["skipped", "ok"]
+
+
+def pause(worker):
+    for pid in worker.pids:
+        os.kill(pid, signal.SIGSTOP)
+
+
+def workers_at(cluster, client, indices):
+    addresses = {client.directory.placement.members[index].address for index in indices}
+    return [worker for worker in cluster.workers if worker.address in addresses]
+
+
+def test_a_step_that_has_lost_both_holders_of_a_shard_is_lost_and_the_stream_goes_on():
+    phi = field(4, (8, 5))
+    with tailrace.LocalCluster(4) as cluster, tailrace.Client(cluster.address) as client:
+        with run(cluster, {"phi": phi}, {"phi": (4, 1)}) as ranks:
+            stream = client.stream({"phi": client.array("phi")}, timeout=60)
+            ranks.put(2)
+            list(islice(client.job(stream.name).results("steps", timeout=60), 2))
+            results, placement = [next(stream)], client.directory.placement
+            (pipeline,) = placement.pipelines().values()
+            pairs = ({*placement.holders(rank, pipeline)} for rank in range(4))
+            doomed = workers_at(
+                cluster, client, next(pair for pair in pairs if pair != {*pipeline.coordinators})
+            )
+            for worker in doomed:
+                pause(worker)
+            for worker in doomed:
+                worker.kill()
+            results.append(next(stream))
+            ranks.put(2)
+        results += stream
+    assert [result.status for result in results] == ["ok", "lost", "ok", "ok"]
+    assert "both workers" in results[1].reason
+    np.testing.assert_array_equal([results[step].value["phi"] for step in (0, 2, 3)], phi[[0, 2, 3]])
+
+
+def test_what_was_read_of_a_step_before_a_failover_computed_it_again_is_not_handed_over():
+    def draw(block):
+        return block * 0 + np.random.default_rng().random()
+
+    def add(total, new):
+        return total + new, total + new
+
+    with (
+        tailrace.LocalCluster(3) as cluster,
+        tailrace.Client(cluster.address) as client,
+        ThreadPoolExecutor() as threads,
+        mock.patch.object(_Assembly, "fill", autospec=True, side_effect=_Assembly.fill) as fill,
+    ):
+        with run(cluster, {"phi": field(3).astype(float)}, {"phi": (1, 1)}) as ranks:
+            noise = client.array("phi").map_blocks(draw)
+            arrays = {"noise": noise, "total": tailrace.scan(add, np.zeros((7, 5)), noise)}
+            stream = client.stream(arrays, timeout=60)
+            ranks.put()
+            first, placement = next(stream), client.directory.placement
+            (pipeline,), shards_a_step = placement.pipelines().values(), fill.call_count
+            (standby,) = workers_at(cluster, client, placement.holders(0, pipeline)[1:])
+            (bridge,) = ranks.bridges
+            assert bridge.wait_for_analysis(60)
+            pause(standby)  # The next step can now be read, but not committed.
+            rest = threads.submit(list, stream)
+            putting = threads.submit(ranks.put, 2)
+            eventually(lambda: fill.call_count >= 2 * shards_a_step)
+            standby.kill()
+            putting.result()
+        got = values([first, *rest.result()])
+    assert fill.call_count > 3 * shards_a_step
+    totals = np.cumsum([value["noise"] for value in got], axis=0)
+    np.testing.assert_array_equal([value["total"] for value in got], totals)
+
+
 def test_a_stream_starts_once_all_its_shards_are_there_and_agree(cluster, client):
     with run(cluster, {"phi": field(1)}, SPLITS) as ranks:
         arrays = {"phi": client.array("phi")}
@@ -150,6 +274,75 @@ def test_a_stream_starts_once_all_its_shards_are_there_and_agree(cluster, client
         streams = shards(client, arrays, 3, "trio")
         ranks.put()
     assert [[result.status for result in stream] for stream in streams] == [["ok"]] * 3
+
+
+MATHS = """import dataclasses, sys
+import numpy as np, tailrace
+address, number, scale = sys.argv[1], int(sys.argv[2]), int(sys.argv[3])
+NAMES, TABLE = {"a", "bb", "ccc", "dddd"}, np.arange(300_000.0)
+@dataclasses.dataclass
+class Scaling:
+    scale: int
+    def __call__(self, block):
+        return block * self.scale + len(NAMES) + TABLE[1]
+client = tailrace.Client(address)
+x = client.array("phi")
+arrays = {"own": x.map_blocks(Scaling(scale)), "dask": x.map(lambda step: step - step.mean())}
+try:
+    print([result.status for result in client.stream(arrays, "maths", shard=(number, 2), timeout=60)])
+except tailrace.JobRefused as error:
+    print(error)"""
+
+
+def test_shards_in_different_processes_agree_only_if_their_code_computes_the_same(cluster, client, tmp_path):
+    (script := tmp_path / "reader.py").write_text(MATHS)
+
+    def reader(number, scale):
+        seeded = "env", f"PYTHONHASHSEED={number}", sys.executable
+        return running(*seeded, str(script), str(cluster.address), str(number), str(scale))
+
+    with run(cluster, {"phi": field(1)}, SPLITS) as ranks, reader(0, scale=2) as first:
+        eventually(lambda: loops.call(client.directory.describe()).missing_readers)
+        with reader(1, scale=3) as other:
+            assert "shard 0 has asked for something else" in other.stdout.read()
+        with reader(1, scale=2) as second:
+            ranks.put()
+            ranks.close()
+            assert [first.stdout.read(), second.stdout.read()] == ["['ok']\n"] * 2
+
+
+def test_shards_that_differ_only_in_their_maths_are_refused(cluster, client):
+    def summed(x, weight):
+        return tailrace.scan(lambda total, new: (total + weight * new,) * 2, np.zeros((7, 5)), x)
+
+    with run(cluster, {"phi": field(1), "n": field(1)}, SPLITS | {"n": SPLITS["phi"]}):
+        x, n = client.array("phi"), client.array("n")
+        pairs = [
+            (2 * x, 3 * x),
+            (np.sin(x), np.cos(x)),
+            (x - n, n - x),
+            (x, x[:, :, ::-1]),
+            (x * np.arange(5.0), x * np.ones(5)),
+            (x.max(axis=2), x.min(axis=2)),
+            (summed(x, 1), summed(x, 2)),
+        ]
+        for number, (one, other) in enumerate(pairs):
+            first = client.stream({"y": one}, f"maths-{number}", shard=(0, 2))
+            with first, pytest.raises(tailrace.JobRefused, match="the same maths"):
+                client.stream({"y": other}, f"maths-{number}", shard=(1, 2))
+
+
+def test_a_shard_waits_for_the_others_for_longer_than_its_clients_timeout(cluster, client):
+    with (
+        run(cluster, {"phi": field(1)}, SPLITS) as ranks,
+        tailrace.Client(cluster.address, timeout=1) as hasty,
+        mock.patch.object(submission, "start", wraps=submission.start) as start,
+    ):
+        early = hasty.stream(hasty.arrays(), "patient", shard=(0, 2), timeout=60)
+        eventually(lambda: start.call_count >= 3)
+        late = client.stream(client.arrays(), "patient", shard=(1, 2), timeout=60)
+        ranks.put()
+        assert [next(early).status, next(late).status] == ["ok", "ok"]
 
 
 def test_every_shard_hears_of_a_refusal(cluster, client):

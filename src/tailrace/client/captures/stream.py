@@ -86,13 +86,14 @@ class _Assembly:
     """One attempt to read a step. Each has its own arrays, so one that is given up changes no other's."""
 
     def __init__(self, buffers: _Buffers) -> None:
-        self._buffers, self.arrays = buffers, buffers.take_arrays()
+        self._buffers = buffers
+        self.arrays: dict[str, Any] = buffers.take_arrays()
 
     def place_for_span(self, answer: Message, size_bytes: int) -> memoryview:
         """A span that is one contiguous stretch of an array is received right there."""
         assert isinstance(answer, m.Slice) and isinstance(answer.copy, m.ShardCopy)
         part, *others = parts_within(answer.copy.parts, *self._buffers.spans[answer.copy.key.partition])
-        target = self.arrays[part.array][*slices_of(part), ...]
+        target: NDArray[Any] = self.arrays[part.array][*slices_of(part), ...]
         if not others and part.order == "C" and target.flags.c_contiguous:
             return target.reshape(-1).view(np.uint8).data
         return self._buffers.span_pool.take(size_bytes)

@@ -12,9 +12,7 @@ from contextlib import suppress
 from numbers import Integral
 from typing import TYPE_CHECKING
 
-from msgspec import msgpack
 from msgspec.structs import replace
-from xxhash import xxh3_64_hexdigest
 
 from tailrace.client import deadlines, submission
 from tailrace.client.captures.handle import require_memory
@@ -53,6 +51,7 @@ class Subscription:
     def __init__(
         self, directory: Directory, request: m.Submit, name: str, analysis: "Streaming", number: int
     ) -> None:
+        from tailrace.client.captures.agreement import digest_of
         from tailrace.graph import compile_job
 
         self.directory, self.number, self.share = directory, number, analysis.shares[number]
@@ -64,39 +63,34 @@ class Subscription:
         (compiled,) = spec.analyses
         assert compiled.shards
         self.plan = compiled.shards
-        asked = (
-            spec.run,
-            request.priority,
-            [*self.share],
-            compiled.steps,
-            compiled.reads.contents,
-            self.plan,
-        )
-        seat = m.Seat(name, number, len(analysis.shares), xxh3_64_hexdigest(msgpack.encode(asked)))
+        readers = len(analysis.shares)
+        seat = m.Seat(name, number, readers, digest_of(spec, request.priority) if readers > 1 else "")
         self._request, self._spec = replace(request, seat=seat), spec
         self.name, self.has_left, self._pid = name, False, os.getpid()
         self._first_unread = 0
         self._has_moved = asyncio.Event()
+        self._missing = ""
+        """Names the readers that the scheduler waits for, if it does."""
         self._job: asyncio.Task[JobEntry]
         self._attending: asyncio.Task[None]
 
     async def join(self) -> None:
-        self._job = asyncio.create_task(submission.start(self.directory, self._request, self._spec))
+        self._job = asyncio.create_task(self._start())
         self._attending = asyncio.create_task(self._attend())
         atexit.register(self.close)
         self._attending.add_done_callback(lambda _: atexit.unregister(self.close))
-        while not (await self._missing_readers() or self._job.done()):
-            pass
+        while not (self._missing or self._job.done()):
+            await asyncio.wait([self._job], timeout=TICK_S)
         if self._job.done():
             self._job.result()
 
     async def job(self) -> JobEntry:
         """Waits for the other readers."""
         waiting = Waiting()
-        while not self._job.done():
-            if missing := await self._missing_readers():
-                waiting.note(missing)
-                deadlines.raise_if_late(missing)
+        while not (await asyncio.wait([self._job], timeout=TICK_S))[0]:
+            if self._missing:
+                waiting.note(self._missing)
+                deadlines.raise_if_late(self._missing)
         return self._job.result()
 
     def move_to(self, step: int) -> None:
@@ -117,12 +111,28 @@ class Subscription:
         self.leave()
         await asyncio.wait([self._attending])
 
-    async def _missing_readers(self) -> str:
-        """Gives the job a moment to start. If it does not, names the readers that the scheduler waits for."""
-        if (await asyncio.wait([self._job], timeout=TICK_S))[0]:
-            return ""
-        missing = (await self.directory.describe()).missing_readers.get(self._request.job)
-        return f"the readers of the shards {missing} of stream {self._spec.name!r}" if missing else ""
+    async def _start(self) -> JobEntry:
+        """A request that fails is made again if it has spent some of its time waiting for other readers."""
+        while True:
+            starting = asyncio.create_task(submission.start(self.directory, self._request, self._spec))
+            has_waited = False
+            try:
+                while not (await asyncio.wait([starting], timeout=REPEAT_S if has_waited else TICK_S))[0]:
+                    has_waited |= await self._lacks_readers()
+            finally:
+                starting.cancel()
+            error = starting.exception()
+            if not (has_waited and isinstance(error, ClusterError)) or isinstance(error, JobRefused):
+                return starting.result()
+
+    async def _lacks_readers(self) -> bool:
+        """Whether the scheduler answers, and says so."""
+        try:
+            numbers = (await self.directory.describe_once()).missing_readers.get(self._request.job)
+        except ClusterError:
+            return False
+        self._missing = f"the readers of the shards {numbers} of stream {self.name!r}" if numbers else ""
+        return bool(numbers)
 
     async def _attend(self) -> None:
         with suppress(ClusterError, JobRefused):  # The program gets these from `join` or `job`.

@@ -15,7 +15,7 @@ import numpy as np
 
 from tailrace.protocol.control.jobs import FOREVER
 from tailrace.protocol.control.placement import JobEntry, Pieces, Pipeline
-from tailrace.scheduler.placement.demand import STEPS_BESIDE_A_HANG, Bytes, Demand, Need, lags_of, window_of
+from tailrace.scheduler.placement.demand import STEPS_BESIDE_A_HANG, Bytes, Demand, Need, lags_of
 from tailrace.scheduler.placement.loads import AFTER_LOSS, NOW, Load
 from tailrace.scheduler.placement.memory_plan import Reservations
 
@@ -59,7 +59,7 @@ class Account:
         self.holdings = self._holdings(holders) if halted else moving
 
         # The active pipelines' lags come first, and then a least window. The halted ones may fill the rest.
-        window, lag_room = window_of(claims), plan.total(lags_of(claims))
+        window, lag_room = plan.demand.window_of(claims), plan.total(lags_of(claims))
         least_window = min(window.steps, STEPS_BESIDE_A_HANG) * plan.price(active)
         left = self.room - lag_room - self._sum(kept)
         window_room = np.clip(left, least_window, plan.total([window]))
@@ -131,7 +131,7 @@ class Books:
 
         There must be room for `extra_steps` more like it too, unless the pipelines have no step to work on.
         """
-        if not self.holders.keys() >= {*pipelines}:
+        if not self.holders.keys() >= {*pipelines} or any(map(self._is_full_stream, pipelines)):
             return False
         has_work = any(self.holders[pipeline].open_steps for pipeline in pipelines)
         trial = self._with([step, *range(FOREVER - extra_steps * has_work, FOREVER)], pipelines)
@@ -169,6 +169,12 @@ class Books:
             known = by_step.get((run, step))
             by_step[run, step] = load if known is None else np.maximum(known, np.minimum(whole, known + load))
         return sum(by_step.values(), self._plan.nothing)
+
+    def _is_full_stream(self, pipeline: int) -> bool:
+        """A stream gets no loan, since its reader could keep that from a new job for any time."""
+        return len(self.holders[pipeline].open_steps) >= self._plan.demand.stream_windows.get(
+            pipeline, FOREVER
+        )
 
     def _fixed(self, but: Set[int | None] = frozenset()) -> Load:
         fixed = (

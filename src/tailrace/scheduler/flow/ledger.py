@@ -14,7 +14,7 @@ from tailrace.protocol.control.jobs import FOREVER
 from tailrace.protocol.control.placement import JobEntry, Pieces
 from tailrace.protocol.control.run_state import RunState
 from tailrace.scheduler.flow.books import STATES, Books, Holder, by_rank
-from tailrace.scheduler.placement.demand import Bytes, Demand, window_of
+from tailrace.scheduler.placement.demand import Bytes, Demand
 from tailrace.scheduler.placement.memory_plan import Reservations
 
 
@@ -129,7 +129,7 @@ class Ledger:
             yield "some memory is promised twice"
 
         for claims in plan.demand.by_job().values():
-            window = window_of(claims)
+            window = plan.demand.window_of(claims)
             holders = [holder for holder in books.holders.values() if holder.job.name == claims[0].job_name]
             is_alone = [holder.pipeline.id for holder in holders] == window.pipelines
             keeps_up = len({step for holder in holders for step in holder.open_steps}) < window.steps

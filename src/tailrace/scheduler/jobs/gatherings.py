@@ -28,13 +28,17 @@ class Gatherings:
     def enter(self, link: Link, request: m.Submit) -> str:
         """Notes the request if it is for a stream. Returns why it cannot join the other readers, if so."""
         if seat := request.seat:
+            earlier = self._streams.get(seat.stream, {}).get(seat.reader)
+            if earlier and earlier.job == request.job:  # The same reader has dialled again.
+                self.leave(earlier.link)
             present = self._streams.setdefault(seat.stream, {})
             if seat.reader in present:
                 return f"another reader has shard {seat.reader}. Give each reader a number of its own."
             if present and (other := present[min(present)].seat).digest != seat.digest:
                 return (
                     f"the reader of shard {other.reader} has asked for something else. All must give the "
-                    "same arrays of the same run, the same priority and the same number of shards."
+                    "same arrays of the same run, with the same maths and the same constants, and also the "
+                    "same priority and number of shards."
                 )
             present[seat.reader], self._seats[link] = _Reader(link, request.job, seat), seat
         return ""

@@ -12,7 +12,7 @@ from numpy.typing import NDArray
 
 from tailrace.protocol.arrays import boxes
 from tailrace.protocol.control.by_partition import NO_AMOUNTS, Amounts
-from tailrace.protocol.control.jobs import COORDINATOR, AnalysisSpec, Read, Steps
+from tailrace.protocol.control.jobs import COORDINATOR, MOST_STEPS, AnalysisSpec, Read, Steps
 from tailrace.protocol.control.placement import PEEK_PRIORITY
 from tailrace.protocol.wire import documents, pushdown, tiles
 from tailrace.protocol.wire.documents import Run
@@ -24,6 +24,8 @@ RESERVED_STEPS = 3
 """A job reserves room for two offers and the step in work."""
 STEPS_BESIDE_A_HANG = 2
 """While one analysis hangs, the others of its job can receive one step as they work on another."""
+STREAM_WINDOW_BYTES = 16 << 20
+"""A stream is lent nothing. So it reserves one step more than other jobs, or as many as fit in this."""
 LIGHT_STATE_BYTES = 1 << 20
 _by_rank = lru_cache(64)(Amounts.by_rank)
 
@@ -66,6 +68,12 @@ class Demand:
         self.static = {job: by_rank(effort.static[job] for effort in efforts) for job in self.by_job()}
         """By job: its own copy of the static arrays that it reads, which it keeps until it is over."""
         self._read = {n: by_rank(effort.read[n] for effort in efforts) for n in self.pipelines}
+        self.stream_windows = {
+            claim.pipeline: _stream_window(self._read[claim.pipeline].sum())
+            for claim in claims
+            if claim.spec.shards and claim.spec.shards.spans
+        }
+        """By each stream's pipeline: how many steps it reserves, which is all that it ever gets."""
         self.passed: Bytes = by_rank(effort.passed for effort in efforts)
         """What each rank's `put` reads, which may be far more than it sends."""
         self.piece: Bytes = by_rank(effort.piece for effort in efforts)
@@ -154,6 +162,14 @@ class Demand:
             if not set(need.pipelines).isdisjoint(readers)
         )
 
+    def window_of(self, claims: Sequence[Claim]) -> Need:
+        """The steps that analyses have on offer or in work while they keep up. A peek needs only one."""
+        asked = (
+            1 if claim.priority == PEEK_PRIORITY else len(claim.spec.steps.between(0)) for claim in claims
+        )
+        most = max([RESERVED_STEPS, *(self.stream_windows.get(claim.pipeline, 0) for claim in claims)])
+        return Need(min(most, sum(asked)), [claim.pipeline for claim in claims])
+
     def needs(self, claims: Sequence[Claim]) -> list[Need]:
         """The steps that one job reserves room for.
 
@@ -161,7 +177,7 @@ class Demand:
         steps, so what it had in common with the others is then needed twice. Whichever of them hangs, that
         is no more than all but the largest need.
         """
-        window = window_of(claims)
+        window = self.window_of(claims)
         by_step = sorted(window.pipelines, key=lambda pipeline: self.total_bytes([Need(1, [pipeline])]))
         needs = [window, Need(min(window.steps, STEPS_BESIDE_A_HANG), by_step[:-1]), *lags_of(claims)]
         for group in _lagging_together(claims):
@@ -187,10 +203,8 @@ def _ranks_by_buffer(run: Run) -> list[NDArray[np.intp]]:
     return [np.array(ranks) for ranks in groups.values()]
 
 
-def window_of(claims: Sequence[Claim]) -> Need:
-    """The steps that analyses have on offer or in work while they keep up. A peek needs only one."""
-    asked = (1 if claim.priority == PEEK_PRIORITY else len(claim.spec.steps.between(0)) for claim in claims)
-    return Need(min(RESERVED_STEPS, sum(asked)), [claim.pipeline for claim in claims])
+def _stream_window(step_bytes: float) -> int:
+    return int(np.clip(STREAM_WINDOW_BYTES // max(1, step_bytes), RESERVED_STEPS + 1, MOST_STEPS))
 
 
 def lags_of(claims: Sequence[Claim]) -> list[Need]:
