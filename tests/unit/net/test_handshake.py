@@ -130,7 +130,7 @@ def test_the_holder_of_a_forwarded_port_can_send_nothing_of_their_own(use, forge
 @pytest.mark.parametrize(
     "forge",
     [
-        lambda key, batch, next_key, next_batch: [key, batch[::-1], next_key, next_batch],
+        lambda key, batch, next_key, next_batch: [key, bytes(batch)[::-1], next_key, next_batch],
         lambda key, batch, next_key, next_batch: [key, next_batch, next_key, batch],
         lambda key, batch, next_key, next_batch: [key, batch, key, batch],
         lambda key, batch, next_key, next_batch: [next_key, next_batch, key, batch],

@@ -13,14 +13,15 @@ order, and a batch that is changed, moved or repeated does not open. See journal
 import secrets
 import ssl
 import struct
+from collections import deque
 from contextlib import suppress
 from functools import lru_cache
 
-import numpy as np
-
 from tailrace.errors import ClusterError
 from tailrace.net.stream.parsing import Reader
+from tailrace.net.system import pages
 from tailrace.net.system.memfd import memfd
+from tailrace.net.system.pool import Pool
 from tailrace.protocol.state_machine import Payload
 
 RECORD_BYTES = 16 << 10
@@ -34,6 +35,9 @@ KEY_RECORD = struct.Struct(f"<cI{KEY_BYTES}s")
 """`KEY`, the size of the batch that follows, and its key."""
 NONCE = bytes(12)
 """It can be fixed, because no key is used twice."""
+_FULL_BATCHES = Pool(BATCH_BYTES + TAG_BYTES, pages.allocate)
+"""A few buffers are used again, since fresh pages cost more than the cipher."""
+_FULL_BATCHES.idle = deque(maxlen=4)
 
 
 class Tls(Reader):
@@ -63,7 +67,8 @@ class Tls(Reader):
             for start in range(0, len(part), BATCH_BYTES):
                 batch, key = memoryview(part)[start : start + BATCH_BYTES], secrets.token_bytes(KEY_BYTES)
                 self._send_record(KEY_RECORD.pack(KEY, len(batch), key))
-                self._unsent.append(self._cipher_for(key).encrypt(NONCE, batch, None))
+                self._cipher_for(key).encrypt_into(NONCE, batch, None, sealed := _buffer_for(len(batch)))
+                self._unsent.append(sealed)
 
     def _send_record(self, contents: bytes) -> None:
         self._session.write(contents)
@@ -92,7 +97,7 @@ class Tls(Reader):
         _, size_bytes, key = KEY_RECORD.unpack(record)
         if size_bytes > BATCH_BYTES:
             raise ClusterError(f"the peer sent an oversized batch ({size_bytes} bytes)")
-        self.unfilled = np.empty(size_bytes + TAG_BYTES, np.uint8).data
+        self.unfilled = _buffer_for(size_bytes)
         self._awaited = key, self.unfilled
 
     def _finish(self) -> None:
@@ -116,6 +121,11 @@ class Tls(Reader):
             self.is_ready = True
         if self._outgoing.pending:
             self._unsent.append(self._outgoing.read())
+
+
+def _buffer_for(batch_bytes: int) -> memoryview:
+    size_bytes = batch_bytes + TAG_BYTES
+    return _FULL_BATCHES.take(size_bytes) if batch_bytes == BATCH_BYTES else pages.allocate(size_bytes).data
 
 
 @lru_cache(CACHED_CONTEXTS)
