@@ -55,7 +55,7 @@ def _trapezoid(_: Any, y: VirtualArray, x: Any = None, dx: Any = 1.0, axis: int 
     if weights is None or y.dtype.kind != "f":
         return by_pairs
     # One sum with weights reads each element once, and needs nothing from a neighbouring rank.
-    weighted = (y * 0.5 * weights).sum(axis).expression
+    weighted = (y * 0.5 * weights[*[None] * spatial, ...]).sum(axis).expression
     weighted.views[0].field.saved_as = by_pairs.expression.views[0].field
     return by_pairs.altered(step=weighted)
 
