@@ -4,11 +4,13 @@ import os
 import secrets
 import time
 from collections.abc import Callable, Mapping
+from contextlib import suppress
 from functools import partial
 from operator import index
 from typing import TYPE_CHECKING, Any, Self
 from weakref import WeakSet
 
+from msgspec import structs
 from numpy.typing import ArrayLike
 
 from tailrace.client import deadlines, peeks, submission
@@ -17,10 +19,10 @@ from tailrace.client.captures.stream import Stream
 from tailrace.client.captures.subscription import Subscription, checked_shard
 from tailrace.client.directory import Directory
 from tailrace.client.job import Job
+from tailrace.client.recipes.dicts import DictJob
 from tailrace.client.recipes.job import RecipeJob, propose
-from tailrace.client.run_job import RunJob
 from tailrace.client.status.survey import Survey
-from tailrace.errors import ClusterError
+from tailrace.errors import ClusterError, JobRefused
 from tailrace.net import contact, loops
 from tailrace.net.waiting import Waiting, logger
 from tailrace.protocol.arrays.declaration import check_name
@@ -28,6 +30,7 @@ from tailrace.protocol.control import steering
 from tailrace.protocol.control.jobs import JobSpec
 from tailrace.protocol.control.placement import PEEK_PRIORITY, STREAM_PRIORITY, Campaign, JobEntry, Placement
 from tailrace.protocol.control.status import SchedulerStatistics, Status
+from tailrace.protocol.state import legs
 from tailrace.protocol.state_machine import TICK_S
 from tailrace.protocol.wire import documents
 from tailrace.protocol.wire import messages as m
@@ -62,10 +65,9 @@ class Client:
         return arrays[name]
 
     def arrays(self, timeout: float | None = None) -> dict[str, "VirtualArray"]:
-        from tailrace.graph import source  # Watching a cluster needs no Dask.
+        from tailrace.campaign.transcripts import noted_arrays  # Watching a cluster needs no Dask.
 
-        run = wait_for_run(self, timeout)
-        return {name: source(run.id, layout) for name, layout in run.layouts.items()}
+        return noted_arrays(wait_for_run(self, timeout))
 
     def submit(
         self,
@@ -89,6 +91,7 @@ class Client:
         No job of a lower `priority` can hold it back. With `replace`, it takes over from the running job of
         its name at a step's border. A step that keeps an executor for `deadline` seconds fails.
         """
+        from tailrace.campaign.transcripts import transcript_of
         from tailrace.graph import compile_job
 
         if deadline is not None and not deadline > 0:
@@ -109,7 +112,13 @@ class Client:
         spec = compile_job(name, analyses, deadline_s)
         for analysis in spec.by_name():
             check_name(analysis, "an analysis' name")
-        return self._start(m.Submit(job_id, index(priority), bool(replace)), spec)
+        spec = structs.replace(spec, transcript=transcript_of(analyses))
+        try:
+            return self._start(m.Submit(job_id, index(priority), bool(replace)), spec)
+        except JobRefused:
+            if (rebuilt := self._on_present_blocks(analyses, spec.run)) is None:
+                raise
+        return self.submit(rebuilt, name, deadline, priority=priority, replace=replace)
 
     def peek(self, x: "VirtualArray", timeout: float | None = None, *, job: Job | str | None = None) -> Any:
         """The value of `x` at the next step that has room for it beside every job.
@@ -117,11 +126,22 @@ class Client:
         If `x` has a scan, as a time average or a PCA does, the state is that of the running job which has the
         same scan. `job` chooses among several such.
         """
-        from tailrace.graph import VirtualArray, compile_job
-        from tailrace.graph.api import reactions
+        from tailrace.graph import VirtualArray
 
         if not isinstance(x, VirtualArray):
             raise TypeError(f"peek takes a virtual array, such as phi[..., 0], not a {type(x).__name__}")
+        while True:
+            try:
+                return self._peek_in_leg(x, timeout, job)
+            except ClusterError:
+                if (rebuilt := self._on_present_blocks({"peek": x}, x.timeline.run)) is None:
+                    raise
+                x = rebuilt["peek"]
+
+    def _peek_in_leg(self, x: "VirtualArray", timeout: float | None, job: Job | str | None) -> Any:
+        from tailrace.graph import compile_job
+        from tailrace.graph.api import reactions
+
         if not x.opaque:
             require_memory(x.expression.nbytes, "one step of this", "peek at a slice, such as x[:, ::4, ::4]")
         compiled = partial(compile_job, f"peek-{secrets.token_hex(4)}", {"peek": reactions.one_look(x)}, None)
@@ -232,15 +252,28 @@ class Client:
     def __exit__(self, *exception: object) -> None:
         self.close()
 
+    def _on_present_blocks(self, analyses: Mapping[str, "Analysis"], leg: str) -> dict[str, Any] | None:
+        """The same analyses built anew, if the ranks have redistributed since their leg. Otherwise None."""
+        from tailrace.campaign import transcripts
+
+        present = leg
+        with suppress(ClusterError):  # The caller's own error says more.
+            present = loops.call(self._directory.describe_once()).open_run
+        if present == leg or not legs.is_same_run(present, leg):
+            return None
+        arrays = transcripts.noted_arrays(loops.call(self._directory.run(present)))
+        transcript = transcripts.transcript_of(analyses)
+        return transcripts.replay(transcript, arrays) if transcript else None
+
     def _start(self, request: m.Submit, spec: JobSpec) -> Job:
-        return RunJob(self._directory, loops.call(submission.start(self._directory, request, spec)))
+        return DictJob(self._directory, loops.call(submission.start(self._directory, request, spec)))
 
     def _placement(self) -> Placement:
         return loops.call(self._directory.present_placement())
 
 
 def open_job(directory: Directory, entry: JobEntry | Campaign) -> Job:
-    return RecipeJob(directory, entry) if isinstance(entry, Campaign) else RunJob(directory, entry)
+    return RecipeJob(directory, entry) if isinstance(entry, Campaign) else DictJob(directory, entry)
 
 
 def wait_for_run(client: Client, timeout: float | None) -> documents.Run:

@@ -89,6 +89,8 @@ class Poller:
                         self._waiting.note("")
                     elif self._asked != coordinators[0]:
                         self._avoided = ""
+                    if answer.campaign and not self._directory.placement.campaign(answer.campaign):
+                        await self._directory.present_placement()
                     if suffices(answer):
                         return answer, values
                 else:

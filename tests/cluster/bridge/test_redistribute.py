@@ -1,14 +1,17 @@
 """Ranks that change their blocks in the middle of a run."""
 
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
 
 import numpy as np
 import pytest
-from numpy.testing import assert_allclose
+from dask import delayed
+from numpy.testing import assert_allclose, assert_array_equal
 
 import tailrace
 from tailrace import Block
 from tests.cluster.commands import Command
+from tests.cluster.playing import published, values
 from tests.system import eventually
 
 SHAPE, RANKS = (8, 6), 3
@@ -117,6 +120,79 @@ def test_a_recipe_goes_on_with_its_states_and_lags(cluster, client, recipe):
         check_table(recipe.results(name, timeout=60).to_xarray(), name)
     run = client.status().run
     assert (recipe.ending, run.first_step, run.accepted, run.skipped) == ("closed", 0, len(PHI), 0)
+
+
+def test_a_dict_goes_on_as_it_was_written_without_its_analyst(cluster, client):
+    class Total:
+        def __init__(self, value):
+            self.value = value
+
+    def add(total, step):
+        return Total(total.value + step)
+
+    def accumulate(total, step):
+        total = delayed(add)(total, step)
+        return total, total.value
+
+    with simulation(cluster) as ranks:
+        with tailrace.Client(cluster.address) as analyst:
+            phi, gain = analyst.array("phi"), np.array(2.0)
+            scaled = phi.apply(lambda step: gain * step, shape=SHAPE, dtype=float) * gain
+            gain += 1
+            total = tailrace.scan(accumulate, Total(0), phi.sum(axis=(1, 2)) + phi.time)
+            own = {"scaled": scaled, "total": total, "corner": tailrace.time_average(phi)[:, :3, :2]}
+            analyst.submit(analyses(analyst.arrays()) | own, name="dict")
+        job = client.job("dict")
+        ranks.put_all()
+    for name in "whole", "mean", "charge":
+        check_table(job.results(name, timeout=60).to_xarray(), name)
+    results = published(job)
+    assert_allclose(values(results["scaled"]), 4 * PHI)
+    assert_allclose(values(results["total"]), (PHI.sum(axis=(1, 2)) + np.arange(len(PHI))).cumsum())
+    assert_allclose(values(results["corner"]), np.array(EXPECTED["mean"])[:, :3, :2])
+    assert [result.step for result in results["rate"] if result.status == "warmup"] == [0, 2]
+    assert_allclose(values(results["rate"]), np.delete(EXPECTED["rate"], 1, axis=0))
+    assert "leaves out this step" in results["mean change"][2].reason
+    assert [result.step for result in job.results("mean", start=-5)] == [*range(7, 12)]
+    assert job.ending == "closed"
+    assert [status.state for status in client.status().jobs if status.name == "dict"] == ["finished"]
+
+
+def test_an_analyst_need_not_know_of_a_redistribution(cluster, client):
+    with simulation(cluster) as ranks, ThreadPoolExecutor() as pool:
+        phi = client.array("phi")
+        early = client.submit({"event": tailrace.capture(phi, when=phi.time % 2 == 1, before=1)})
+        results = early.results("event", timeout=60)
+        ranks.put(2)
+        ranks.redistribute(1)
+        ranks.put(2)
+        eventually(lambda: len(early.captures()["event"]) == 2)
+        assert_array_equal(np.concatenate([event.read() for event in early.captures()["event"]]), PHI[:4])
+        assert [result.step for result in results.so_far()] == [0, 1, 2, 3] and early.ending is None
+        early.cancel()
+        assert list(results) == []
+
+        late = client.submit({"phi": phi})
+        peek = pool.submit(client.peek, 2 * phi)
+        eventually(lambda: any(job.name.startswith("peek") for job in client.status().jobs))
+        ranks.redistribute(2)
+        assert all(bridge.wait_for_analysis(60) for bridge in ranks.bridges)
+        eventually(lambda: sum(job.state == "running" for job in client.status().jobs) == 2)
+        ranks.put(8)
+        assert any(np.array_equal(peek.result(60), 2 * step) for step in PHI[4:])
+    assert_array_equal(values(published(late)["phi"]), PHI[4:])
+
+
+def test_a_dict_with_a_large_constant_says_that_it_cannot_go_on(cluster, client):
+    table = np.random.default_rng(0).random(1 << 18)
+    with simulation(cluster) as ranks:
+        job = client.submit({"x": client.array("phi").apply(lambda _: table[0], shape=(), dtype=float)})
+        client.submit({"other": client.array("phi")})
+        ranks.put(2)
+        ranks.redistribute(1)
+        ranks.put(1)
+        assert values(published(job)["x"]) == [table[0]] * 2
+        assert "redistributed their blocks before step 2" in job.aborted
 
 
 def test_the_run_never_seems_to_end_and_keeps_its_steering_values(cluster, client, recipe):

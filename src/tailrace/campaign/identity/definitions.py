@@ -17,6 +17,7 @@ from tailrace.graph import VirtualArray
 from tailrace.graph.api.particles import VirtualParticles
 from tailrace.graph.api.reactions import Reaction
 from tailrace.protocol.arrays.declaration import Layout
+from tailrace.protocol.state.public_calls import flattened
 
 WITH_STATE = {"scan": (), "time_average": (), "incremental_pca": ("components", "thin", "method")}
 """The calls that carry state, each with the parameters that only say what is published of it, or how."""
@@ -131,7 +132,7 @@ class Definitions:
         reads = {self._take_reads()} - {b""} if version is None else set()
         if state:
             states[len(self._made)] = replace(state, reads=state.reads | reads)
-        for number, x in enumerate(_flattened(result)):
+        for number, x in enumerate(flattened(result)):
             if isinstance(x, VirtualArray | Reaction):
                 exact = digest(made.exact, number)
                 definition = replace(
@@ -193,11 +194,6 @@ class Definitions:
         found = arguments.of(dict(given))
         doubt = arguments.doubt or next((x.doubt for x in inputs if x.doubt and of_input(x)), "")
         return _Call(digest(name, found, self._cluster if doubt else None), arguments, inputs, doubt)
-
-
-def _flattened(result: Any) -> list[Any]:
-    """A call may return several arrays, and `np.histogramdd` has a list among them."""
-    return [x for item in result for x in _flattened(item)] if isinstance(result, tuple | list) else [result]
 
 
 def _given(name: str, arguments: BoundArguments) -> dict[Any, Any]:

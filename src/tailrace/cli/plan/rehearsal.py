@@ -8,7 +8,7 @@ from typing import NamedTuple
 from tailrace.campaign.helper_tasks import HelperTask
 from tailrace.campaign.identity.digests import RECURSION_LIMIT
 from tailrace.protocol.control import memory
-from tailrace.protocol.control.placement import Member, Placement
+from tailrace.protocol.control.placement import Member, Placement, recipe_document
 from tailrace.protocol.wire import documents
 from tailrace.protocol.wire.campaign_messages import Compile, Compiled, Propose
 from tailrace.protocol.wire.documents import Run
@@ -63,7 +63,7 @@ def compile_recipe(request: Propose, recipe: bytes, run: Run, cluster: Cluster) 
     order = Compile(
         campaign, request.name, run.id, None, request.resume, room_bytes, campaign, adopt=request.adopt
     )
-    known = {str(campaign): recipe, run.id: documents.pack(run)}
+    known = {recipe_document(campaign): recipe, run.id: documents.pack(run)}
     ours, theirs = starting.context.Pipe(duplex=False)
     with theirs:
         starting.start(helper := starting.context.Process(target=_help, args=(order, known, theirs)))

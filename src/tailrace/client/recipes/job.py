@@ -58,8 +58,7 @@ def propose(
     answer, _ = loops.call(directory.ask(request, m.Answer, pickled, directory.timeout_s))
     if answer.refusal:
         raise JobRefused(f"job {request.name!r} is refused: {answer.refusal}")
-    campaigns = loops.call(directory.present_placement()).campaigns
-    if (campaign := next((each for each in campaigns if each.id == request.campaign), None)) is None:
+    if (campaign := loops.call(directory.present_placement()).campaign(request.campaign)) is None:
         raise ClusterError(
             f"the cluster that took job {request.name!r} has since been replaced: submit it again"
         )
@@ -131,7 +130,7 @@ class RecipeJob(RecipeRuns):
         if (
             present != latest.run
             and legs.is_same_run(present, latest.run)
-            and self.known_campaign().is_active
+            and self.known_campaign().state in ("active", "finished")
         ):
             # The run has gone on to a leg in which the recipe has no job so far.
             run_state = loops.call(self._directory.describe_once(with_run_state=True)).run_state
@@ -178,6 +177,8 @@ class RecipeJob(RecipeRuns):
         return RecipeResults(self, analysis, start or 0, timeout)
 
     def save(self, path: str | os.PathLike[str], keep_bytes: int | None = None) -> None:
+        if self.known_campaign().is_dict:
+            self.latest().save(path)  # It says why it cannot.
         place = Path(path).expanduser().resolve()
         loops.call(saving.save(self._directory, self.id, self.name, place, keep_bytes))
 

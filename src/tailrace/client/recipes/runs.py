@@ -37,13 +37,13 @@ class RecipeRuns(Job):
         while not (placement := self._placement()).epoch and time.monotonic() < deadline:
             deadlines.raise_if_late("a new scheduler to learn the jobs from its workers")
             time.sleep(TICK_S)
-        if campaign := self._entry_in(placement):
+        if campaign := placement.campaign(self.id):
             return campaign
         raise ClusterError(f"the cluster no longer retains job {self.name!r}")
 
     def known_campaign(self) -> Campaign:
         """Returns its entry as the scheduler gave it last. It asks only if that did not list it."""
-        return self._entry_in(self._directory.placement) or self.campaign()
+        return self._directory.placement.campaign(self.id) or self.campaign()
 
     def has_older_copy(self, runs: list[str]) -> bool:
         """As `Campaign.is_older_copy`, from what the scheduler said last."""
@@ -97,9 +97,6 @@ class RecipeRuns(Job):
                 waiting.note("a run")
                 time.sleep(POLL_S)
             return later[0]
-
-    def _entry_in(self, placement: Placement) -> Campaign | None:
-        return next((each for each in placement.campaigns if each.id == self.id), None)
 
     def _placement(self) -> Placement:
         return loops.call(self._directory.describe()).placement or self._directory.placement

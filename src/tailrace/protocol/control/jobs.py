@@ -374,6 +374,8 @@ class JobSpec(Struct, frozen=True):
     """The analyses' names as they were submitted, if some share a pipeline."""
     marks: dict[str, tuple[str, ...]] = {}
     """For a recorded recipe, by analysis: as `Signature.marks`, for its `definition`."""
+    transcript: bytes = b""
+    """For a dict of analyses that can go on after a redistribution. See `campaign/transcripts.py`."""
 
     def by_name(self) -> dict[str, AnalysisSpec]:
         """Each analysis' pipeline, with the analysis' own name and labels."""

@@ -7,6 +7,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from tailrace.protocol.control.jobs import COORDINATOR, Steps, Timestamp
+from tailrace.protocol.state import legs
 from tailrace.protocol.state.captures import CaptureIndex, Room
 from tailrace.protocol.state.snapshots import History, RestoreSource, Snapshot, Times, surviving, surviving_in
 
@@ -312,6 +313,10 @@ class Attempt(Struct, frozen=True):
     """The workers have more by now, so it is to be made again."""
 
 
+def recipe_document(campaign_id: int) -> str:
+    return f"{campaign_id}-recipe"
+
+
 class Campaign(Struct, frozen=True):
     """A submitted recipe, which gives a job for each run."""
 
@@ -325,7 +330,7 @@ class Campaign(Struct, frozen=True):
     """The id of the first recipe in its line of replacements, which no recipe on another cluster has."""
     joined: str = ""
     """The run that had already begun when it was submitted."""
-    state: Literal["active", "replaced", "cancelled"] = "active"
+    state: Literal["active", "replaced", "cancelled", "finished"] = "active"
     revision: int = 0
     attempts: list[Attempt] = []
     history: History = History()
@@ -346,10 +351,12 @@ class Campaign(Struct, frozen=True):
     """By analysis: the name or the path of a state that it is to go on from, whatever made that."""
     saved_states: list[tuple[int, int]] = []
     """The ids of the states in its history that are in that directory too."""
+    is_dict: bool = False
+    """Whether it is the transcript of the job with the same id, and so finishes with that job's run."""
 
     @property
     def document(self) -> str:
-        return str(self.id)
+        return recipe_document(self.id)
 
     @property
     def is_active(self) -> bool:
@@ -376,6 +383,8 @@ class Campaign(Struct, frozen=True):
 
     def awaits(self, run: str) -> bool:
         """Whether it has yet to be compiled for the run."""
+        if self.is_dict and not legs.is_same_run(self.first_run, run):
+            return False
         return self.is_active and all(attempt.run != run or attempt.is_due for attempt in self.attempts)
 
 
@@ -455,6 +464,9 @@ class Placement(Struct, frozen=True):
         ]
         replaced = {job.replaces for job in self.jobs if job.has_served}
         return sorted(listed, key=lambda each: each.id not in replaced)
+
+    def campaign(self, campaign_id: int) -> Campaign | None:
+        return next((campaign for campaign in self.campaigns if campaign.id == campaign_id), None)
 
     def pipelines(self) -> dict[int, Pipeline]:
         return {pipeline.id: pipeline for job in self.jobs for pipeline in job.pipelines}

@@ -16,7 +16,13 @@ R = TypeVar("R")
 Observer: TypeAlias = Callable[[str, BoundArguments, Callable[[], Any]], Any]
 """It is given a call's name, its arguments and the call itself. It makes the call and returns the result."""
 
-_OBSERVER: ContextVar[Observer | None] = ContextVar("observer", default=None)
+_OBSERVER: ContextVar[Observer | None] = ContextVar("observer")
+_default_observers: list[Observer | None] = [None]
+
+
+def observe_by_default(observer: Observer) -> None:
+    """Has it observe the calls of all threads, wherever `observed_by` names no other."""
+    _default_observers[0] = observer
 
 
 @contextmanager
@@ -33,7 +39,7 @@ def public_call(function: Callable[P, R]) -> Callable[P, R]:
 
     @wraps(function)
     def reported(*args: P.args, **options: P.kwargs) -> R:
-        if (observer := _OBSERVER.get()) is None:
+        if (observer := _OBSERVER.get(_default_observers[0])) is None:
             return function(*args, **options)
         with observed_by(None):
             arguments = signature(function).bind(*args, **options)
@@ -41,6 +47,11 @@ def public_call(function: Callable[P, R]) -> Callable[P, R]:
         return result
 
     return reported
+
+
+def flattened(result: Any) -> list[Any]:
+    """A call may return several arrays, and `np.histogramdd` has a list among them."""
+    return [x for item in result for x in flattened(item)] if isinstance(result, tuple | list) else [result]
 
 
 def check_version(version: object) -> None:

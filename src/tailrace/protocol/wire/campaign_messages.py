@@ -115,7 +115,8 @@ class Compile(Message):
     """The campaign's states in the workers' memory, oldest first."""
     saved_run: str = ""
     adopt: dict[str, str] = {}
-    """These two are as in `Campaign`."""
+    is_dict: bool = False
+    """These three are as in `Campaign`."""
 
 
 class Fragment(Message):

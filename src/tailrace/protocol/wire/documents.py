@@ -131,7 +131,7 @@ def outline(job: JobSpec) -> JobSpec:
         )
         for each in job.analyses
     ]
-    return replace(job, analyses=analyses)
+    return replace(job, analyses=analyses, transcript=b"")
 
 
 def inline_bytes(analysis: AnalysisSpec) -> int:

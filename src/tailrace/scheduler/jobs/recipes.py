@@ -24,7 +24,7 @@ from tailrace.protocol.state.snapshots import History, Snapshot
 from tailrace.protocol.state_machine import Payload
 from tailrace.protocol.wire.campaign_messages import Compiled, Follow, Pin, Pinned, Propose
 from tailrace.protocol.wire.messages import Submit
-from tailrace.scheduler.jobs import restore_sources, submission, validation
+from tailrace.scheduler.jobs import dicts, restore_sources, submission, validation
 from tailrace.scheduler.jobs.histories import Histories
 from tailrace.scheduler.jobs.origins import Origins, restart_points
 from tailrace.scheduler.jobs.registry import JobRegistry
@@ -57,6 +57,8 @@ def _carries_on(old: Campaign, request: Propose, is_mid_run: bool) -> bool:
     It does not if it names the directory of another campaign, or leaves a recorder's for an empty one between
     two runs, which is how a user starts over. Nor does it if an older copy has taken the directory's place.
     """
+    if old.is_dict:
+        return False
     if request.resume in ("", old.saved):
         return not old.is_older_copy(request.resumed_runs)
     if not request.resumed_runs:
@@ -91,7 +93,7 @@ class Campaigns:
     def propose(self, request: Propose, recipe: Payload, placement: Placement) -> str:
         """Takes a recipe on, or returns why not."""
         registry, old = self._registry, self._table.active_campaign(request.name)
-        if str(request.campaign) in registry.documents:
+        if request.campaign in registry.jobs:
             return NUMBER_TAKEN
         if (old or self._registry.running(request.name)) and not request.replace:
             return NAME_TAKEN
@@ -230,6 +232,7 @@ class Campaigns:
         if not self._table.campaigns or registry.run is None or registry.run.id != placement.run:
             return
         run = registry.run.id
+        dicts.finish_recipes(registry, run)
         is_early = any(
             self._is_catching_up(each) for each in self._table.campaigns.values() if each.awaits(run)
         )
@@ -291,6 +294,9 @@ class Campaigns:
         for job in [job for job in registry.own_jobs() if not registry.has_started(job)]:
             self._withdraw(job)
         registry.admission.end_leg()
+        for job in registry.own_jobs():
+            if dicts.can_go_on(registry, job, registry.admission.run_state.end):
+                dicts.make_recipe(registry, job)
         self._review()
 
     def _withdraw(self, job: JobEntry) -> None:

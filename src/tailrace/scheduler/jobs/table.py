@@ -89,11 +89,11 @@ class JobTable:
             self._revision += 1
             self._campaigns[campaign.id] = replace(campaign, revision=self._revision)
 
-    def retire_campaign(self, name: str, state: Literal["replaced", "cancelled"]) -> None:
+    def retire_campaign(self, name: str, state: Literal["replaced", "cancelled", "finished"]) -> None:
         """The recipe of that name serves no more runs. Its running job is left as it is."""
         if old := self.active_campaign(name):
             self.put_campaign(replace(old, state=state, may_return=True))
-            if state == "cancelled":
+            if state != "replaced":
                 self.let_go(old.id)
 
     def let_go(self, campaign_id: int) -> None:

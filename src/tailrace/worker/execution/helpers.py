@@ -306,7 +306,13 @@ class HelperManager:
                 live = [state for job in jobs for state in _live_states(job, run_state)]
                 earlier = [*campaign.history.snapshots, *live]
                 order = cm.Compile(
-                    campaign.id, *details, campaign.cluster, earlier, campaign.saved_run, campaign.adopt
+                    campaign.id,
+                    *details,
+                    campaign.cluster,
+                    earlier,
+                    campaign.saved_run,
+                    campaign.adopt,
+                    campaign.is_dict,
                 )
                 yield (campaign.document, placement.run), order
 

@@ -192,7 +192,13 @@ class ResultStore:
         step = max(first, asked)
         answer = m.Records(step, oldest=log.oldest, ended=step >= end, latest=latest, end=end)
         answer.epoch = self._view.epoch
-        answer.aborted = self._why_aborted(pipeline) if end != FOREVER or answer.ended else ""
+        if pipeline.ended or pipeline.draining:
+            job = next(
+                job for job in self._view.placement.jobs if 0 <= pipeline.id - job.id < len(job.pipelines)
+            )
+            answer.aborted, answer.campaign = job.aborted, job.id if job.campaign == job.id else 0
+        elif end != FOREVER or answer.ended:
+            answer.aborted = self._why_aborted(pipeline)
         if not log.oldest <= step < end:
             return answer, nothing
         # Only the coordinator can say that a result is gone for good.
@@ -201,9 +207,6 @@ class ResultStore:
 
     def _why_aborted(self, pipeline: Pipeline) -> str:
         """A job that was cancelled or replaced before its run's end has not been cut short."""
-        if pipeline.ended or pipeline.draining:
-            jobs = self._view.placement.jobs
-            return next(job.aborted for job in jobs if any(each.id == pipeline.id for each in job.pipelines))
         run_state = self._view.run_state
         return run_state.schedule.aborted if run_state.cursors[pipeline.id].end >= run_state.end else ""
 

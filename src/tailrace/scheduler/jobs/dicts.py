@@ -1,0 +1,59 @@
+"""Turns a submitted dict into a recipe for the rest of its run, when its ranks redistribute.
+
+The recipe is the job's transcript, and has the job's id. Until then the job is like any other.
+"""
+
+from msgspec.structs import replace
+
+from tailrace.protocol.control.jobs import AnalysisSpec
+from tailrace.protocol.control.placement import Attempt, Campaign, JobEntry, Pipeline
+from tailrace.protocol.restarts.dicts import signature_of
+from tailrace.protocol.state import legs, lineage
+from tailrace.protocol.state.snapshots import History, RestoreSource
+from tailrace.scheduler.jobs.registry import JobRegistry
+
+
+def can_go_on(registry: JobRegistry, job: JobEntry, step: int) -> bool:
+    """Whether the job is a dict that wants steps of the next leg, and that nothing is replacing."""
+    if job.campaign or job.id not in registry.specs or not registry.specs[job.id].transcript:
+        return False
+    is_replaced = registry.table.active_campaign(job.name) or registry.running(job.name)[-1].id != job.id
+    return job.asks_from(step) and not is_replaced
+
+
+def make_recipe(registry: JobRegistry, job: JobEntry) -> None:
+    run, spec = registry.run, registry.specs[job.id]
+    assert run
+    segment = lineage.new_segment(run.id, run.first_step, run.layouts, run.launch, run.simulation)
+    campaign = Campaign(
+        job.id,
+        job.name,
+        job.priority,
+        spec.deadline_s,
+        saved="",
+        cluster=job.id,
+        attempts=[Attempt(run.id, job.id)],
+        history=History([replace(segment, unserved=False)]),
+        first_run=run.id,
+        is_dict=True,
+    )
+    registry.table.put_campaign(campaign)
+    registry.documents[campaign.document] = spec.transcript
+    pipelines = list(map(_with_past, job.pipelines, spec.analyses))
+    registry.table.put(replace(job, campaign=job.id, pipelines=pipelines, holds_states=True))
+
+
+def finish_recipes(registry: JobRegistry, leg: str) -> None:
+    """Retires the transcripts that will get no further step, which frees their names and their states."""
+    for campaign in [c for c in registry.table.campaigns.values() if c.is_dict and c.is_active]:
+        latest = registry.jobs.get(campaign.attempts[-1].job)
+        has_had_all_steps = latest is not None and latest.run == leg and latest.is_over
+        if registry.ended or has_had_all_steps or not legs.is_same_run(campaign.first_run, leg):
+            registry.table.retire_campaign(campaign.name, "finished")
+
+
+def _with_past(pipeline: Pipeline, analysis: AnalysisSpec) -> Pipeline:
+    if not (analysis.states.slots or analysis.states.history):
+        return pipeline
+    signature = replace(signature_of(analysis.states), blocks="those at submit")
+    return replace(pipeline, past=RestoreSource(signature, pipeline.id, checkpoints=1, note=""))
