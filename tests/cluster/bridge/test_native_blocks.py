@@ -71,3 +71,16 @@ def test_blocks_are_captured_through_a_fault_and_resume_under_another_decomposit
         assert_array_equal(values(found["part"]), PHI[steps, 1::3, ::-2])
         assert_array_equal(values(found["listed"]), PHI[steps][..., LONG_LIST])
         assert_allclose(values(found["mean"]), values(unbroken["mean"][steps]), rtol=1e-12)
+
+
+@pytest.mark.parametrize("source", ["moving.c", "moving.f90"])
+def test_a_hundred_nodal_blocks_on_a_rank_are_redistributed(source, cluster, client, tmp_path):
+    program = build(HERE / source, tmp_path, "-Wall", "-Wextra", "-Werror")
+    job = client.submit(lambda arrays: {"mean": tailrace.time_average(arrays["ex"])})
+    with ExitStack() as stack:
+        hosts = [stack.enter_context(running(program, cluster.address, rank, "2", env=BARE)) for rank in "01"]
+        assert [host.wait(PATIENCE_S) for host in hosts] == [0, 0]
+    means = job.results("mean", timeout=60).to_xarray().value
+    job.cancel()
+    owners = np.minimum(np.arange(401) // 2 * 2, 398)
+    assert_allclose(means, 500 * np.arange(6)[:, None] + owners)

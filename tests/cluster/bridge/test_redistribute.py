@@ -10,6 +10,8 @@ from numpy.testing import assert_allclose, assert_array_equal
 
 import tailrace
 from tailrace import Block
+from tailrace.dashboard.monitor import Monitor
+from tailrace.dashboard.views.sheets import Viewpoint
 from tests.cluster.commands import Command
 from tests.cluster.playing import published, values
 from tests.system import eventually
@@ -207,6 +209,17 @@ def test_the_run_never_seems_to_end_and_keeps_its_steering_values(cluster, clien
         eventually(ranks.bridges[0].steering)
         ranks.redistribute(1)
         eventually(is_ready)
+
+
+def test_the_dashboard_shows_one_run(cluster, client, recipe):
+    with Monitor(client) as live, simulation(cluster) as ranks:
+        client.submit({"peak": client.array("phi").max(axis=(1, 2))})
+        ranks.put_all()
+        eventually(lambda: [panel.step for panel in live.snapshot().panels] == [11] * (len(EXPECTED) + 1))
+        eventually(lambda: live.snapshot().counts.accepted == len(PHI))
+        for panel in live.snapshot().panels:
+            assert live.sheet(panel.key, Viewpoint()).restarts == []
+            assert live.sheet(panel.key, Viewpoint(4)).step == 4
 
 
 def test_a_restart_finds_a_checkpoint_from_before_several_redistributions(cluster, recipe):

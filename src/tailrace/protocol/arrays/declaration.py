@@ -36,12 +36,12 @@ class Block(Struct):
     """By axis name: the coordinates of the whole axis, or of this block. Only what must be sent is kept."""
     units: Any = None
     """The unit of the values, or a dict of units by axis name and by the array's own name."""
-    nodal: Any = None
-    """For each axis, whether neighbours both hold their common face. The block that starts there owns it."""
     digests: dict[str, coordinates.Digest] | None = None
     """By axis name: what stands for this block's coordinates. It is filled in from `coords`."""
     columns: tuple[Column, ...] = ()
     """Only particles have these. The block is then the one cell that stands for the rank's rows."""
+    nodal: Any = None
+    """For each axis, whether neighbours both hold their common face. The block that starts there owns it."""
 
     def __post_init__(self) -> None:
         self.global_shape, self.start, self.shape = (
