@@ -14,10 +14,10 @@ from tailrace.executor.kernels.moments import precise
 from tailrace.executor.kernels.running_means import (
     TURNS,
     carried_mean,
-    frozen,
     log_length,
     next_mean,
 )
+from tailrace.executor.packing import read_only
 from tailrace.executor.templates import Varying
 from tailrace.graph import VirtualArray
 from tailrace.graph.api.array import built_in_scan
@@ -70,7 +70,7 @@ def _advance(state: State, now: tuple[Expression, Expression]) -> tuple[State, E
     (times, mean, previous), (step, time) = state, now
     interval = called(_next_interval, times, time)
     times = mapped(itemgetter(0), interval, like=Chunking.of(times))
-    step, share = mapped(frozen, step, like=Chunking.of(step)), called(itemgetter(1), interval)
+    step, share = mapped(read_only, step, like=Chunking.of(step)), called(itemgetter(1), interval)
     like = Chunking.of(mean)
     updated = mapped(next_mean, mean, previous, step, share, like=like)
     turns = partial(_turns, like.edges)

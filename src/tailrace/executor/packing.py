@@ -34,6 +34,16 @@ class PackedState(NamedTuple):
     blobs: Blobs
 
 
+class Cached:
+    """The base of a state's value that has something which is quicker to keep than to compute again."""
+
+    cache: Any = None
+    """It is not packed. The next step finds it only if it goes on from this state in the same executor."""
+
+    def __getstate__(self) -> dict[str, Any]:
+        return {name: value for name, value in vars(self).items() if name != "cache"}
+
+
 def pickled(value: Any, what: str, keep_inside: Callable[[pickle.PickleBuffer], bool] | None = None) -> bytes:
     """`what` names the value in the error."""
     try:

@@ -145,10 +145,11 @@ class Runner:
             case blobs.Blob():
                 self._incoming.add(message, payload)
             case Carry(step, partition, again, names, afresh):
-                _, emitted = self._last_state.pop(partition, (None, None))
+                _, emitted, caches = self._last_state.pop(partition, (None, None, None))
                 packed, given = emitted if again else payload, self._incoming.claim(names)
                 assert packed is not None and given is not None
-                self._arrive((RECALL, step, partition), (packing.PackedState(packed, given), afresh))
+                state = packing.PackedState(packed, given)
+                self._arrive((RECALL, step, partition), (state, afresh, caches if again else {}))
             case Value(epoch, step):
                 if epoch == self._load.epoch and (running := self._step(step)):
                     running.inbox.append(payload)
@@ -221,8 +222,8 @@ class Runner:
         self._missing: dict[int, int] = {}
         self._uses: dict[int, int] = {}
         self._state_uses: dict[int, int] = {}
-        self._last_state: dict[int, tuple[int, Payload]] = {}
-        """By partition: the latest step that saved, and the packed state that it saved."""
+        self._last_state: dict[int, tuple[int, Payload, dict[int, Any]]] = {}
+        """By partition: the latest step that saved, the packed state that it saved, and its slots' caches."""
         self._incoming = blobs.Incoming()
         self._steps: dict[int, _Step] = {}
         self._runnable: set[int] = set()
@@ -498,8 +499,10 @@ class Runner:
         if task.kind == TIMESTAMP:
             return self._time_before(arrival[1], arrived) if task.details[0] == "before" else arrived
         if task.partition not in step.states:
-            opened, afresh = arrived
+            opened, afresh, caches = arrived
             slots = packing.unpack(opened.packed, opened.blobs.values()) if opened.packed else {}
+            for slot, cache in caches.items():
+                slots[slot].cache = cache
             step.remark += slots.pop(REMARK, "")
             if (left := slots.pop(PADDED_STEPS, 0)) > 1:
                 slots[PADDED_STEPS] = left - 1
@@ -523,9 +526,11 @@ class Runner:
             for (slot, gates), value in zip(task.details, inputs, strict=False)
             if value is not ABSENT and all(inputs[gate] is not ABSENT for gate in gates)
         }
-        carried = packing.pack_state(state | updates, step.opened.pop(task.partition), step.number)
+        state = state | updates
+        carried = packing.pack_state(state, step.opened.pop(task.partition), step.number)
         if step.number > self._last_state.get(task.partition, (-1,))[0]:
-            self._last_state[task.partition] = step.number, carried.packed
+            caches = {slot: value.cache for slot, value in state.items() if isinstance(value, packing.Cached)}
+            self._last_state[task.partition] = step.number, carried.packed, caches
         self._emitted += blobs.messages(carried.blobs, first_saved=step.number)
         return self._emit(
             Carried(self._load.epoch, step.number, task.partition, [*carried.blobs]), carried.packed

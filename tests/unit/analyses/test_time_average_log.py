@@ -1,13 +1,18 @@
-"""A large time average saves its mean on one step in four, and keeps a log of the steps in between."""
+"""A large time average saves its mean every few steps, and keeps a log of the steps in between."""
+
+import pickle
 
 import numpy as np
 import pytest
 
-from tailrace import time_average
+from tailrace import offline, time_average
 from tailrace.campaign import stored_values
 from tailrace.executor import packing
 from tailrace.executor.kernels import running_means
-from tests.unit.harness import Simulation
+from tailrace.executor.runner import Runner
+from tailrace.protocol.control.jobs import Timestamp
+from tailrace.protocol.wire import blobs, tasks
+from tests.unit.harness import STATIC_STEP, Simulation
 
 RANKS, STEPS = 8, 11
 TIMES = np.array([0, 0, 1, 1.5, 1.5, 4, 3, 5, 7.25, 8, 11])
@@ -37,12 +42,12 @@ def test_each_step_sends_and_holds_what_the_plan_says_on_a_worker_with_every_sec
     mean, ranks = time_average(sim["x"]), range(0, RANKS, 2)
     spec = sim.compile(mean)
     sim.run(mean)
-    blobs = [
+    sizes = [
         (step, len(blob)) for rank in ranks for (step, _), blob in sim.last_run.state[rank].blobs.items()
     ]
-    sent_bytes = sum(size_bytes for step, size_bytes in blobs if step == steps - 1)
+    sent_bytes = sum(size_bytes for step, size_bytes in sizes if step == steps - 1)
     assert sent_bytes == sum(spec.renewed_bytes[rank] for rank in ranks) == 1.5 * len(ranks) * 4 * 70_000
-    assert sum(size_bytes for _, size_bytes in blobs) == sum(spec.state_bytes[rank] for rank in ranks)
+    assert sum(size_bytes for _, size_bytes in sizes) == sum(spec.state_bytes[rank] for rank in ranks)
 
 
 def test_a_state_that_outlives_its_run_has_the_plain_mean():
@@ -55,3 +60,36 @@ def test_a_state_that_outlives_its_run_has_the_plain_mean():
             array for array in stored_values.from_carried(carried, states).values() if array.dtype == float
         )
         np.testing.assert_array_equal(stored, last[rank : rank + 1])
+
+
+def test_an_executor_that_keeps_its_state_updates_the_mean_in_place_with_the_same_bits(monkeypatch):
+    """A lag holds on to earlier means, and a function overwrites its argument. Step 6 lacks the cache."""
+
+    def doubled(block):
+        block *= 2
+        return block
+
+    sim = Simulation({"x": np.random.default_rng(0).standard_normal((9, 70_000), np.float32)}, (1,))
+    mean = time_average(sim["x"])
+    analysis = mean.map(lambda step: step.map_blocks(doubled, dtype=float)) - mean.lag(2)
+    replayed, spec, runner = sim.values(analysis), sim.compile(analysis), Runner()
+    replay, lengths, found = running_means.LoggedMean.replay, [], []
+    monkeypatch.setattr(
+        running_means.LoggedMean, "replay", lambda log: lengths.append(len(log.shares)) or replay(log)
+    )
+    states = dict.fromkeys(spec.state_bytes, packing.PackedState(b"", {}))
+    runner.receive(tasks.Load(0, 0, [0, 0], STATIC_STEP), spec.program.pack())
+    for step in range(9):
+        parts, piece = sim.piece(spec.reads[0], step)
+        runner.receive(tasks.Arrived(step, 0, parts), piece)
+        runner.receive(Timestamp(step, float(step)))
+        runner.receive(tasks.Begin(step, [*range(step)][::-1][: spec.depth]))
+        for partition, state in states.items():
+            for message, blob in blobs.messages(state.blobs):
+                runner.receive(message, blob)
+            runner.receive(tasks.Carry(step, partition, step not in (0, 6), [*state.blobs]), state.packed)
+        while runner.next_step() is not None:
+            states |= offline.saved_states(emitted := runner.work(), states)
+            found += [pickle.loads(value) for said, value in emitted if type(said) is tasks.Outcome and value]
+    np.testing.assert_array_equal(found, replayed)
+    assert lengths == [1, 1, 2]

@@ -2,12 +2,14 @@
 
 A mean changes in every element on every step, and has up to twice a step's bytes. Sending it to the standby
 each time would cost more than computing it. So a large chunk's mean is saved only every few steps.
-In between, the state has that saved mean and a log of the steps since, which are replayed on each step. They
-are all blobs (see `protocol.wire.blobs`), so only the newest step travels.
+In between, the state has that saved mean and a log of the steps since. They are all blobs (see
+`protocol.wire.blobs`), so only the newest step travels. The executor updates a mean of its own in place, and
+one that takes over replays the log.
 
 Replaying does the same operations in the same order as updating step by step, and so gives the same bits.
 """
 
+from collections.abc import Iterable
 from dataclasses import dataclass
 from functools import cache
 from math import lcm
@@ -17,7 +19,7 @@ import numpy as np
 
 from tailrace.executor.kernels.chains import DOUBLE, SINGLE, Chain, Step
 from tailrace.executor.kernels.reducers import Array
-from tailrace.executor.packing import read_only
+from tailrace.executor.packing import Cached, read_only
 
 LOG_LENGTHS: dict[np.dtype[Any], int] = {SINGLE: 4, DOUBLE: 2}
 """By the steps' type: after how many steps the mean is saved again.
@@ -30,9 +32,9 @@ LEAST_LOGGED_BYTES = 256 << 10
 """For a smaller chunk of a step, the messages about the log's blobs would cost more than the log saves."""
 
 
-@dataclass(frozen=True)
-class LoggedMean:
-    """Stands for the mean that `replay` returns."""
+@dataclass
+class LoggedMean(Cached):
+    """Stands for the mean that `replay` returns. Its cache is that very mean."""
 
     saved: Array
     steps: tuple[Array, ...]
@@ -48,8 +50,7 @@ class LoggedMean:
     def replay(self) -> Array:
         if not self.shares:
             return self.saved
-        weights = [weight for share in self.shares for weight in (share / 2, 1 - share)]
-        return _trapezoids(len(self.shares))(*reversed(self.steps), self.saved, *weights)
+        return _trapezoids(len(self.shares))(*reversed(self.steps), self.saved, *_weights(self.shares))
 
 
 def log_length(dtype: np.dtype[Any], size_bytes: int) -> int:
@@ -57,17 +58,17 @@ def log_length(dtype: np.dtype[Any], size_bytes: int) -> int:
     return LOG_LENGTHS.get(dtype, 1) if size_bytes >= LEAST_LOGGED_BYTES else 1
 
 
-def frozen(step: Array) -> Array:
-    """The step as a log can keep it. A rank's piece is read-only already, and is not copied."""
-    step = np.asarray(step)
-    return read_only(step.copy("K")) if step.flags.writeable else step
-
-
 def next_mean(mean: Array | LoggedMean, previous: Array, step: Array, share: float | None) -> Array:
     """The mean after the step. `share` is the last interval's share of all time, or None if none passed."""
     dtype = DOUBLE if isinstance(mean, LoggedMean) else mean.dtype
     if share is None:
         return np.array(step, dtype)
+    # A replayed mean has the step's order in memory, and sums round differently in the other one.
+    if isinstance(mean, LoggedMean) and mean.cache is not None and mean.cache.flags.fnc == step.flags.fnc:
+        cached: Array = mean.cache
+        mean.cache = None
+        _trapezoids(1).fill(cached, step, previous, cached, *_weights([share]))
+        return cached
     if isinstance(mean, LoggedMean) or dtype == DOUBLE:
         return _log(mean, previous).extended(step, share).replay()
     updated = np.add(previous, step, dtype=dtype)
@@ -86,7 +87,10 @@ def carried_mean(
     if share is None or (length := log_length(step.dtype, step.nbytes)) == 1:
         return read_only(updated)
     log = _log(mean, previous, length - turn % length).extended(step, share)
-    return log if len(log.shares) < log.length else LoggedMean(read_only(updated), (step,), length=length)
+    if len(log.shares) == log.length:  # A blob must not change, so it is no cache.
+        return LoggedMean(read_only(updated), (step,), length=length)
+    log.cache = updated
+    return log
 
 
 def _log(mean: Array | LoggedMean, previous: Array, length: int = 1) -> LoggedMean:
@@ -94,6 +98,10 @@ def _log(mean: Array | LoggedMean, previous: Array, length: int = 1) -> LoggedMe
     if isinstance(mean, LoggedMean):
         return mean
     return LoggedMean(read_only(mean), (read_only(previous),), length=length)
+
+
+def _weights(shares: Iterable[float]) -> list[float]:
+    return [weight for share in shares for weight in (share / 2, 1 - share)]
 
 
 @cache
