@@ -53,6 +53,8 @@ JOIN_BYTES = 64 << 10
 """Payloads up to this size are copied into one write with their neighbours."""
 DEPOSIT_BYTES = 1 << 20
 """A state or a shard of this size is written straight into the store's shared memory."""
+MOST_UNUSED_SHARE = 1 / 32
+"""A state keeps a piece's whole buffer only if it needs all but this share of it."""
 NAME_PREFIX = "tr:"
 
 Answer = TypeVar("Answer", bound=Message)
@@ -104,7 +106,7 @@ def main(store: socket.socket, arena_fd: int, activity_fd: int) -> None:
     arena = memoryview(mmap.mmap(arena_fd, 0, prot=mmap.PROT_READ))
     activity = Activity(activity_fd)
     inbox, runner, limit = Inbox(store, arena), Runner(activity), MemoryLimit(activity)
-    outbox = Outbox(store, inbox, arena_fd, arena)
+    outbox = Outbox(store, inbox, arena_fd)
     tables.host = tables.Host(arena_fd, arena, limit.allow_mappings)
     guards.around_apply = activity.applying
     gc.freeze()  # A full collection would walk all of Dask, and copy the pages that it shares.
@@ -224,13 +226,15 @@ def _timer(seconds: float) -> Callable[[], bool]:
 
 class Inbox:
     def __init__(self, store: socket.socket, arena: memoryview) -> None:
-        self._store = store
+        self._store, self._arena, self._origin = store, arena, tables.address_of(arena)
+        self._sizes_bytes: dict[int, int] = {}
+        """By offset in the shared memory: the size of the latest payload that has come there."""
         self._poll = select.poll()
         self._poll.register(store, select.POLLIN)
         self._frames: list[tuple[Message, Payload]] = []
         self._reader = frames.FrameReader(
             lambda *frame: self._frames.append(frame),
-            shared=lambda at, size: arena[at : at + size],
+            shared=self._view,
             inbox_bytes=INBOX_BYTES,
         )
 
@@ -248,6 +252,16 @@ class Inbox:
         self._frames = [frame for frame in self._frames if not isinstance(frame[0], kind)]
         return answers[0]
 
+    def offset_of(self, payload: Payload) -> int:
+        """Where it lies in the shared memory, if it is nearly all of a payload there. Otherwise INLINE."""
+        offset = tables.address_of(payload) - self._origin
+        unused_bytes = self._sizes_bytes.get(offset, 0) - len(payload)
+        return offset if 0 <= unused_bytes <= MOST_UNUSED_SHARE * len(payload) else frames.INLINE
+
+    def _view(self, offset: int, size_bytes: int) -> memoryview:
+        self._sizes_bytes[offset] = size_bytes
+        return self._arena[offset : offset + size_bytes]
+
     def _read(self) -> None:
         if (count := self._store.recv_into(self._reader.room())) == 0:
             raise SystemExit
@@ -257,16 +271,17 @@ class Inbox:
 class Outbox:
     """Sends to the store, and leaves large states in its shared memory. See `worker.execution.deposits`."""
 
-    def __init__(self, store: socket.socket, inbox: Inbox, arena_fd: int, arena: memoryview) -> None:
-        self._store, self._inbox, self._arena_fd, self._arena = store, inbox, arena_fd, arena
+    def __init__(self, store: socket.socket, inbox: Inbox, arena_fd: int) -> None:
+        self._store, self._inbox, self._arena_fd = store, inbox, arena_fd
 
     def send(self, outputs: Sequence[tuple[Message, Payload]]) -> None:
-        large = {
-            number: payload
+        offsets = {
+            number: self._inbox.offset_of(payload)
             for number, (message, payload) in enumerate(outputs)
             if len(payload) >= DEPOSIT_BYTES and isinstance(message, Blob | tasks.Carried | tasks.ShardMade)
         }
-        offsets = dict(zip(large, self._deposit([*large.values()]), strict=True)) if large else {}
+        if new := [number for number, offset in offsets.items() if offset == frames.INLINE]:
+            offsets.update(zip(new, self._deposit([outputs[number][1] for number in new]), strict=True))
         parts: list[Payload] = []
         for number, (message, payload) in enumerate(outputs):
             offset = offsets.get(number, frames.INLINE)
@@ -274,19 +289,14 @@ class Outbox:
         _write(self._store, parts)
 
     def _deposit(self, payloads: list[Payload]) -> list[int]:
-        request = tasks.Allocate([(self._offset(payload), len(payload)) for payload in payloads])
-        send_frame(self._store, [(request, b"")])
+        send_frame(self._store, [(tasks.Allocate([*map(len, payloads)]), b"")])
         offsets = self._inbox.await_answer(tasks.Allocated).offsets
         for payload, offset in zip(payloads, offsets, strict=True):
-            if offset not in (frames.INLINE, self._offset(payload)):
+            if offset != frames.INLINE:
                 written = 0
                 while written < len(payload):
                     written += os.pwrite(self._arena_fd, memoryview(payload)[written:], offset + written)
         return offsets
-
-    def _offset(self, payload: Payload) -> int:
-        offset = tables.address_of(payload) - tables.address_of(self._arena)
-        return offset if 0 <= offset < len(self._arena) else frames.INLINE
 
 
 def send_frame(store: socket.socket, outputs: Iterable[tuple[Message, Payload]]) -> None:

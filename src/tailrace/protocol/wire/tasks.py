@@ -167,8 +167,7 @@ class Repaid(Message):
 class Allocate(Message):
     """Asks for buffers in the store's shared memory for some large payloads, and waits for `Allocated`."""
 
-    payloads: list[tuple[int, int]]
-    """For each: its offset in that memory, or INLINE if it lies elsewhere, and its size."""
+    sizes_bytes: list[int]
 
 
 class Allocated(Message):

@@ -3,11 +3,11 @@
 Through a socket, a state would be copied twice, and once of those by the store's event loop. So an executor
 asks for buffers (`Allocate`), fills them, and sends only their offsets. It writes by a system call, and its
 mapping stays read-only, so a stray pointer in an analysis still cannot harm the store.
+A piece that a state keeps needs none of that, and stays in the buffer that it came in.
 """
 
 from collections.abc import Callable
 
-from tailrace.errors import ClusterError
 from tailrace.net.frames import INLINE
 from tailrace.protocol.wire import tasks
 from tailrace.worker.execution.executors import Executor
@@ -22,22 +22,25 @@ class Deposits:
         """Each buffer that an executor may be writing to, with its offset."""
 
     def allocate(self, executor: Executor, request: tasks.Allocate) -> tasks.Allocated:
-        """A payload that already fills a buffer, such as a piece that a state keeps, stays where it is."""
         offsets = []
-        for present_offset, size_bytes in request.payloads:
-            buffer = self._arena.share(present_offset, size_bytes) or self._take(size_bytes)
+        for size_bytes in request.sizes_bytes:
+            buffer = self._take(size_bytes)
             offsets.append(offset := self._arena.offset(buffer))
             if offset != INLINE:
                 self._allocated.append((executor, offset, buffer))
         return tasks.Allocated(offsets)
 
     def collect(self, executor: Executor, offset: int, size_bytes: int) -> memoryview:
-        """Returns a buffer that the executor says it has filled."""
+        """Returns a buffer that the executor says it has filled, or else one that it was given.
+
+        The store lets go of the latter only once the executor's step is settled or void. So what it returns
+        for one that is gone is never used.
+        """
         for place, (writer, start, buffer) in enumerate(self._allocated):
             if (writer, start, len(buffer)) == (executor, offset, size_bytes):
                 del self._allocated[place]
                 return buffer
-        raise ClusterError("the executor named shared memory that it had not allocated")
+        return self._arena.share(offset, size_bytes) or memoryview(b"")
 
     def release_abandoned(self) -> None:
         """A process may write for a moment after it was killed, so its buffers wait until it is gone."""

@@ -92,11 +92,9 @@ class Arena:
         return taken
 
     def share(self, offset: int, size_bytes: int) -> memoryview | None:
-        """Another view of the buffer in use at this offset, unless a smaller buffer would hold as much."""
+        """Another view of the buffer in use at this offset, if there is one that is large enough."""
         taken = self._taken.get(offset)
-        if taken is None or not size_bytes <= len(taken) <= self._pool(size_bytes).size_bytes:
-            return None
-        return taken.data[:size_bytes]
+        return None if taken is None or len(taken) < size_bytes else taken.data[:size_bytes]
 
     async def prepare(self, sizes: list[int], steps: int, budget_bytes: int) -> None:
         """Faults in buffers for these steps and a reserve: a fresh page takes four times as long to fill."""
