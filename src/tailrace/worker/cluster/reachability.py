@@ -45,7 +45,7 @@ class Reachability:
         self._busy_ticks = 0
         """For how long data has been pouring in without a break."""
         self._catching_up_until = 0
-        """After a gap in all echoes has ended for one peer, the others get until this tick to follow."""
+        """After a silence of all other machines has ended for one, the rest get until this tick to follow."""
         self._hears_ranks_until = 0
 
     @property
@@ -88,6 +88,9 @@ class Reachability:
         for name in sorted(linked - self._silent_ticks.keys()):  # A lost SYN is sent again after a second.
             self._silent_ticks[name] = -TIMEOUTS.uneasy
         self._met |= heard
+        far = [name for name in linked if self._peers[name].machine != self._member.machine]
+        if not heard.isdisjoint(far) and all(self._silent_ticks[name] >= TIMEOUTS.uneasy for name in far):
+            self._catching_up_until = self._machine.ticks + TIMEOUTS.uneasy
         self._silent_ticks = {n: 0 if n in heard else ticks + 1 for n, ticks in self._silent_ticks.items()}
         for name, ticks in list(self._silent_ticks.items()):
             if name in linked and ticks == TIMEOUTS.witness:
@@ -122,9 +125,7 @@ class Reachability:
         """Only the quickest echo counts, so that one slow peer makes this worker no more patient with it."""
         if peer.machine == self._member.machine:
             return
-        if sent_at >= (latest := max(self._echoes.values(), default=sent_at)):
-            if self._machine.ticks - latest >= TIMEOUTS.suspect:
-                self._catching_up_until = self._machine.ticks + TIMEOUTS.uneasy
+        if sent_at >= max(self._echoes.values(), default=sent_at):
             self._round_trips[-1] = max(0, self._machine.ticks - sent_at - CLOCK_ERROR_TICKS)
         self._echoes[peer.machine] = max(sent_at, self._echoes.get(peer.machine, 0))
 
