@@ -1,6 +1,6 @@
 # 3161: the end of a general silence evicted a healthy worker
 
-State: fixed.
+State: fixed. Harm: promise.
 
 If every link between the workers stalled for 2.5 s, nobody was evicted meanwhile, since no single fault explains that. But the links come back one by one.
 A worker that heard one peer again reported the others as silent for 2.5 s, and the scheduler took that for a cut.

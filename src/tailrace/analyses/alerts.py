@@ -14,6 +14,7 @@ from tailrace.analyses.values import Alert
 from tailrace.executor.kernels.ranges import unless_out_of_range
 from tailrace.graph import VirtualArray
 from tailrace.graph.blockwise.calls import Searched, called
+from tailrace.protocol.arrays.shifts import Shift, shifted
 from tailrace.protocol.state.public_calls import public_call
 
 
@@ -43,8 +44,12 @@ def alert(x: VirtualArray, above: float | None = None, below: float | None = Non
     levels = Levels.over(watched.dtype, above, below)
     if x.ragged:
         return _watch_rows(levels, watched)
-    search, announce = partial(_search, levels), partial(_announce, levels, _Locator(x))
-    return x.derive(Searched(watched.expression, search, levels.summary_spec, levels.merge, announce).view())
+    has_coords = bool(x.labels.coords)
+    announce = partial(_announce, levels, _Locator(x))
+    if not has_coords:  # It then need not wait for the step's shift.
+        announce = partial(announce, ())
+    search, spec = partial(_search, levels), levels.summary_spec
+    return x.derive(Searched(watched.expression, search, spec, levels.merge, announce, has_coords).view())
 
 
 def _watch_rows(watch: Levels, column: VirtualArray) -> VirtualArray:
@@ -113,8 +118,7 @@ def _search(watch: Levels, start: tuple[int, ...], piece: Any) -> Finding:
     return watch.search(piece, start)
 
 
-def _announce(watch: Levels, locator: _Locator, *findings: Finding) -> Alert:
+def _announce(watch: Levels, locator: _Locator, shift: Shift, *findings: Finding) -> Alert:
     count, peak, position = watch.merge(*findings)
-    return Alert(
-        count > 0, count, float(peak), *locator.index(position), watch.excess(peak), locator.coords(position)
-    )
+    coords = shifted(locator.coords(position), shift)
+    return Alert(count > 0, count, float(peak), *locator.index(position), watch.excess(peak), coords)

@@ -29,6 +29,7 @@ from tailrace.bridge.timing import AcceptancePredictor
 from tailrace.net import contact, loops
 from tailrace.protocol.arrays import assembly
 from tailrace.protocol.arrays.declaration import Block
+from tailrace.protocol.arrays.shifts import Shift
 from tailrace.protocol.control.steering import SteeringValue
 from tailrace.protocol.wire.documents import PUT_TIMEOUT_S
 from tailrace.protocol.wire.messages import MAX_RANKS, MAX_STEP, Join
@@ -208,23 +209,27 @@ class Bridge:
         wait: bool | None = None,
         *,
         checkpoint: bool = False,
+        shift: Mapping[str, float] | None = None,
     ) -> Receipt:
         """Hands over one step. The caller's own arrays are the caller's again as soon as this returns.
 
         `checkpoint`, on all ranks, says that the simulation can later restart at the step after this one.
+        `shift` is for a moving window. By axis, it has what to add to the declared coordinates on this step.
         """
         # A full garbage collection walks all of the solver's objects, so it must wait until `put` is over.
         is_collecting = gc.isenabled()
         try:
             if is_collecting:
                 gc.disable()
-            return self._put(arrays, time, wait, checkpoint)
+            return self._put(
+                arrays, time, wait, checkpoint, () if shift is None else self._arguments.check_shift(shift)
+            )
         finally:
             if is_collecting:
                 gc.enable()
 
     def _put(
-        self, arrays: Mapping[str, Any], time: float | None, wait: bool | None, checkpoint: bool
+        self, arrays: Mapping[str, Any], time: float | None, wait: bool | None, checkpoint: bool, shift: Shift
     ) -> Receipt:
         # The solver has emptied the caches, so each call here costs microseconds. Leave work to the shell.
         began = perf_counter()
@@ -265,10 +270,10 @@ class Bridge:
                         )
                     if cut.size_bytes or cut.particles:
                         shell.postponed.append(
-                            (receipt.step, timestamp, reservation, orders, lent, began, perf_counter())
+                            (receipt.step, timestamp, shift, reservation, orders, lent, began, perf_counter())
                         )
                     else:  # With nothing to send, the step may be accepted at once.
-                        shell.call_with_lock(partial(machine.finish, receipt.step, timestamp, []))
+                        shell.call_with_lock(partial(machine.finish, receipt.step, timestamp, [], shift))
                     self._copying, receipt.hurry = interrupted, shell.hurry
                     if wait or (wait is None and (session := machine.session) and session.assignment.small):
                         wait_until = self._plan_wait(receipt, wait, began, starved)

@@ -21,6 +21,7 @@ from tailrace.net import logs, loops
 from tailrace.net.connection import REJECTED, Connection
 from tailrace.net.shell import Shell
 from tailrace.net.waiting import Waiting, logger
+from tailrace.protocol.arrays.shifts import Shift
 from tailrace.protocol.state_machine import TICK_S, Ending, Link, Message, Payload
 from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire.messages import Beat, Directions, Route, TileCopy, Wait
@@ -55,7 +56,7 @@ class RankShell(Shell[Rank]):
         self._lock: threading.RLock = lock
         self._waiters: dict[threading.Lock, Callable[[], bool]] = {}
         """For each waiting thread: the lock that it sleeps on, and the condition that ends its wait."""
-        self.postponed: deque[tuple[int, float, Reservation, Orders, Arrays, float, float]] = deque()
+        self.postponed: deque[tuple[int, float, Shift, Reservation, Orders, Arrays, float, float]] = deque()
         """The arguments of the calls of `_finish` that are due.
 
         `put` only copies, and leaves the rest of its work to the background thread.
@@ -266,6 +267,7 @@ class RankShell(Shell[Rank]):
         self,
         step: int,
         time: float,
+        shift: Shift,
         reservation: Reservation,
         orders: Orders,
         lent: Arrays,
@@ -276,7 +278,7 @@ class RankShell(Shell[Rank]):
         cut, piece = reservation.cut, reservation.piece
         tiles = reservation.tiles(orders | cut.fill(lent, piece, False), step, self.machine.join.rank)
         with self._lock:
-            self.machine.finish(step, time, tiles)
+            self.machine.finish(step, time, tiles, shift)
         (last_step, last_began), self._last_put = self._last_put, (step, began)
         copy_s = copied_at - began
         pause_s = max(copy_s, MIN_QUIET_S)

@@ -21,6 +21,7 @@ from tailrace.bridge.run.run_lookup import RunLookup
 from tailrace.bridge.run.run_session import RunSession, SolverState
 from tailrace.protocol.arrays.assembly import Packed
 from tailrace.protocol.arrays.declaration import Declaration, as_list
+from tailrace.protocol.arrays.shifts import Shift
 from tailrace.protocol.control import endings
 from tailrace.protocol.control.run_state import Schedule
 from tailrace.protocol.state import legs
@@ -245,12 +246,14 @@ class Rank(Machine):
             else:
                 self.outbox.totals["skipped"] += 1
 
-    def finish(self, step: int, time: float, tiles: Sequence[tuple[m.Copy, Payload]]) -> None:
+    def finish(
+        self, step: int, time: float, tiles: Sequence[tuple[m.Copy, Payload]], shift: Shift = ()
+    ) -> None:
         marked = self._marked.pop(step, ())
         if not self._end_put(step):
             return
         if self.join.rank == 0:
-            timestamp = m.TimestampCopy(m.Key(m.Kind.TIMESTAMP, step, 0), time, marked)
+            timestamp = m.TimestampCopy(m.Key(m.Kind.TIMESTAMP, step, 0), time, marked, shift)
             tiles = [(timestamp, b""), *tiles]
         self.outbox.fill(step, tiles or [(m.Copy(m.Key(m.Kind.EMPTY, step, self.join.rank)), b"")])
         if self.session and (tiles or step not in self.session.schedule.uncommitted):

@@ -49,6 +49,8 @@ def print_results(
             note(f"{analysis}: steps {result.steps[0]} to {result.steps[-1]} are no longer retained")
             continue
         details = {"job": name, "analysis": analysis} | {key: getattr(result, key) for key in JSON_FIELDS}
+        if result.shift:
+            details["shift"] = result.shift
         if successors.followed.index(source) > successors.followed.index(job):
             job = source
         if command:

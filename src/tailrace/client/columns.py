@@ -9,6 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from tailrace.client.result import Result
+from tailrace.protocol.arrays import shifts
 from tailrace.protocol.arrays.labels import Coordinates, Labels
 from tailrace.protocol.arrays.row_tables import RowTable
 
@@ -73,7 +74,12 @@ def unmasked(value: Any) -> Any:
 
 
 def row_labels(rows: Sequence[Result]) -> dict[str, NDArray[Any]]:
-    return {name: np.array([getattr(row, name) for row in rows], kind) for name, kind in ROW_LABELS.items()}
+    labels: dict[str, NDArray[Any]] = {
+        name: np.array([getattr(row, name) for row in rows], kind) for name, kind in ROW_LABELS.items()
+    }
+    for axis in dict.fromkeys(axis for row in rows for axis in row.shift):
+        labels[shifts.column_name(axis)] = np.array([row.shift.get(axis, np.nan) for row in rows])
+    return labels
 
 
 def fields_of(value: Any, labels: Mapping[str, Labels]) -> Iterator[ValueField]:

@@ -1,6 +1,6 @@
 """What an analysis gives for one step."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any
 
 from tailrace.protocol.control.jobs import ResultStatus
@@ -19,6 +19,8 @@ class Result:
     """The id of the simulation's run that the step belongs to."""
     since: int | None = None
     """For the value of an analysis with state: the first step that it covers."""
+    shift: dict[str, float] = field(default_factory=dict, repr=False, hash=False)
+    """By axis: how far the simulation's window has moved from its declared coordinates on this step."""
 
 
 def _unpickle_result(result: Result, values: list[Any]) -> None:

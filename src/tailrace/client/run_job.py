@@ -192,7 +192,9 @@ class RunResults(Results):
             except CaptureLost as error:
                 status, loaded, reason = "lost", None, str(error)
         since = record.watermark.since if status == "ok" else None
-        result = Result(steps[0], record.time, status, loaded, reason, self._job.run, since)
+        result = Result(
+            steps[0], record.time, status, loaded, reason, self._job.run, since, dict(record.shift)
+        )
         self._step = steps[0] + 1
         return result
 

@@ -7,7 +7,7 @@ from typing import TYPE_CHECKING, Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from tailrace.client.columns import EXACT_IN_FLOATS, ROW_LABELS, Axes, fields_of, row_labels, unmasked
+from tailrace.client.columns import EXACT_IN_FLOATS, Axes, fields_of, row_labels, unmasked
 from tailrace.client.result import Result
 from tailrace.protocol.arrays.labels import Labels
 from tailrace.protocol.arrays.row_tables import RowTable
@@ -100,7 +100,7 @@ def to_xarray(
     axes, variables = Axes(), {}
     for name, column in columns.items():
         stack = _stack(name, column, rows)
-        dims = axes.name(name, stack.shape[1:], column.labels, reserved={*ROW_LABELS, *columns})
+        dims = axes.name(name, stack.shape[1:], column.labels, reserved={*along_step, *columns})
         steps = along_step["step"][list(column.cells)]
         units = {"units": column.labels.units} if column.labels and column.labels.units else {}
         present = xr.DataArray(stack, {"step": steps}, ("step", *dims), attrs=units)

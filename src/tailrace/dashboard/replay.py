@@ -13,7 +13,7 @@ from tailrace.analyses.values import PCA, Alert
 from tailrace.client import Result
 from tailrace.dashboard.views.axes import Legend
 from tailrace.protocol.arrays.labels import Labels
-from tailrace.recording.manifest import BLANK_ROWS, ITEMS, ORDER, ROW, SUPERSEDED, older_rows
+from tailrace.recording.manifest import BLANK_ROWS, ITEMS, ORDER, ROW, SHIFT, SUPERSEDED, older_rows
 from tailrace.recording.schemas import SchemaChange
 
 if TYPE_CHECKING:
@@ -42,6 +42,11 @@ class RecordedResults:
         self._labels = {
             name: data[name].values[self._stored_rows]
             for name in ("step", "time", "status", "reason", "run", "since")
+        }
+        self._shifts = {
+            column.attrs[SHIFT]: column.values[self._stored_rows]
+            for column in data.coords.values()
+            if SHIFT in column.attrs
         }
         self.steps: NDArray[np.int64] = self._labels["step"]
         self.statuses = self._labels["status"]
@@ -87,7 +92,9 @@ class RecordedResults:
                     {name: column[place] for name, column in columns.items()}, stored[place], legend
                 )
             time, since = None if math.isnan(time) else time, None if math.isnan(since) else int(since)
-            yield Result(step, time, status, value, reason, run, since), legend
+            distances = {axis: float(column[rows[place]]) for axis, column in self._shifts.items()}
+            shift = {axis: distance for axis, distance in distances.items() if not math.isnan(distance)}
+            yield Result(step, time, status, value, reason, run, since, shift), legend
 
     def _of_unknown_shape(self, row: dict[str, Any]) -> list[str]:
         """The fields that are NaN in variables of several shapes, and have a value in none."""

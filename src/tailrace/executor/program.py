@@ -41,6 +41,7 @@ ALWAYS   the same, but called with ABSENT inputs too
 PIECE    (array, dtype, box, narrowed, summary, lists, column, lag), as in `Read`, but with a plain tuple
          for a summary. The lag of a static array is None.
 TIMESTAMP (lag,): the simulation's time at that step. ("before", lag): the latest other time before it, or NaN
+         ("shift", lag): how far the simulation's window has moved at that step
 STEPS    (lag,): the step's number, and those of the accepted steps before it, back to that lag at least
 RECALL   (slot, formula of the initial value): one chunk of the state before the step. The inputs are those
          of the formula, and then the slot's gates.

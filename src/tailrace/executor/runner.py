@@ -141,7 +141,7 @@ class Runner:
                 self._add_tile(message, payload)
             case Timestamp(step, time):
                 self._times[step] = time
-                self._arrive((TIMESTAMP, step, 0), np.float64(time))
+                self._arrive((TIMESTAMP, step, 0), message)
             case blobs.Blob():
                 self._incoming.add(message, payload)
             case Carry(step, partition, again, names, afresh):
@@ -497,7 +497,7 @@ class Runner:
         if task.kind == PIECE:
             return task.details[0].read(*arrived)
         if task.kind == TIMESTAMP:
-            return self._time_before(arrival[1], arrived) if task.details[0] == "before" else arrived
+            return self._of_timestamp(task.details[0], arrived)
         if task.partition not in step.states:
             opened, afresh, caches = arrived
             slots = packing.unpack(opened.packed, opened.blobs.values()) if opened.packed else {}
@@ -536,8 +536,12 @@ class Runner:
             Carried(self._load.epoch, step.number, task.partition, [*carried.blobs]), carried.packed
         )
 
-    def _time_before(self, step: int, time: float) -> np.float64:
-        others = [earlier for earlier, own in self._times.items() if earlier < step and own != time]
+    def _of_timestamp(self, wanted: object, now: Timestamp) -> Any:
+        if wanted == "shift":
+            return now.shift
+        if wanted != "before":
+            return np.float64(now.time)
+        others = [step for step, time in self._times.items() if step < now.step and time != now.time]
         return np.float64(self._times[max(others)] if others else np.nan)
 
     def _shard(self, step: _Step, task: _Task, time: float, *chunks: Any) -> None:

@@ -28,6 +28,7 @@ SIGNATURES: dict[str, tuple[Any, ...]] = {
     "open": (c_char_p, c_int, c_int, POINTER(CBlock), c_int, POINTER(COptions)),
     "wait_for_analysis": (c_void_p, c_double),
     "wants": (c_void_p, c_char_p),
+    "shift": (c_void_p, c_char_p, c_double),
     "buffer": (c_void_p, c_char_p, POINTER(c_int), POINTER(c_void_p)),
     "put": (c_void_p, c_double, POINTER(CArray), c_int, c_int, POINTER(CReceipt)),
     "stage": (c_void_p, POINTER(CArray)),
@@ -58,6 +59,7 @@ class OpenBridge:
     lent: dict[str, Values] = field(default_factory=dict)
     lent_at: dict[tuple[str, int], NDArray[Any]] = field(default_factory=dict)
     """The same arrays by name and address, but for the empty ones."""
+    shift: dict[str, float] = field(default_factory=dict)
     failure: str = ""
 
     def add(self, step: dict[str, Values], array: CArray, copy: bool = False) -> None:
@@ -132,6 +134,10 @@ class Calls:
     def wants(self, handle: int, name: bytes | None) -> int:
         return self._find(handle).bridge.wants(structs.text(name))
 
+    def shift(self, handle: int, axis: bytes | None, distance: float) -> int:
+        self._find(handle).shift[structs.text(axis)] = distance
+        return 0
+
     def buffer(self, handle: int, given: bytes | None, number: Pointer, out: Pointer) -> int:
         """`number` points to the block's place among those of its name, or is null for the only one."""
         opened, name = self._find(handle), structs.text(given)
@@ -164,6 +170,7 @@ class Calls:
             time=time,
             wait=WAITS[wait & ~CHECKPOINT],
             checkpoint=bool(wait & CHECKPOINT),
+            shift=opened.shift or None,
         )
         opened.lent.clear()
         opened.lent_at.clear()

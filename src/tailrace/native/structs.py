@@ -40,6 +40,7 @@ class CBlock(Structure):
         ("axes", CAxis * MAX_DIMS),
         ("is_column", c_int),
         ("nodal", c_int * MAX_DIMS),
+        ("moving", c_int * MAX_DIMS),
     )
 
 
@@ -173,7 +174,7 @@ def _column_memory(name: str, array: CArray, declared: Memory) -> Memory:
 
 
 def _labels(name: str, block: CBlock) -> dict[str, Any]:
-    """The arguments `dims`, `coords` and `units` of a Block."""
+    """The arguments `dims`, `coords`, `units` and `moving` of a Block."""
     units = {"": text(block.units)} if block.units else {}
     used = [number for number, axis in enumerate(block.axes) if axis.name or axis.coords or axis.units]
     if not used:
@@ -189,7 +190,8 @@ def _labels(name: str, block: CBlock) -> dict[str, Any]:
         if axis.units:
             units[text(axis.name)] = text(axis.units)
     dims = [text(axis.name) for axis in block.axes[: block.ndim]]
-    return {"dims": dims, "coords": coords or None, "units": units or None}
+    moving = [dim for dim, is_moving in zip(dims, block.moving, strict=False) if is_moving]
+    return {"dims": dims, "coords": coords or None, "units": units or None, "moving": moving or None}
 
 
 def _element_type(name: str, item: CBlock | CLayout) -> np.dtype[Any]:

@@ -23,6 +23,7 @@ from zarr.storage import LocalStore, WrapperStore
 from tailrace import storage
 from tailrace.client import Result
 from tailrace.client.columns import ROW_LABELS, Axes, ColumnAxis, ValueField, fields_of, row_labels
+from tailrace.protocol.arrays import shifts
 from tailrace.protocol.arrays.labels import Labels
 from tailrace.protocol.state.formats import DamagedError
 from tailrace.protocol.state.schemas import ResultSchema
@@ -36,6 +37,7 @@ from tailrace.recording.manifest import (
     OLDER_ROWS,
     ORDER,
     ROW,
+    SHIFT,
     SUPERSEDED,
     RecordedRun,
 )
@@ -227,12 +229,18 @@ class Archive:
         self, results: Sequence[Result], labels: Mapping[str, Labels], definition: str
     ) -> dict[str, dict[int, Any]]:
         """By variable and by the result's place. It makes the variables that are lacking."""
-        cells = {name: dict(enumerate(column)) for name, column in row_labels(results).items()}
+        cells = {
+            name: dict(enumerate(column))
+            for name, column in row_labels(results).items()
+            if name in _LABEL_TYPES
+        }
         cells[DEFINITION] = {row: definition for row, result in enumerate(results) if result.status != MISSED}
         cells[SUPERSEDED] = {
             row: each.step >= self._stops.get(each.run, 0) for row, each in enumerate(results)
         }
         for row, result in enumerate(results):
+            for axis, distance in result.shift.items():
+                cells.setdefault(self._shifts_variable(axis), {})[row] = distance
             remarks = [result.reason]
             if result.status == "ok" and self.last_definition() != definition:
                 if self._definition and definition:
@@ -250,6 +258,18 @@ class Archive:
                 cells.setdefault(name, {})[row] = cell
             cells["reason"][row] = values.as_text("; ".join(filter(None, remarks)))
         return cells
+
+    def _shifts_variables(self) -> dict[str, str]:
+        """By axis: the name of the variable that has each row's shift along it."""
+        return {str(array.attrs[SHIFT]): name for name, array in self._arrays.items() if SHIFT in array.attrs}
+
+    def _shifts_variable(self, axis: str) -> str:
+        if (name := self._shifts_variables().get(axis)) is None:
+            name = shifts.column_name(axis)
+            while name in self._arrays or name in self._axes.known:
+                name += "_"
+            self._add_rows(name, np.dtype(np.float64), (), [], {SHIFT: axis})
+        return name
 
     def _cells_of_value(self, value: Any, labels: Mapping[str, Labels]) -> dict[str, NDArray[Any]]:
         siblings, cells = list(fields_of(value, labels)), dict[str, NDArray[Any]]()
@@ -271,7 +291,9 @@ class Archive:
     def _commit(self) -> None:
         for array in self._arrays.values():
             self._members[array.path] = json.loads((self._path / array.path / stores.METADATA).read_bytes())
-        labels = " ".join(self._arrays[name].path for name in _LABEL_TYPES)
+        labels = " ".join(
+            self._arrays[name].path for name in (*_LABEL_TYPES, *self._shifts_variables().values())
+        )
         attributes = self._attributes | {"tailrace_format": manifest.FORMAT, "coordinates": labels}
         stores.write_commit(self._lock, self._path, Commit(attributes, self._members))
 

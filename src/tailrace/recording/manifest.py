@@ -26,6 +26,8 @@ MISSED = cast(ResultStatus, "missed")
 """The status of a step whose result the cluster had dropped before the recorder came for it."""
 DEFINITION = "definition"
 """The digest of the analysis that made each row. It is empty where that is not known."""
+SHIFT = "tailrace_shift"
+"""The attribute of a variable that has the shifts of a moving window. It names the axis."""
 ORDER = "tailrace_order"
 """The attribute that has a variable's place among the fields of its first value, unless that is 0."""
 LARGE = "tailrace_large"

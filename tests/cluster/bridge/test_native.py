@@ -105,13 +105,15 @@ def test_a_restarted_run_fills_labelled_buffers_is_steered_and_fails(
     cluster, client, tmp_path, source, failure
 ):
     with running(build(HERE / source, tmp_path, *STRICT), cluster.address, env=BARE) as host:
-        job = client.submit({"phi": client.array("phi", timeout=PATIENCE_S)})
+        phi = client.array("phi", timeout=PATIENCE_S)
+        job = client.submit({"phi": phi, "r": phi.coords["r"]})
         assert first(job, "phi").step == 7
         client.steer("gains", np.array([2, 5]))
         seen = facts(host.communicate(timeout=PATIENCE_S)[0])
     assert seen == {"wants": "1 0", "unknown": "1", "gains": "2 5", "too_few": "-1"}
     for result in job.results("phi", start=0, timeout=PATIENCE_S):
         np.testing.assert_array_equal(result.value, 10 * result.step + np.arange(6).reshape(2, 3))
+    assert first(job, "r").value.tolist() == [0.5 + 1.75, 0.9 + 1.75]
     assert job.labels("phi")[""] == Labels(("r", "theta"), {"r": (0.5, 0.9)}, "V", {"r": "m"})
     run = client.status().run
     assert (run.state, run.reason) == ("aborted", f"rank 0 failed: {failure}")

@@ -22,7 +22,7 @@ program restart
   call get_command_argument(1, address)
   blocks(1) = tailrace_block("phi", mold, [2, 3], [0, 0], units="V")
   blocks(2) = tailrace_block("unread", gains, [2], [0])
-  call tailrace_label_axis(blocks(1), 1, "r", [0.5d0, 0.9d0], "m")
+  call tailrace_label_axis(blocks(1), 1, "r", [0.5d0, 0.9d0], "m", moving=.true.)
   call tailrace_label_axis(blocks(1), 2, "theta")
   call tailrace_open(bridge, address, 0, 1, blocks, first_step=step)
 
@@ -33,6 +33,7 @@ program restart
     do concurrent (i = 1:2, j = 1:3)
       phi(i, j) = 10 * step + 3 * (i - 1) + j - 1
     end do
+    call tailrace_shift(bridge, "r", 0.25d0 * step)
     call tailrace_put(bridge, dble(step), "phi", phi, checkpoint=.true.)
     call usleep(20000)
     call tailrace_steering(bridge, "gains", gains, found)

@@ -1,7 +1,7 @@
 """The arrays that a simulation passes to `put`: checking them, and lending it arrays to compute into."""
 
 from collections.abc import Collection, Iterator, Mapping
-from math import prod
+from math import isfinite, prod
 from typing import Any, Literal
 
 import numpy as np
@@ -15,6 +15,7 @@ from tailrace.net.system import pages
 from tailrace.net.system.pool import Buffer, Pool
 from tailrace.protocol.arrays import dlpack
 from tailrace.protocol.arrays.declaration import Block, Declaration
+from tailrace.protocol.arrays.shifts import Shift
 
 
 class PutArguments:
@@ -33,6 +34,7 @@ class PutArguments:
             if (owned_shape := block.owned().shape) != block.shape
         }
         """For the nodal blocks that hold a neighbour's face: the index of what is left without it."""
+        self._axes = {axis for block in self._blocks.values() for axis in block.dims or ()}
         self._has_lists = any(isinstance(held, list) for held in declared.values())
         self._scratch: dict[BlockKey, Pool] = {}
         self._lent: dict[BlockKey, NDArray[Any]] = {}
@@ -42,6 +44,19 @@ class PutArguments:
         if name not in self._declared:
             raise self._undeclared(name)
         return self._declared[name]
+
+    def check_shift(self, given: Mapping[str, float]) -> Shift:
+        """A rank without named axes, such as one that holds no block, cannot check the names."""
+        if not isinstance(given, Mapping):
+            raise TypeError(f'shift is a dict by the names of axes, such as {{"z": 0.5}}, not {given!r}')
+        for axis, distance in given.items():
+            if self._axes and axis not in self._axes:
+                raise ValueError(
+                    f"shift names the axis {axis!r}, but this rank declared {sorted(self._axes)}"
+                )
+            if not isfinite(distance):
+                raise ValueError(f"the shift along {axis!r} must be a finite number, not {distance}")
+        return tuple((str(axis), float(distance)) for axis, distance in given.items())
 
     def check(self, arrays: Mapping[str, Any], step: int, unwanted: Collection[str]) -> Arrays:
         if type(arrays) is not dict and not isinstance(arrays, Mapping):  # The second test is slow.

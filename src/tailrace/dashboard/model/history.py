@@ -174,9 +174,8 @@ class Frame(NamedTuple):
 
     @classmethod
     def of(cls, result: Result, drawing: plots.Drawing) -> Self:
-        """The drawing's bands are left out, since the waterfalls keep those."""
         fired = alert if (alert := most_urgent(result.value)) and alert.fired else None
-        return cls(result.step, result.time, drawing._replace(bands={}), fired, result.since)
+        return cls(result.step, result.time, drawing.of_one_step(result.shift), fired, result.since)
 
     @property
     def size_bytes(self) -> int:

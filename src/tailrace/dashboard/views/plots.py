@@ -1,5 +1,6 @@
 """Chooses the plots that fit a result's value. `static/plots.js` names a drawer for each type here."""
 
+from collections.abc import Mapping
 from itertools import islice
 from typing import Any, Literal, NamedTuple, TypeAlias
 
@@ -126,6 +127,19 @@ class Drawing(NamedTuple):
             elif isinstance(plot, Image):
                 arrays += [plot.x.values, plot.y.values, plot.values]
         return sum(array.nbytes for array in arrays)
+
+    def of_one_step(self, shift: Mapping[str, float]) -> "Drawing":
+        """Its plots where a moving window is on that step. The bands are left to the waterfalls."""
+        return self._replace(plots=[_shifted(plot, shift) for plot in self.plots], bands={})
+
+
+def _shifted(plot: Plot, shift: Mapping[str, float]) -> Plot:
+    moved = {
+        side: structs.replace(axis, values=axis.values + shift[axis.name])
+        for side, axis in structs.asdict(plot).items()
+        if isinstance(axis, PlotAxis) and not axis.is_index and axis.name in shift
+    }
+    return structs.replace(plot, **moved)
 
 
 @np.errstate(all="ignore")

@@ -8,20 +8,33 @@ import numpy as np
 from numpy.typing import NDArray
 
 from tailrace.graph.api.base import ArrayBase
+from tailrace.graph.ir.expressions import Elementwise
+from tailrace.graph.ir.fields import Constant
+from tailrace.graph.ir.moving_windows import Distance, sources_behind
 from tailrace.graph.rules import labelling, selecting
 from tailrace.graph.rules.axis_arrays import AxisArray, note_handed_out
 from tailrace.graph.rules.calls import PUT_IT_FIRST, constant
 from tailrace.graph.rules.labelling import Axis
 from tailrace.graph.templates.regions import with_axis
 from tailrace.protocol.arrays.labels import Labels
+from tailrace.protocol.control.jobs import FOREVER
 from tailrace.protocol.state.public_calls import public_call
 
 WINDOW_DIM = "window"
 
 
 class _Coordinates(dict[str, Any]):
+    """It holds the declared coordinates, and hands out those of a moving axis as a virtual array."""
+
+    array: "Labelled"
+
     def __getitem__(self, name: str) -> Any:
-        note_handed_out((coords := super().__getitem__(name)).made_from)
+        coords, sources = super().__getitem__(name), sources_behind([self.array.expression])
+        if any(name in source.layout.moving for source in sources):
+            return self.array.moving_coords(name)
+        for source in sources:
+            source.fixed_axes.add(name)
+        note_handed_out(coords.made_from)
         return coords
 
     # Unlike those of a dict, these methods go through `__getitem__`.
@@ -43,14 +56,26 @@ class Labelled(ArrayBase):
 
     @property
     def coords(self) -> dict[str, NDArray[Any]]:
-        """A NumPy array for each axis that has coordinates. In maths with `x` it meets that axis."""
-        return _Coordinates(
+        """A NumPy array for each axis that has coordinates. In maths with `x` it meets that axis.
+
+        Along an axis that is declared as moving it is a virtual array, with each step's own coordinates.
+        """
+        found = _Coordinates(
             {
                 axis.name: AxisArray.along((axis.name,), axis.coords.copy(), axis)
                 for axis in self.axes
                 if axis.name and axis.coords is not None
             }
         )
+        found.array = self
+        return found
+
+    @public_call
+    def moving_coords(self, name: str) -> Self:
+        axis = self.axes[self._spatial_number(name)]
+        timeline = replace(self.timeline, window=range(FOREVER)) if self.static else self.timeline
+        operands = [Constant(np.asarray(axis.coords)).view(), Distance(name).view().arrange([None])]
+        return type(self)(Elementwise(np.add, operands, Distance.dtype), timeline, [axis], axis.units)
 
     @property
     def labels(self) -> Labels:

@@ -12,6 +12,7 @@ from tailrace.executor.program import CALL
 from tailrace.graph.ir.expressions import Expression
 from tailrace.graph.ir.fields import Derived, summary_tasks
 from tailrace.graph.ir.lowering import compute_contiguous, gather, whole
+from tailrace.graph.ir.moving_windows import shift_task
 from tailrace.graph.templates.blocks import Blocks
 from tailrace.graph.templates.groups import Groups, Tasks
 from tailrace.graph.templates.regions import Edges, Regions
@@ -101,7 +102,7 @@ class Merged(Derived):
     ) -> None:
         """`merge` takes any number of partial results, in any order, and returns one."""
         super().__init__([x])
-        self._start, self._merge, self._finish, self._partial_bytes = start, merge, merge, partial_bytes
+        self._start, self._merge, self._partial_bytes = start, merge, partial_bytes
 
     def _partials(self, graph: Graph, x: Expression, parts: Regions, lag: int) -> Tasks:
         return graph.add(
@@ -112,7 +113,10 @@ class Merged(Derived):
         (x,) = self.arguments
         partials = Groups.of_all(self._partials(graph, x, x.all_parts(), lag))
         few = graph.narrow(self._merge, partials, self._partial_bytes)
-        return graph.add(CALL, (self._finish,), [few], self._partial_bytes)
+        return self._finished(graph, few, lag)
+
+    def _finished(self, graph: Graph, few: Groups, lag: int) -> Tasks:
+        return graph.add(CALL, (self._merge,), [few], self._partial_bytes)
 
 
 class Searched(Merged):
@@ -127,10 +131,15 @@ class Searched(Merged):
         spec: SummarySpec,
         merge: Callable[..., Any],
         finish: Callable[..., Any],
+        needs_shift: bool,
     ) -> None:
-        """`finish` takes the place of the last `merge`."""
+        """`finish` takes the place of the last `merge`. If it `needs_shift`, that is its first argument."""
         super().__init__(x, search, merge, FINDING_BYTES)
-        self._spec, self._finish = spec, finish
+        self._spec, self._finish, self._needs_shift = spec, finish, needs_shift
+
+    def _finished(self, graph: Graph, few: Groups, lag: int) -> Tasks:
+        shift = [shift_task(graph, lag)] if self._needs_shift else []
+        return graph.add(CALL, (self._finish,), [*shift, few], self._partial_bytes)
 
     def _partials(self, graph: Graph, x: Expression, parts: Regions, lag: int) -> Tasks:
         if (inputs := summary_tasks(graph, x, parts, lag, self._spec)) is None:

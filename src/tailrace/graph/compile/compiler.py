@@ -22,11 +22,13 @@ from tailrace.graph.compile.reading import reads_of
 from tailrace.graph.compile.states import map_state, save_state, state_sizes
 from tailrace.graph.compile.traffic import bytes_read
 from tailrace.graph.compile.uses import scratch_bytes, uses_of
+from tailrace.graph.dask.tracing import Traced
 from tailrace.graph.ir import history
 from tailrace.graph.ir.expressions import Expression, Selection
-from tailrace.graph.ir.fields import MOST_STAGES, Source
+from tailrace.graph.ir.fields import MOST_STAGES, Constant
 from tailrace.graph.ir.gather import Applied
 from tailrace.graph.ir.lowering import gather
+from tailrace.graph.ir.moving_windows import sources_behind
 from tailrace.graph.ir.precision import widen_range
 from tailrace.graph.ir.subexpressions import fields_behind
 from tailrace.graph.ir.warmup import together
@@ -70,7 +72,7 @@ def compile_job(
     run = one_run([reaction.array.timeline for reaction in reactions.values()])
     expressions = [x for reaction in reactions.values() for x in reaction.expressions]
     with fallbacks.settled(expressions):
-        layouts = {x.layout.name: x.layout for x in fields_behind(expressions) if isinstance(x, Source)}
+        layouts = {x.layout.name: x.layout for x in sources_behind(expressions)}
         resumed = {n for n, x in reactions.items() if is_recipe and resumable.has_past_to_keep(x.expressions)}
         pipelines = sharing.pipelines(reactions, alone=resumed) if share else [[label] for label in reactions]
         specs = [
@@ -143,7 +145,15 @@ def _compile(
             (x.concurrent for x in fields_behind(expressions) if isinstance(x, Applied)), default=1
         ),
         index_lists={digest: graph.index_lists[digest] for digest in listed},
+        fixed_axes=_fixed_axes(expressions),
     )
+
+
+def _fixed_axes(expressions: list[Expression]) -> tuple[str, ...]:
+    """Coordinates that the analyst has taken reach an analysis only in a constant or in their code."""
+    if not any(isinstance(field, Constant | Traced | Applied) for field in fields_behind(expressions)):
+        return ()
+    return tuple(sorted({axis for source in sources_behind(expressions) for axis in source.fixed_axes}))
 
 
 def _result_bytes(array: VirtualArray) -> int:

@@ -19,6 +19,7 @@ from tailrace.graph.compile.states import describe, longest_looks_back
 from tailrace.graph.ir.expressions import Elementwise, Expression, Field, in_order
 from tailrace.graph.ir.fields import TIME, Derived, Drawn, Source
 from tailrace.graph.ir.history import Window, lagged_views, longest_leased_lag
+from tailrace.graph.ir.moving_windows import Distance
 from tailrace.graph.ir.subexpressions import fields_behind, inputs_of
 from tailrace.graph.templates.indices import IndexList
 from tailrace.graph.templates.tasks import Graph, Slots
@@ -141,6 +142,7 @@ def _roles(fields: Sequence[Field], feeding: set[Field]) -> dict[Field, str]:
         outlines = _outlines(fields_behind(field.view() for field in alike))
         roles |= {field: f"{roles[field]} #{outlines[field]}" for field in alike}
     roles |= {x: f"array {x.identity}: {_kind(x)}" for x in fields if isinstance(x, Source)}
+    roles |= {x: f"shift along {x.axis}" for x in fields if isinstance(x, Distance)}
     return roles | {TIME: "time"}
 
 

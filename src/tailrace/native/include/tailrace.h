@@ -78,6 +78,8 @@ typedef struct tailrace_block {
     /* Along an axis with a 1 here, neighbours both hold their common face, and both count it in `shape`.
      * The value of the block that starts there is the one that is sent. */
     int nodal[TAILRACE_MAX_DIMS];
+    /* Along an axis with a 1 here, an analyst's x.coords follows tailrace_shift. */
+    int moving[TAILRACE_MAX_DIMS];
 } tailrace_block;
 
 /* Where elements lie, for memory that is padded, interleaved or not row-major. */
@@ -137,6 +139,10 @@ int tailrace_wait_for_analysis(tailrace_bridge *bridge, double timeout_s);
  * none. The answer differs between ranks, so it must not guard a collective call.
  * After a failed open it is 0. */
 int tailrace_wants(tailrace_bridge *bridge, const char *name);
+
+/* For a moving window: from the next put on, the coordinates along this axis are the declared ones plus
+ * `distance`. Rank 0's value counts. */
+int tailrace_shift(tailrace_bridge *bridge, const char *axis, double distance);
 
 /* Memory to compute the next step's block into: row-major, with no ghost cells, and with undefined
  * contents. Pass it to the next put, which takes it back without a copy. Ask again for each step.

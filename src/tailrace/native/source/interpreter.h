@@ -9,6 +9,7 @@ struct tailrace_calls {
     int (*open)(const char *, int, int, const tailrace_block *, int, const tailrace_options *);
     int (*wait_for_analysis)(tailrace_bridge *, double);
     int (*wants)(tailrace_bridge *, const char *);
+    int (*shift)(tailrace_bridge *, const char *, double);
     int (*buffer)(tailrace_bridge *, const char *, const int *, void **);
     int (*put)(tailrace_bridge *, double, const tailrace_array *, int, int, tailrace_receipt *);
     int (*stage)(tailrace_bridge *, const tailrace_array *);

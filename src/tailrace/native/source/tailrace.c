@@ -114,6 +114,10 @@ int tailrace_wants(tailrace_bridge *bridge, const char *name) {
     FORWARD(wants, bridge, name);
 }
 
+int tailrace_shift(tailrace_bridge *bridge, const char *axis, double distance) {
+    FORWARD(shift, bridge, axis, distance);
+}
+
 static int lend(tailrace_bridge *bridge, const char *name, const int *number, void **data) {
     FORWARD(buffer, bridge, name, number, data);
 }

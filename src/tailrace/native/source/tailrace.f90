@@ -12,6 +12,7 @@ module tailrace
   public :: tailrace_open, tailrace_wait_for_analysis, tailrace_put, tailrace_stage, tailrace_redistribute
   public :: tailrace_wait_for_receipt, tailrace_statistics, tailrace_close, tailrace_error
   public :: tailrace_column, tailrace_label_axis, tailrace_wants, tailrace_buffer, tailrace_steering
+  public :: tailrace_shift
 
   integer, parameter, public :: TAILRACE_FAILED = -1
   integer, parameter, public :: TAILRACE_ACCEPTED = 0, TAILRACE_SKIPPED = 1, TAILRACE_PENDING = 2
@@ -47,7 +48,7 @@ module tailrace
     integer(c_int) :: every = 0, is_static = 0
     type(c_ptr) :: units = c_null_ptr
     type(c_axis) :: axes(MAX_DIMS)
-    integer(c_int) :: is_column = 0, nodal(MAX_DIMS) = 0
+    integer(c_int) :: is_column = 0, nodal(MAX_DIMS) = 0, moving(MAX_DIMS) = 0
   end type
 
   type, bind(c) :: c_layout
@@ -117,6 +118,13 @@ module tailrace
       import
       type(c_ptr), value :: bridge
       character(kind=c_char), intent(in) :: name(*)
+    end function
+
+    integer(c_int) function c_shift(bridge, axis, distance) bind(c, name="tailrace_shift")
+      import
+      type(c_ptr), value :: bridge
+      character(kind=c_char), intent(in) :: axis(*)
+      real(c_double), value :: distance
     end function
 
     type(c_ptr) function c_buffer(bridge, name) bind(c, name="tailrace_buffer")
@@ -254,12 +262,13 @@ contains
 
   ! Names an axis, counted from 1. `coords` are those of the whole axis or of this block, without ghost
   ! cells. If one axis of a block has a name, all of them need one.
-  subroutine tailrace_label_axis(block, axis, name, coords, units)
+  subroutine tailrace_label_axis(block, axis, name, coords, units, moving)
     type(tailrace_block), intent(inout) :: block
     integer, intent(in) :: axis
     character(*), intent(in) :: name
     real(c_double), intent(in), optional :: coords(:)
     character(*), intent(in), optional :: units
+    logical, intent(in), optional :: moving
     integer :: place
 
     place = axis
@@ -267,6 +276,7 @@ contains
     block%axes(place)%name = trim(name) // c_null_char
     if (present(coords)) block%axes(place)%coords = coords
     if (present(units)) block%axes(place)%units = trim(units) // c_null_char
+    if (present(moving)) block%fields%moving(place) = merge(1_c_int, 0_c_int, moving)
   end subroutine
 
   subroutine tailrace_open(bridge, address, rank, size, blocks, put_timeout, buffer_bytes, stat, first_step)
@@ -310,6 +320,17 @@ contains
 
     tailrace_wants = c_wants(bridge%handle, trim(name) // c_null_char) == 1
   end function
+
+  ! For a moving window: from the next put on, the coordinates along the axis of this name are the declared
+  ! ones plus `distance`. Rank 0's value counts.
+  subroutine tailrace_shift(bridge, axis, distance, stat)
+    type(tailrace_bridge), intent(in) :: bridge
+    character(*), intent(in) :: axis
+    real(c_double), intent(in) :: distance
+    integer, intent(out), optional :: stat
+
+    call set_stat(c_shift(bridge%handle, trim(axis) // c_null_char, distance), stat)
+  end subroutine
 
   ! Memory to compute the next step's block into, for c_f_pointer with the block's shape. The next put
   ! takes it back. It is a null pointer only for a wrong name, bridge or `block`, which chooses one of

@@ -159,7 +159,8 @@ class _Assembler:
         for field in ("global_shape", "dtype", "every", "static"):
             _require_agreement(name, field, [(t, getattr(entry.empty_block, field)) for t, entry in parts])
         held = [(table, entry) for table, entry in parts if entry.blocks]
-        _require_agreement(name, "dims", [(table, entry.empty_block.dims) for table, entry in held])
+        for field in ("dims", "moving"):
+            _require_agreement(name, field, [(t, getattr(entry.empty_block, field)) for t, entry in held])
         _require_agreement(name, "units", [(table, _units(name, entry.empty_block)) for table, entry in held])
         _require_agreement(
             name, "axes with coords", [(table, _labelled_dims(entry)) for table, entry in held]
@@ -183,6 +184,7 @@ class _Assembler:
             block.static,
             labels,
             block.columns,
+            block.moving or (),
         )
 
 

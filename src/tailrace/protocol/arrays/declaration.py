@@ -42,6 +42,8 @@ class Block(Struct):
     """Only particles have these. The block is then the one cell that stands for the rank's rows."""
     nodal: Any = None
     """For each axis, whether neighbours both hold their common face. The block that starts there owns it."""
+    moving: Any = None
+    """The name of the axis that `put` shifts, or several names. `x.coords` then follows the window there."""
 
     def __post_init__(self) -> None:
         self.global_shape, self.start, self.shape = (
@@ -89,6 +91,10 @@ class Block(Struct):
         self.units = None if self.units is None else coordinates.checked_units(self.units)
         if self.coords is not None and self.digests is None:
             self._take_shares()
+        if self.moving is not None:
+            self.moving = (self.moving,) if isinstance(self.moving, str) else tuple(self.moving)
+            if not set(self.moving) <= set(self.dims or ()):
+                raise ValueError(f"`moving` must name some of the axes {self.dims}, not {self.moving}")
         words = [each for share in (self.coords or {}).values() for each in share if isinstance(each, str)]
         for text in [*(self.dims or ()), *(self.units or ()), *(self.units or {}).values(), *words]:
             check_name(text, "a label")
@@ -140,6 +146,7 @@ class Layout(Struct, frozen=True):
     labels: Labels | None = None
     columns: tuple[Column, ...] = ()
     """Only particles have these. The array then has one cell for each rank."""
+    moving: tuple[str, ...] = ()
 
     @property
     def nbytes(self) -> int:

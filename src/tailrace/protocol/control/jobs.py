@@ -17,6 +17,7 @@ from tailrace.protocol.arrays.index_lists import Digests
 from tailrace.protocol.arrays.integers import Integers, pack_columns, unpack_columns
 from tailrace.protocol.arrays.labels import Labels
 from tailrace.protocol.arrays.particles import ColumnRead
+from tailrace.protocol.arrays.shifts import Shift
 from tailrace.protocol.arrays.summaries import SummarySpec
 from tailrace.protocol.control.by_partition import (
     NO_AMOUNTS,
@@ -65,6 +66,7 @@ class Timestamp(Message):
     time: float
     checkpoints: tuple[int, ...] = ()
     """As in `TimestampCopy`."""
+    shift: Shift = ()
 
 
 class Read(Struct, frozen=True, array_like=True, gc=False, omit_defaults=True):
@@ -356,6 +358,8 @@ class AnalysisSpec(Struct, frozen=True):
     """The size of a step's result, as far as that is known before it is computed."""
     concurrent: int = 1
     """The greatest `concurrent` among its calls of `apply`."""
+    fixed_axes: tuple[str, ...] = ()
+    """The axes whose declared coordinates it may hold as constants. A step that shifts one fails."""
 
     @property
     def reads_particles(self) -> bool:

@@ -10,7 +10,7 @@ from tailrace.protocol.wire.messages import TimestampCopy
 
 
 def timestamp_of(copy: TimestampCopy) -> Timestamp:
-    return Timestamp(copy.key.step, copy.time, copy.checkpoints)
+    return Timestamp(copy.key.step, copy.time, copy.checkpoints, copy.shift)
 
 
 class Timestamps:

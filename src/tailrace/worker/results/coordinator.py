@@ -12,6 +12,7 @@ from math import isfinite
 
 from msgspec.structs import replace
 
+from tailrace.protocol.arrays import shifts
 from tailrace.protocol.control import clocks
 from tailrace.protocol.control.jobs import COORDINATOR, ResultStatus
 from tailrace.protocol.control.placement import FORFEIT, RESUMED, Checkpoint, Turn, Watermark
@@ -60,7 +61,7 @@ class Coordinator:
             self._steers = ""
         self._has_state = bool(analysis.spec.state_bytes)
         self._has_scans = bool(self._has_state and analysis.spec.states.slots)
-        self._states = analysis.spec.states
+        self._states, self._fixed_axes = analysis.spec.states, analysis.spec.fixed_axes
         self._follows_clock = self._has_scans and analysis.spec.states.follows_clock
         self._written = self._pipeline.resume
         self._unsent: deque[tuple[m.Record, Payload]] = deque()
@@ -155,11 +156,11 @@ class Coordinator:
 
     def _settle(self, step: int, cursor: Cursor) -> bool:
         """Writes an admitted step's record once it has failed, is lost or is replicated, and says if so."""
-        state_version, time = (
-            self._written.state_version,
-            self._timestamps[step].time if step in self._timestamps else None,
-        )
+        state_version, timestamp = self._written.state_version, self._timestamps.get(step)
+        time, shift = (timestamp.time, timestamp.shift) if timestamp else (None, ())
         ended, payload = self._outcomes.get(step, (None, b""))
+        if ended and (refusal := shifts.refusal(self._fixed_axes, shift)):
+            ended, payload = m.Ended(self._pipeline.id, step, "failed", refusal), b""
         unsure = False
         if ended and time is not None and ended.status == "failed":
             pass
@@ -206,7 +207,7 @@ class Coordinator:
         )
         watermark = self._noting_checkpoints(watermark, step)
         status = None if unsure else ended.status
-        self._write(watermark, status, reason, time, payload, ended.numbers if self._steers else None)
+        self._write(watermark, status, reason, time, payload, ended.numbers if self._steers else None, shift)
         self._services.tell(self._view.me, m.NextState(self._pipeline.id, self._written), b"")
         return True
 
@@ -310,13 +311,14 @@ class Coordinator:
         time: float | None = None,
         value: Payload = b"",
         numbers: Numbers | None = None,
+        shift: shifts.Shift = (),
     ) -> None:
         start, self._written = self._written.step, watermark
         oldest, recorded = (
             self._results.oldest_to_keep(self._pipeline),
             self._results.recorded(self._pipeline),
         )
-        record = m.Record(start, watermark, status, reason, time, oldest, numbers, recorded)
+        record = m.Record(start, watermark, status, reason, time, oldest, numbers, recorded, shift)
         self._unsent.append((record, value))
 
     def _send_records(self, committed: int) -> None:

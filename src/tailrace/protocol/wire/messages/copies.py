@@ -6,6 +6,7 @@ from typing import TypeAlias
 from msgspec import Struct
 
 from tailrace.protocol.arrays import particles
+from tailrace.protocol.arrays.shifts import Shift
 from tailrace.protocol.control.jobs import Part, ResultStatus
 from tailrace.protocol.control.placement import Watermark
 from tailrace.protocol.control.steering import Numbers
@@ -59,6 +60,7 @@ class Record(Struct, frozen=True, array_like=True, gc=False):
     """The value, if it steers the simulation."""
     recorded: int = 0
     """A recorder has the results before this step on disk."""
+    shift: Shift = ()
 
 
 class Copy(Message):
@@ -98,6 +100,7 @@ class TimestampCopy(Copy):
     time: float
     checkpoints: tuple[int, ...] = ()
     """The last two steps up to this one that were put as checkpoints."""
+    shift: Shift = ()
 
 
 class EndMarkerCopy(Copy):
