@@ -6,6 +6,7 @@ import os
 import subprocess
 import sys
 from contextlib import contextmanager
+from itertools import islice
 from pathlib import Path
 
 import numpy as np
@@ -193,14 +194,24 @@ def test_a_restart_goes_on_from_the_checkpoints_iteration(launch, client, tmp_pa
     np.testing.assert_allclose(results[-1].value, np.trapezoid(FIELD, axis=0) / 5)
 
 
+def test_blocks_move_between_ranks_at_the_given_interval(launch, client, tmp_path):
+    """Rank 0 keeps its block, rank 2 gets its first, and then loses it again."""
+    files = write_series(tmp_path / "data.bp5", edges=lambda step: [3, 5] if step in (2, 3) else [3])
+    with submitted(client, averaging_recipe, "moving") as job:
+        launch("copier", files, 3, RedistributeInterval=20)
+        results = list(islice(job.results("mean", timeout=PATIENCE_S), 6))
+    assert [(result.step, result.since) for result in results] == [(step, 0) for step in range(6)]
+    np.testing.assert_allclose(results[-1].value, np.trapezoid(FIELD, axis=0) / 5)
+
+
 SCRIPT = """
 import json, sys, adios2, numpy as np
 adios = adios2.Adios()
 io = adios.declare_io("output")
 io.set_engine("plugin")
 io.set_parameters(json.loads(sys.argv[1]))
-def write(name, length=4, dtype=float, shape=4):
-    stream.write(name, np.ones(length, dtype), [shape], [0], [length])
+def write(name, length=4, start=0, shape=4):
+    stream.write(name, np.full(length, 1.0 + start), [shape], [start], [length])
 with adios2.Stream(io, "unused", "w") as stream:
     for step in range(3):
         stream.begin_step()
@@ -251,6 +262,13 @@ def test_a_step_that_cannot_be_carried_aborts_the_run(statement, words, environm
 
 def test_blocks_that_overlap_are_refused(environment, cluster):
     assert "overlap" in fail(environment, {"Address": str(cluster.address)}, "write('phi', 2)")
+
+
+def test_nodal_blocks_share_their_faces(environment, cluster, client):
+    parameters = json.dumps(PLUGIN | {"Address": str(cluster.address), "Nodal": "B, E/*:0"})
+    with submitted(client, lambda arrays: {"field": arrays["E/x"] + 0}, "nodal") as job:
+        run(sys.executable, "-c", SCRIPT, parameters, "write('E/x', 3); write('E/x', 2, 2)", env=environment)
+        np.testing.assert_array_equal(values(published(job.latest())["field"]), [[1, 1, 3, 3]] * 3)
 
 
 def test_a_missing_adios2_is_named(tmp_path):

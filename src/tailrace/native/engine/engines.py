@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 
 from tailrace.native.engine import messages as m
 from tailrace.native.engine import openpmd, plain
-from tailrace.native.engine.feed import Feed, first_number
+from tailrace.native.engine.feed import Feed
 from tailrace.native.engine.settings import Settings, read_settings
 from tailrace.native.engine.steps import Chunk, Output, Variable
 
@@ -105,17 +105,15 @@ class Engines:
         engine.borrowed.clear()
 
     def _end_step(self, engine: Engine, call: m.EndStep) -> None:
-        output = Output(_variables(engine.staged), call.variables, m.Attributes(call.attributes))
-        engine.staged, engine.borrowed = [], []
+        output = Output(_variables(call.variables, engine.staged), m.Attributes(call.attributes))
+        has_puts, engine.staged, engine.borrowed = bool(engine.staged), [], []
         settings, address = engine.settings, engine.settings.address
         read_step = openpmd.read_step if openpmd.is_openpmd(output) else plain.read_step
         step, feed = read_step(output, settings), self._feeds.get(address)
         # As it closes, openPMD may add a step that has only the attributes of the one before.
-        if step and (
-            output.variables or not feed or step.iteration is None or step.iteration != feed.iteration
-        ):
+        if step and not (feed and step.iteration == feed.iteration and not has_puts):
             if feed is None:
-                number = self._next_numbers.get(address) or first_number(settings, step.iteration)
+                number = self._next_numbers.get(address) or settings.first_number(step.iteration)
                 feed = self._feeds[address] = Feed(settings, step, number)
             feed.put(step)
             engine.steps += 1
@@ -129,12 +127,18 @@ class Engines:
                 self._report(f"steps {undelivered} were not delivered in time")
 
 
-def _variables(staged: list[tuple[m.Put, NDArray[Any]]]) -> dict[str, Variable]:
-    variables: dict[str, Variable] = {}
+def _variables(
+    defined: dict[str, m.Definition], staged: list[tuple[m.Put, NDArray[Any]]]
+) -> dict[str, Variable]:
+    variables = {
+        name: Variable(definition.kind, m.dtype_of(definition.type), definition.shape, [])
+        for name, definition in defined.items()
+        if definition.type != m.TEXT
+    }
     for call, values in staged:
-        variable = variables.setdefault(call.name, Variable(call.kind, call.shape, []))
-        variable.shape = call.shape  # A program may extend a variable between its puts.
-        variable.chunks.append(Chunk(call.start if call.kind == m.GLOBAL_ARRAY else (), values))
+        if call.name not in variables:
+            raise ValueError(f"the variable {call.name!r} was removed before the end of its step")
+        variables[call.name].chunks.append(Chunk(call.start if call.kind == m.GLOBAL_ARRAY else (), values))
     for variable in variables.values():
         variable.chunks.sort(key=attrgetter("start"))
     return variables

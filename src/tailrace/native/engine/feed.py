@@ -1,12 +1,13 @@
 """Puts an engine's steps through a bridge. ADIOS2 has no declarations, so the first step stands for one."""
 
 import signal
+from dataclasses import replace
 from typing import Any
 
-from tailrace.bridge import Bridge
-from tailrace.datasets.openpmd_standard import Grid, shifts
+from tailrace.bridge import Bridge, Receipt
+from tailrace.datasets.openpmd_standard import shifts
 from tailrace.native.engine.settings import Settings, matches
-from tailrace.native.engine.steps import Step, Variable
+from tailrace.native.engine.steps import Chunk, Step, Variable
 from tailrace.protocol.arrays.declaration import Block
 
 _FAULTS = {signal.SIGBUS, signal.SIGFPE, signal.SIGILL, signal.SIGSEGV}
@@ -14,14 +15,19 @@ _FAULTS = {signal.SIGBUS, signal.SIGFPE, signal.SIGILL, signal.SIGSEGV}
 
 class Feed:
     def __init__(self, settings: Settings, first: Step, number: int) -> None:
-        self.settings = settings
-        self.position = self._first_number = number
+        self._settings = settings
+        self.position = number
         """The number of the next step."""
         self.iteration: int | None = None
         """The program's own number for the latest step."""
-        self._statics = {name for name in first.fields if matches(name, settings.static)}
-        self._forms, self._boxes, self._grids = _forms(first), self._boxes_in(first), _grids(first)
-        self._species = first.particles.keys()
+        self._receipt: Receipt | None = None
+        self._statics = {
+            name: replace(field, chunks=[Chunk(start, values.copy("K")) for start, values in field.chunks])
+            for name, field in first.fields.items()
+            if matches(name, settings.static)
+        }
+        """The program may put them only once, but the bridge needs them again whenever blocks have moved."""
+        self._forms, self._boxes, self._grids = _forms(first), self._boxes_in(first), first.grids
         # As in tailrace_open, the bridge's threads start with the host's signals blocked.
         host_mask = signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals() - _FAULTS)
         try:
@@ -38,34 +44,58 @@ class Feed:
             signal.pthread_sigmask(signal.SIG_SETMASK, host_mask)
 
     def put(self, step: Step) -> None:
-        settings, bridge, is_first = self.settings, self.bridge, self.position == self._first_number
-        self._check_iteration(step.iteration)
-        self._check_forms(step)
-        if self._boxes_in(step) != self._boxes:
-            boxes = self._boxes_in(step)
-            name = min(name for name in boxes | self._boxes if boxes.get(name) != self._boxes.get(name))
-            raise ValueError(
-                f"this rank's blocks of {name!r} are not those of its first step. If it is not put on every "
-                "step, name it in the parameter Static or Ignore"
-            )
-        if moved := shifts(self._grids, _grids(step)):
+        settings, bridge = self._settings, self.bridge
+        iteration = self.position if step.iteration is None else step.iteration
+        fields = {name: field for name, field in step.fields.items() if name not in self._statics}
+        wait_s = settings.step_wait
+        if self.iteration is None:
+            fields, wait_s = fields | self._statics, settings.first_wait
+        else:
+            settings.check_sequence(self.iteration, iteration)
+            if settings.may_redistribute(self.iteration, iteration):
+                self._redistribute(step)
+                fields |= self._statics
+                # The cluster needs a moment for new blocks. One that skips steps anyway is not waited for.
+                if self._receipt and self._receipt.status != "skipped":
+                    wait_s = max(wait_s, settings.first_wait)
+        self._check_declared(step)
+        if moved := shifts(self._grids, step.grids):
             raise ValueError(f"the grid has changed along {min(moved)!r}, which the engine cannot carry")
-        bridge.wait_for_analysis(settings.first_wait if is_first else settings.step_wait)
-        arrays: dict[str, Any] = {
-            name: _unlisted([chunk.values for chunk in field.chunks])
-            for name, field in step.fields.items()
-            if is_first or name not in self._statics
-        }
+        bridge.wait_for_analysis(wait_s)
+        arrays = {name: _unlisted([chunk.values for chunk in field.chunks]) for name, field in fields.items()}
         arrays |= {name: species.table() for name, species in step.particles.items() if bridge.wants(name)}
-        is_checkpoint = settings.is_checkpoint(self.position if step.iteration is None else step.iteration)
-        bridge.put(arrays, time=step.time, checkpoint=is_checkpoint)
-        self.position, self.iteration = self.position + 1, step.iteration
+        # The program never sees the receipt, so it would gain nothing by waiting for it.
+        self._receipt = bridge.put(
+            arrays, step.time, wait=False, checkpoint=settings.is_checkpoint(iteration)
+        )
+        self.position, self.iteration = self.position + 1, iteration
+
+    def _redistribute(self, step: Step) -> None:
+        self._forms, self._boxes = _forms(step) | self._forms, self._boxes_in(step)
+        self.bridge.redistribute(self._declaration(step))
 
     def _declaration(self, step: Step) -> dict[str, Any]:
         fields = {
-            name: _unlisted(_blocks(field, name in self._statics)) for name, field in step.fields.items()
+            name: _unlisted(self._blocks(name, field))
+            for name, field in (step.fields | self._statics).items()
         }
         return fields | {name: species.declaration for name, species in step.particles.items()}
+
+    def _blocks(self, name: str, field: Variable) -> list[Block]:
+        units = {"": field.units} if field.units else {}
+        options: dict[str, Any] = {"static": name in self._statics}
+        if grid := self._grids.get(name):
+            units |= dict.fromkeys(grid.axes, "m")
+            options |= {
+                "dims": grid.dims,
+                "coords": {label: axis.coords() for label, axis in grid.axes.items()},
+            }
+        if any(nodal := [self._settings.is_nodal(name, axis) for axis in range(len(field.shape))]):
+            options["nodal"] = nodal
+        return [
+            Block(field.shape, start, values.shape, field.dtype, units=units or None, **options)
+            for start, values in field.chunks
+        ]
 
     def _boxes_in(self, step: Step) -> dict[str, list[tuple[tuple[int, ...], tuple[int, ...]]]]:
         """The start and shape of each block that is put on every step."""
@@ -75,22 +105,7 @@ class Feed:
             if name not in self._statics
         }
 
-    def _check_iteration(self, iteration: int | None) -> None:
-        if iteration is None or self.iteration is None:
-            return
-        if iteration <= self.iteration:
-            raise ValueError(
-                f"iteration {iteration} comes after iteration {self.iteration}: "
-                "give the engine one series, and close its iterations in order"
-            )
-        if (interval := self.settings.interval) and _step_of(iteration, interval) != _step_of(
-            self.iteration, interval
-        ) + 1:
-            raise ValueError(
-                f"the parameter Interval is {interval}, but iteration {iteration} follows {self.iteration}"
-            )
-
-    def _check_forms(self, step: Step) -> None:
+    def _check_declared(self, step: Step) -> None:
         for name, form in _forms(step).items():
             if name not in self._forms:
                 raise ValueError(f"{name!r} was not in the first step: put it there, or name it in Ignore")
@@ -98,48 +113,18 @@ class Feed:
                 raise ValueError(
                     f"{name!r} has changed from {self._forms[name]} to {form}: name it in Ignore"
                 )
-
-
-def first_number(settings: Settings, iteration: int | None) -> int:
-    """The number of the step that a process begins with. After a restart it must fit the run before."""
-    if settings.first_step is not None or not iteration:
-        return settings.first_step or 0
-    if settings.interval is None:
-        raise ValueError(
-            f"the output begins at iteration {iteration}, so the engine cannot tell which step that is: "
-            "set the parameter Interval to the number of iterations between outputs, or give FirstStep"
-        )
-    return _step_of(iteration, settings.interval)
-
-
-def _step_of(iteration: int, interval: int) -> int:
-    """It rounds up, since a code may add an output at its last iteration."""
-    return -(-iteration // interval)
+        if (boxes := self._boxes_in(step)) != self._boxes:
+            name = min(name for name in boxes | self._boxes if boxes.get(name) != self._boxes.get(name))
+            raise ValueError(
+                f"this rank's blocks of {name!r} have changed: if it is not put on every step, name it in "
+                "Static or Ignore, and if blocks move between ranks, set RedistributeInterval"
+            )
 
 
 def _forms(step: Step) -> dict[str, object]:
     """What must stay the same on every step."""
-    fields = {
-        name: (field.chunks[0].values.dtype, field.shape, field.units) for name, field in step.fields.items()
-    }
+    fields = {name: (field.dtype, field.shape, field.units) for name, field in step.fields.items()}
     return {**fields, **{name: species.declaration.columns for name, species in step.particles.items()}}
-
-
-def _grids(step: Step) -> dict[str, Grid]:
-    return {name: field.grid for name, field in step.fields.items() if field.grid}
-
-
-def _blocks(field: Variable, is_static: bool) -> list[Block]:
-    units = {"": field.units} if field.units else {}
-    labels: dict[str, Any] = {}
-    if field.grid:
-        units |= dict.fromkeys(field.grid.axes, "m")
-        coords = {label: axis.coords() for label, axis in field.grid.axes.items()}
-        labels = {"dims": field.grid.dims, "coords": coords}
-    return [
-        Block(field.shape, start, values.shape, values.dtype, static=is_static, units=units or None, **labels)
-        for start, values in field.chunks
-    ]
 
 
 def _unlisted(held: list[Any]) -> Any:

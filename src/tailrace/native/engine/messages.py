@@ -42,7 +42,6 @@ class Put(Call):
     name: str
     type: str
     kind: str
-    shape: tuple[int, ...]
     start: tuple[int, ...]
     count: tuple[int, ...]
     memory_start: tuple[int, ...]
@@ -76,9 +75,14 @@ class Attribute(Struct):
     """Texts, or the bytes of numbers in hexadecimal."""
 
 
+class Definition(Struct):
+    type: str
+    kind: str
+    shape: tuple[int, ...]
+
+
 class EndStep(Call):
-    variables: dict[str, str]
-    """The type of each variable that is defined, whether or not this rank has put it."""
+    variables: dict[str, Definition]
     attributes: dict[str, Attribute]
 
 

@@ -9,7 +9,7 @@ from numpy.typing import NDArray
 
 from tailrace.bridge.particles.declaration import Particles
 from tailrace.datasets import openpmd_standard as standard
-from tailrace.native.engine.messages import GLOBAL_ARRAY, GLOBAL_VALUE, Attributes, dtype_of
+from tailrace.native.engine.messages import GLOBAL_ARRAY, GLOBAL_VALUE, Attributes
 from tailrace.native.engine.settings import Settings, matches
 from tailrace.native.engine.steps import Chunk, Output, Species, Step, Variable, count_rows, joined
 
@@ -22,11 +22,14 @@ class _Component(NamedTuple):
 
     attributes: Attributes
     record: Attributes
-    dtype: np.dtype[Any]
-    written: Variable | None
-    """What this rank has put."""
+    variable: Variable
     is_constant: bool
-    """It has no variable, and the attributes `value` and `shape` stand for one."""
+    """ADIOS2 has no variable for it, and the attributes `value` and `shape` stand for one."""
+
+    @property
+    def is_written(self) -> bool:
+        """Whether this rank has put any of it."""
+        return bool(self.variable.chunks)
 
     @property
     def unit_si(self) -> float:
@@ -43,7 +46,7 @@ class _Component(NamedTuple):
 def is_openpmd(output: Output) -> bool:
     if "/openPMD" in output.attributes:
         return True
-    if not output.attributes and any(map(_USUAL_PATH.match, output.types)):
+    if not output.attributes and any(map(_USUAL_PATH.match, output.variables)):
         raise ValueError(
             "this rank writes openPMD without its attributes, which the engine needs on every rank: "
             "leave adios2.attribute_writing_ranks out of openPMD's options"
@@ -59,11 +62,16 @@ def read_step(output: Output, settings: Settings) -> Step | None:
     iteration = output.attributes.under(base)
     step = Step(time=float(iteration["time"][0]) * float(iteration.first("timeUnitSI", 1)), iteration=number)
     if settings.rank == 0:
-        step.fields[standard.ITERATION] = Variable(GLOBAL_VALUE, (), [Chunk((), np.array(number, np.int64))])
+        step.fields[standard.ITERATION] = Variable(
+            GLOBAL_VALUE, np.dtype(np.int64), (), [Chunk((), np.array(number, np.int64))]
+        )
 
     meshes_path = f"{base}/{output.attributes.first('/meshesPath', 'meshes/')}"
     for name, component in _components(output, meshes_path, 1, settings).items():
-        if component.written or (component.is_constant and settings.rank == 0):
+        step.grids[name] = standard.grid_of(
+            component.record, component.attributes.get("position", [0.0]), component.variable.shape
+        )
+        if component.is_written or (component.is_constant and settings.rank == 0):
             step.fields[name] = _mesh(component)
 
     particles_path = f"{base}/{output.attributes.first('/particlesPath', 'particles/')}"
@@ -98,49 +106,45 @@ def _components(output: Output, group: str, record_depth: int, settings: Setting
     values = (name.removesuffix("/value") for name in attributes if name.endswith("/value"))
     constants = {path for path in values if f"{path}/shape" in attributes}
     components = {}
-    for path in sorted(constants | output.types.keys()):
+    for path in sorted(constants | output.variables.keys()):
         if path.startswith(group) and not matches(name := path.removeprefix(group), settings.ignore):
-            is_constant = path not in output.types
-            components[name] = _Component(
-                attributes.under(path),
-                attributes.under(group + "/".join(name.split("/")[:record_depth])),
-                attributes[f"{path}/value"].dtype if is_constant else dtype_of(output.types[path]),
-                output.variables.get(path),
-                is_constant,
-            )
+            own, variable = attributes.under(path), output.variables.get(path)
+            record = attributes.under(group + "/".join(name.split("/")[:record_depth]))
+            stored = variable or Variable(GLOBAL_ARRAY, own["value"].dtype, tuple(own["shape"].tolist()), [])
+            components[name] = _Component(own, record, stored, is_constant=variable is None)
     return components
 
 
 def _mesh(component: _Component) -> Variable:
-    if component.written:
-        shape, unit_si = component.written.shape, component.unit_si
-        chunks = [Chunk(start, standard.in_si(values, unit_si)) for start, values in component.written.chunks]
-    else:
-        shape = tuple(component.attributes["shape"].tolist())
+    shape, unit_si = component.variable.shape, component.unit_si
+    if component.is_constant:
         chunks = [Chunk((0,) * len(shape), component.constant(shape))]
-    grid = standard.grid_of(component.record, component.attributes.get("position", [0.0]), shape)
-    return Variable(GLOBAL_ARRAY, shape, chunks, component.units, grid)
+    else:
+        chunks = [
+            Chunk(start, standard.in_si(values, unit_si)) for start, values in component.variable.chunks
+        ]
+    return Variable(GLOBAL_ARRAY, chunks[0].values.dtype, shape, chunks, component.units)
 
 
 def _species(name: str, components: Mapping[str, _Component], settings: Settings) -> Species:
-    rows = count_rows(name, {column: part.written for column, part in components.items() if part.written})
+    rows = count_rows(name, {column: part.variable for column, part in components.items() if part.is_written})
     if settings.rank == 0 and all(component.is_constant for component in components.values()):
         rows = int(next(iter(components.values())).attributes["shape"][0])
     dtypes = {
-        column: standard.column_dtype(record, component.dtype, component.unit_si)
+        column: standard.column_dtype(record, component.variable.dtype, component.unit_si)
         for column, component in components.items()
         if (record := column.partition("/")[0]) != standard.OFFSET
     }
     units = {column: unit for column in dtypes if (unit := components[column].units)}
     for column, component in components.items():
         # ADIOS2 keeps the attributes of an earlier step, at which the species may have been empty.
-        if rows and not component.written and not component.attributes.first("shape"):
+        if rows and not component.is_written and not component.attributes.first("shape"):
             raise ValueError(f"this rank has put {rows} rows of {name!r}, but not their column {column!r}")
 
     def load(column: str) -> NDArray[Any]:
-        if (component := components[column]).written:
-            return standard.in_si(joined(component.written), component.unit_si)
-        return component.constant((rows,)) if rows else np.empty(0, component.dtype)
+        if (component := components[column]).is_written:
+            return standard.in_si(joined(component.variable), component.unit_si)
+        return component.constant((rows,)) if rows else np.empty(0, component.variable.dtype)
 
     def table() -> dict[str, NDArray[Any]]:
         columns = {column: load(column).astype(dtype, copy=False) for column, dtype in dtypes.items()}
@@ -150,7 +154,7 @@ def _species(name: str, components: Mapping[str, _Component], settings: Settings
             if (
                 record == standard.OFFSET
                 and position in columns
-                and (offset.written or offset.attributes.first("value"))
+                and (offset.is_written or offset.attributes.first("value"))
             ):
                 columns[position] = columns[position] + load(path)
         return columns

@@ -1,13 +1,9 @@
 """The step of a program that calls ADIOS2 itself. Its arrays have the names of its variables."""
 
 from dataclasses import replace
-from typing import Any
-
-import numpy as np
-from numpy.typing import NDArray
 
 from tailrace.bridge.particles.declaration import Particles
-from tailrace.native.engine.messages import GLOBAL_ARRAY, GLOBAL_VALUE, LOCAL_VALUE, dtype_of
+from tailrace.native.engine.messages import GLOBAL_ARRAY, GLOBAL_VALUE, LOCAL_VALUE
 from tailrace.native.engine.settings import Settings, listed, matches
 from tailrace.native.engine.steps import Chunk, Output, Species, Step, Variable, count_rows, joined
 
@@ -18,14 +14,15 @@ def read_step(output: Output, settings: Settings) -> Step:
         step.particles[name] = _species(name, output, settings)
     for name, variable in output.variables.items():
         # Many programs put a single value on every rank. As in a file, rank 0's is the one that counts.
-        is_repeated = variable.kind == GLOBAL_VALUE and settings.rank != 0
-        if is_repeated or matches(name, settings.ignore) or matches(name, settings.particles):
+        if not variable.chunks or (variable.kind == GLOBAL_VALUE and settings.rank != 0):
+            continue
+        if matches(name, settings.ignore) or matches(name, settings.particles):
             continue
         if variable.kind == GLOBAL_VALUE:
             variable = replace(variable, chunks=variable.chunks[-1:])
         elif variable.kind == LOCAL_VALUE:
             cell = Chunk((settings.rank,), variable.chunks[-1].values.reshape(1))
-            variable = Variable(GLOBAL_ARRAY, (settings.ranks,), [cell])
+            variable = Variable(GLOBAL_ARRAY, variable.dtype, (settings.ranks,), [cell])
         elif variable.kind != GLOBAL_ARRAY:
             raise ValueError(
                 f"{name!r} has no global shape and start, so its blocks have no place: "
@@ -37,7 +34,7 @@ def read_step(output: Output, settings: Settings) -> Step:
 
 def _time(output: Output, settings: Settings) -> float | None:
     clock = output.variables.get(settings.time or "time")
-    if clock and clock.chunks[-1].values.size == 1:
+    if clock and clock.chunks and clock.chunks[-1].values.size == 1:
         return float(clock.chunks[-1].values.item())
     if settings.time:
         raise ValueError(f"the parameter Time is {settings.time!r}, but rank 0 has put no such single value")
@@ -51,26 +48,14 @@ def _units(name: str, output: Output) -> str | None:
 
 
 def _species(name: str, output: Output, settings: Settings) -> Species:
-    paths = {
-        path.removeprefix(f"{name}/"): path
-        for path in output.types
+    columns = {
+        path.removeprefix(f"{name}/"): variable
+        for path, variable in output.variables.items()
         if path.startswith(f"{name}/") and not matches(path, settings.ignore)
     }
-    if not paths:
+    if not columns:
         raise ValueError(f"the parameter Particles names {name!r}, but no variable begins with '{name}/'")
-    written = {column: output.variables[path] for column, path in paths.items() if path in output.variables}
-    for column, path in paths.items() if written else ():
-        if column not in written or written[column].chunks[0].values.ndim != 1:
-            raise ValueError(
-                f"{path!r} is a column of particles, so it must be put with the others, on one axis"
-            )
-    count_rows(name, written)
-    dtypes = {column: dtype_of(output.types[path]) for column, path in paths.items()}
-    units = {column: unit for column, path in paths.items() if (unit := _units(path, output))}
-
-    def table() -> dict[str, NDArray[Any]]:
-        return {
-            column: joined(written[column]) if written else np.empty(0, dtypes[column]) for column in paths
-        }
-
-    return Species(Particles(dtypes, units), table)
+    count_rows(name, columns)
+    dtypes = {column: variable.dtype for column, variable in columns.items()}
+    units = {column: unit for column in columns if (unit := _units(f"{name}/{column}", output))}
+    return Species(Particles(dtypes, units), lambda: {column: joined(columns[column]) for column in columns})

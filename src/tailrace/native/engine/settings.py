@@ -3,6 +3,7 @@
 import difflib
 from collections.abc import Mapping
 from fnmatch import fnmatchcase
+from math import ceil
 from typing import Annotated
 
 import msgspec
@@ -23,6 +24,7 @@ class Settings(msgspec.Struct, rename="pascal", frozen=True):
     ignore: str = ""
     static: str = ""
     particles: str = ""
+    nodal: str = ""
     time: str | None = None
     first_wait: Seconds = 60.0
     step_wait: Seconds = 0.0
@@ -30,12 +32,44 @@ class Settings(msgspec.Struct, rename="pascal", frozen=True):
     interval: Count | None = None
     checkpoint_interval: Count | None = None
     first_checkpoint: int = 0
+    redistribute_interval: Count | None = None
     put_timeout: float = PUT_TIMEOUT_S
     buffer_bytes: int | None = None
 
     def is_checkpoint(self, iteration: int) -> bool:
         since_first, interval = iteration - self.first_checkpoint, self.checkpoint_interval
         return interval is not None and since_first >= 0 and since_first % interval == 0
+
+    def is_nodal(self, name: str, axis: int) -> bool:
+        return matches(name, self.nodal) or matches(f"{name}:{axis}", self.nodal)
+
+    def may_redistribute(self, previous: int, iteration: int) -> bool:
+        """Whether blocks may have moved between two outputs. Ranks must agree without asking each other."""
+        interval = self.redistribute_interval
+        return interval is not None and previous // interval != iteration // interval
+
+    def first_number(self, iteration: int | None) -> int:
+        """The number of the step that a process begins with. After a restart it must fit the run before."""
+        if self.first_step is not None or not iteration:
+            return self.first_step or 0
+        if self.interval is None:
+            raise ValueError(
+                f"the output begins at iteration {iteration}, so the engine cannot tell which step that is: "
+                "set the parameter Interval to the number of iterations between outputs, or give FirstStep"
+            )
+        return ceil(iteration / self.interval)
+
+    def check_sequence(self, previous: int, iteration: int) -> None:
+        if iteration <= previous:
+            raise ValueError(
+                f"iteration {iteration} comes after iteration {previous}: "
+                "give the engine one series, and close its iterations in order"
+            )
+        # Rounding up allows for the output that a code adds at its last iteration.
+        if self.interval and ceil(iteration / self.interval) != ceil(previous / self.interval) + 1:
+            raise ValueError(
+                f"the parameter Interval is {self.interval}, but iteration {iteration} follows {previous}"
+            )
 
 
 def read_settings(parameters: Mapping[str, str]) -> Settings:

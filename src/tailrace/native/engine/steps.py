@@ -22,19 +22,18 @@ class Chunk(NamedTuple):
 @dataclass
 class Variable:
     kind: str
+    dtype: np.dtype[Any]
     shape: tuple[int, ...]
     chunks: list[Chunk]
+    """What this rank has put, sorted by start."""
     units: str | None = None
-    grid: Grid | None = None
 
 
 class Output(NamedTuple):
-    """A step in ADIOS2's terms. Each variable's chunks are sorted by their start."""
+    """A step in ADIOS2's terms."""
 
     variables: dict[str, Variable]
-    """Those of which this rank has put something."""
-    types: dict[str, str]
-    """Those of all variables that are defined."""
+    """All that are defined and hold numbers, whether or not this rank has put them."""
     attributes: Attributes
 
 
@@ -47,7 +46,10 @@ class Species(NamedTuple):
 @dataclass
 class Step:
     fields: dict[str, Variable] = field(default_factory=dict)
+    """Those of which this rank has a block."""
     particles: dict[str, Species] = field(default_factory=dict)
+    grids: dict[str, Grid] = field(default_factory=dict)
+    """Those of all meshes, since the rank may later get a block of any."""
     time: float | None = None
     iteration: int | None = None
     """The program's own number for the step, if it tells one."""
@@ -55,6 +57,11 @@ class Step:
 
 def count_rows(species: str, columns: Mapping[str, Variable]) -> int:
     """This rank's number of particles. It must have put the same rows of every column."""
+    for name, variable in columns.items():
+        if any(chunk.values.ndim != 1 for chunk in variable.chunks):
+            raise ValueError(
+                f"'{species}/{name}' is no flat array, so it cannot be a column: name it in Ignore"
+            )
     spans = {name: _spans(variable) for name, variable in columns.items()}
     first = next(iter(spans.values()), [])
     if any(other != first for other in spans.values()):
@@ -77,4 +84,4 @@ def _spans(column: Variable) -> list[tuple[int, int]]:
 
 def joined(column: Variable) -> NDArray[Any]:
     parts = [chunk.values for chunk in column.chunks]
-    return parts[0] if len(parts) == 1 else np.concatenate(parts)
+    return parts[0] if len(parts) == 1 else np.concatenate([np.empty(0, column.dtype), *parts])

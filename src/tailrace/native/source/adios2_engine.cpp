@@ -95,6 +95,12 @@ template <class T> std::string attribute_json(const adios2::Attribute<T> &attrib
     return object({{"type", json(attribute.Type())}, {"value", json(bytes)}});
 }
 
+template <class T> std::string definition_json(const adios2::Variable<T> &variable) {
+    return object({{"type", json(variable.Type())},
+                   {"kind", json(adios2::ToString(variable.ShapeID()))},
+                   {"shape", json(variable.Shape())}});
+}
+
 class Engine : public adios2::plugin::PluginEngineInterface {
   public:
     Engine(adios2::IO io, const std::string &name, adios2::Mode mode)
@@ -150,7 +156,6 @@ class Engine : public adios2::plugin::PluginEngineInterface {
         send("Put", {{"name", json(variable.Name())},
                      {"type", json(variable.Type())},
                      {"kind", json(adios2::ToString(variable.ShapeID()))},
-                     {"shape", json(variable.Shape())},
                      {"start", json(variable.Start())},
                      {"count", json(variable.Count())},
                      {"memory_start", json(selection.GetMemoryStart())},
@@ -161,22 +166,28 @@ class Engine : public adios2::plugin::PluginEngineInterface {
                      {"is_deferred", is_deferred ? "true" : "false"}});
     }
 
-    /* The type of each variable. A rank without particles defines their columns, but puts none. */
+    /* A rank without particles defines their columns, but puts none. */
     std::string variables() {
-        Members types;
-        for (const auto &entry : m_IO.AvailableVariables(true))
-            types.emplace_back(entry.first, json(m_IO.VariableType(entry.first)));
-        return object(types);
+        Members definitions;
+        for (const auto &entry : m_IO.AvailableVariables(true)) {
+            const std::string &name = entry.first, type = m_IO.VariableType(name);
+#define ADD_VARIABLE(T)                                                                                \
+    if (type == adios2::GetType<T>())                                                                  \
+        definitions.emplace_back(name, definition_json(m_IO.InquireVariable<T>(name)));
+            ADIOS2_FOREACH_STDTYPE_1ARG(ADD_VARIABLE)
+        }
+        return object(definitions);
     }
 
-    /* AvailableAttributes has the values too, but rounds them to six digits. */
+    /* AvailableAttributes has the values too, but rounds them. */
     std::string attributes() {
         Members values;
         for (const auto &[name, description] : m_IO.AvailableAttributes()) {
             const std::string &type = description.at("Type");
-#define ADD(T)                                                                                         \
-    if (type == adios2::GetType<T>()) values.emplace_back(name, attribute_json(m_IO.InquireAttribute<T>(name)));
-            ADIOS2_FOREACH_ATTRIBUTE_STDTYPE_1ARG(ADD)
+#define ADD_ATTRIBUTE(T)                                                                               \
+    if (type == adios2::GetType<T>())                                                                  \
+        values.emplace_back(name, attribute_json(m_IO.InquireAttribute<T>(name)));
+            ADIOS2_FOREACH_ATTRIBUTE_STDTYPE_1ARG(ADD_ATTRIBUTE)
         }
         return object(values);
     }
