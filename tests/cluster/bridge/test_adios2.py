@@ -198,7 +198,7 @@ def test_blocks_move_between_ranks_at_the_given_interval(launch, client, tmp_pat
     """Rank 0 keeps its block, rank 2 gets its first, and then loses it again."""
     files = write_series(tmp_path / "data.bp5", edges=lambda step: [3, 5] if step in (2, 3) else [3])
     with submitted(client, averaging_recipe, "moving") as job:
-        launch("copier", files, 3, RedistributeInterval=20)
+        launch("copier", files, 3, Interval=10, RedistributeInterval=20, Static="iteration")
         results = list(islice(job.results("mean", timeout=PATIENCE_S), 6))
     assert [(result.step, result.since) for result in results] == [(step, 0) for step in range(6)]
     np.testing.assert_allclose(results[-1].value, np.trapezoid(FIELD, axis=0) / 5)
@@ -269,6 +269,27 @@ def test_nodal_blocks_share_their_faces(environment, cluster, client):
     with submitted(client, lambda arrays: {"field": arrays["E/x"] + 0}, "nodal") as job:
         run(sys.executable, "-c", SCRIPT, parameters, "write('E/x', 3); write('E/x', 2, 2)", env=environment)
         np.testing.assert_array_equal(values(published(job.latest())["field"]), [[1, 1, 3, 3]] * 3)
+
+
+def test_values_that_are_read_only_on_some_steps_arrive_on_those(environment, cluster, client):
+    parameters = json.dumps(PLUGIN | {"Address": str(cluster.address), "Ignore": "lo*"})
+    statement = "write('rare'); stream.write('local', np.ones(3), [], [], [3])"
+
+    def recipe(arrays):
+        return {"phi": arrays["phi"].sum(axis=1), "rare": arrays["rare"][::2].sum(axis=1)}
+
+    with submitted(client, recipe, "rare") as job:
+        run(sys.executable, "-c", SCRIPT, parameters, statement, env=environment)
+        assert [values(results) for results in published(job.latest()).values()] == [[4] * 3, [4] * 2]
+
+
+def test_a_program_with_its_own_copy_of_adios2_is_refused(environment, tmp_path):
+    engine = {"type": "plugin", "pretend_engine": "bp5", "parameters": PLUGIN | {"Address": "none.json"}}
+    script = "import sys, openpmd_api as io\n"
+    script += "io.Series('a.bp5', io.Access.create, sys.argv[1]).snapshots()[0].close()"
+    command = [sys.executable, "-c", script, json.dumps({"adios2": {"engine": engine}})]
+    done = subprocess.run(command, env=environment, cwd=tmp_path, capture_output=True, text=True)
+    assert done.returncode and "this program has its ADIOS2 in" in done.stderr
 
 
 def test_a_missing_adios2_is_named(tmp_path):

@@ -46,6 +46,8 @@ class Engine:
     """This step's puts in the program's order, with their values."""
     borrowed: list[int] = field(default_factory=list)
     """The places in `staged` of the values that still lie in the program's memory."""
+    dropped_for: tuple[Feed, int] | None = None
+    """The run and step that did not need some of the values, which were therefore not kept."""
     steps: int = 0
 
 
@@ -91,8 +93,12 @@ class Engines:
             self._end_run(address, failure)
 
     def _put(self, engine: Engine, call: m.Put) -> None:
-        values = call.view()
-        if call.is_deferred and values.nbytes >= LEAST_DEFERRED_BYTES:
+        values, feed = call.view(), self._feeds.get(engine.settings.address)
+        # A single value may be the time. If several files are open, any of them may be the next step.
+        if feed and values.size > 1 and len(self._open) == 1 and not feed.may_read(call.name):
+            engine.dropped_for = engine.dropped_for or (feed, feed.position)
+            values = np.broadcast_to(values.dtype.type(), values.shape)  # Only its shape will be looked at.
+        elif call.is_deferred and values.nbytes >= LEAST_DEFERRED_BYTES:
             engine.borrowed.append(len(engine.staged))
         else:
             values = self._staging.copy(values, call.order)
@@ -110,6 +116,9 @@ class Engines:
         settings, address = engine.settings, engine.settings.address
         read_step = openpmd.read_step if openpmd.is_openpmd(output) else plain.read_step
         step, feed = read_step(output, settings), self._feeds.get(address)
+        dropped_for, engine.dropped_for = engine.dropped_for, None
+        if dropped_for and dropped_for != (feed, feed and feed.position):
+            raise ValueError("a step ended in the middle of an earlier one: close each file before the next")
         # As it closes, openPMD may add a step that has only the attributes of the one before.
         if step and not (feed and step.iteration == feed.iteration and not has_puts):
             if feed is None:

@@ -7,7 +7,7 @@ from typing import Any
 from tailrace.bridge import Bridge, Receipt
 from tailrace.datasets.openpmd_standard import shifts
 from tailrace.native.engine.settings import Settings, matches
-from tailrace.native.engine.steps import Chunk, Step, Variable
+from tailrace.native.engine.steps import Chunk, Step, Variable, without_iteration
 from tailrace.protocol.arrays.declaration import Block
 
 _FAULTS = {signal.SIGBUS, signal.SIGFPE, signal.SIGILL, signal.SIGSEGV}
@@ -21,6 +21,8 @@ class Feed:
         self.iteration: int | None = None
         """The program's own number for the latest step."""
         self._receipt: Receipt | None = None
+        self._has_waited = False
+        self._arrays, self._species = first.arrays, set(first.particles)
         self._statics = {
             name: replace(field, chunks=[Chunk(start, values.copy("K")) for start, values in field.chunks])
             for name, field in first.fields.items()
@@ -43,32 +45,52 @@ class Feed:
         finally:
             signal.pthread_sigmask(signal.SIG_SETMASK, host_mask)
 
+    def may_read(self, variable: str) -> bool:
+        """Whether the next step needs this ADIOS2 variable's values. A no holds until that step is put."""
+        name = self._arrays.get(without_iteration(variable))
+        if name is None or self.iteration is None or self._settings.may_redistribute_next(self.iteration):
+            return True
+        if name not in self._boxes and name not in self._species:  # It is ignored, or static.
+            return False
+        self._wait_once(self._settings.step_wait)
+        return self.bridge.wants(name)
+
     def put(self, step: Step) -> None:
         settings, bridge = self._settings, self.bridge
         iteration = self.position if step.iteration is None else step.iteration
-        fields = {name: field for name, field in step.fields.items() if name not in self._statics}
-        wait_s = settings.step_wait
+        fields, wait_s = dict[str, Variable](), settings.step_wait
         if self.iteration is None:
-            fields, wait_s = fields | self._statics, settings.first_wait
+            fields, wait_s = dict(self._statics), settings.first_wait
         else:
             settings.check_sequence(self.iteration, iteration)
             if settings.may_redistribute(self.iteration, iteration):
                 self._redistribute(step)
                 fields |= self._statics
-                # The cluster needs a moment for new blocks. One that skips steps anyway is not waited for.
-                if self._receipt and self._receipt.status != "skipped":
+                if self._is_flowing:  # The cluster needs a moment for the new blocks.
                     wait_s = max(wait_s, settings.first_wait)
         self._check_declared(step)
         if moved := shifts(self._grids, step.grids):
             raise ValueError(f"the grid has changed along {min(moved)!r}, which the engine cannot carry")
-        bridge.wait_for_analysis(wait_s)
-        arrays = {name: _unlisted([chunk.values for chunk in field.chunks]) for name, field in fields.items()}
+        self._wait_once(wait_s)
+        fields |= {name: step.fields[name] for name in self._boxes if bridge.wants(name)}
+        arrays = {name: _unlisted(field.values()) for name, field in fields.items()}
         arrays |= {name: species.table() for name, species in step.particles.items() if bridge.wants(name)}
         # The program never sees the receipt, so it would gain nothing by waiting for it.
         self._receipt = bridge.put(
             arrays, step.time, wait=False, checkpoint=settings.is_checkpoint(iteration)
         )
-        self.position, self.iteration = self.position + 1, iteration
+        self.position, self.iteration, self._has_waited = self.position + 1, iteration, False
+
+    @property
+    def _is_flowing(self) -> bool:
+        return self._receipt is not None and self._receipt.status != "skipped"
+
+    def _wait_once(self, timeout_s: float) -> None:
+        """A second wait in one step would take back the answers of `wants`, whose values are gone by then."""
+        # With no timeout this still raises if the ranks' blocks clash, which is one cause of skipped steps.
+        if not self._has_waited and (timeout_s or not self._is_flowing):
+            self.bridge.wait_for_analysis(timeout_s)
+        self._has_waited = True
 
     def _redistribute(self, step: Step) -> None:
         self._forms, self._boxes = _forms(step) | self._forms, self._boxes_in(step)

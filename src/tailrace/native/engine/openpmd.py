@@ -11,7 +11,16 @@ from tailrace.bridge.particles.declaration import Particles
 from tailrace.datasets import openpmd_standard as standard
 from tailrace.native.engine.messages import GLOBAL_ARRAY, GLOBAL_VALUE, Attributes
 from tailrace.native.engine.settings import Settings, matches
-from tailrace.native.engine.steps import Chunk, Output, Species, Step, Variable, count_rows, joined
+from tailrace.native.engine.steps import (
+    Chunk,
+    Output,
+    Species,
+    Step,
+    Variable,
+    count_rows,
+    joined,
+    without_iteration,
+)
 
 _USUAL_PATH = re.compile(r"/data/(\d+/)?(fields|meshes|particles)/")
 _NUMBERED_TIME = re.compile(r"/data/(\d+)/time")
@@ -67,20 +76,26 @@ def read_step(output: Output, settings: Settings) -> Step | None:
         )
 
     meshes_path = f"{base}/{output.attributes.first('/meshesPath', 'meshes/')}"
-    for name, component in _components(output, meshes_path, 1, settings).items():
-        step.grids[name] = standard.grid_of(
-            component.record, component.attributes.get("position", [0.0]), component.variable.shape
-        )
+    for name, component in _components(output, meshes_path, 1).items():
+        step.arrays[without_iteration(meshes_path + name)] = name
+        if matches(name, settings.ignore):
+            continue
+        position = component.attributes.get("position", [0.0])
+        step.grids[name] = standard.grid_of(component.record, position, component.variable.shape)
         if component.is_written or (component.is_constant and settings.rank == 0):
             step.fields[name] = _mesh(component)
 
     particles_path = f"{base}/{output.attributes.first('/particlesPath', 'particles/')}"
     by_species: dict[str, dict[str, _Component]] = {}
-    for path, component in _components(output, particles_path, 2, settings).items():
+    for path, component in _components(output, particles_path, 2).items():
         name, _, column = path.partition("/")
-        if not column.startswith("particlePatches/"):
+        is_column = not (column.startswith("particlePatches/") or matches(path, settings.ignore))
+        step.arrays[without_iteration(particles_path + path)] = name if is_column else path
+        if is_column:
             by_species.setdefault(name, {})[column] = component
     step.particles = {name: _species(name, columns, settings) for name, columns in by_species.items()}
+    if shared := step.grids.keys() & {standard.ITERATION, *step.particles}:
+        raise ValueError(f"the mesh {min(shared)!r} has the name of a species or of the iteration's number")
     return step
 
 
@@ -100,14 +115,15 @@ def _find_iteration(attributes: Attributes) -> tuple[int, str] | None:
     return found[0] if found else None
 
 
-def _components(output: Output, group: str, record_depth: int, settings: Settings) -> dict[str, _Component]:
+def _components(output: Output, group: str, record_depth: int) -> dict[str, _Component]:
     """By their paths within the group. The first `record_depth` parts of such a path name the record."""
     attributes = output.attributes
     values = (name.removesuffix("/value") for name in attributes if name.endswith("/value"))
     constants = {path for path in values if f"{path}/shape" in attributes}
     components = {}
     for path in sorted(constants | output.variables.keys()):
-        if path.startswith(group) and not matches(name := path.removeprefix(group), settings.ignore):
+        if path.startswith(group):
+            name = path.removeprefix(group)
             own, variable = attributes.under(path), output.variables.get(path)
             record = attributes.under(group + "/".join(name.split("/")[:record_depth]))
             stored = variable or Variable(GLOBAL_ARRAY, own["value"].dtype, tuple(own["shape"].tolist()), [])
@@ -116,20 +132,28 @@ def _components(output: Output, group: str, record_depth: int, settings: Setting
 
 
 def _mesh(component: _Component) -> Variable:
-    shape, unit_si = component.variable.shape, component.unit_si
+    stored, chunks, unit_si = component.variable, component.variable.chunks, component.unit_si
     if component.is_constant:
-        chunks = [Chunk((0,) * len(shape), component.constant(shape))]
-    else:
         chunks = [
-            Chunk(start, standard.in_si(values, unit_si)) for start, values in component.variable.chunks
+            Chunk((0,) * len(stored.shape), np.broadcast_to(component.attributes["value"], stored.shape))
         ]
-    return Variable(GLOBAL_ARRAY, chunks[0].values.dtype, shape, chunks, component.units)
+    return Variable(
+        GLOBAL_ARRAY,
+        standard.dtype_in_si(stored.dtype, unit_si),
+        stored.shape,
+        chunks,
+        component.units,
+        unit_si,
+    )
 
 
 def _species(name: str, components: Mapping[str, _Component], settings: Settings) -> Species:
     rows = count_rows(name, {column: part.variable for column, part in components.items() if part.is_written})
-    if settings.rank == 0 and all(component.is_constant for component in components.values()):
-        rows = int(next(iter(components.values())).attributes["shape"][0])
+    constant_rows = min(int(component.attributes.first("shape", 0)) for component in components.values())
+    if settings.rank == 0 and constant_rows and not rows:
+        if not all(component.is_constant for component in components.values()):
+            raise ValueError(f"all columns of {name!r} are constant on some steps only: name it in Ignore")
+        rows = constant_rows
     dtypes = {
         column: standard.column_dtype(record, component.variable.dtype, component.unit_si)
         for column, component in components.items()

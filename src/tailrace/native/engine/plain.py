@@ -10,7 +10,9 @@ from tailrace.native.engine.steps import Chunk, Output, Species, Step, Variable,
 
 def read_step(output: Output, settings: Settings) -> Step:
     step = Step(time=_time(output, settings) if settings.rank == 0 else None)
+    step.arrays = {name: name for name in output.variables}
     for name in listed(settings.particles):
+        step.arrays |= {path: name for path in output.variables if path.startswith(f"{name}/")}
         step.particles[name] = _species(name, output, settings)
     for name, variable in output.variables.items():
         # Many programs put a single value on every rank. As in a file, rank 0's is the one that counts.

@@ -48,6 +48,12 @@ class Settings(msgspec.Struct, rename="pascal", frozen=True):
         interval = self.redistribute_interval
         return interval is not None and previous // interval != iteration // interval
 
+    def may_redistribute_next(self, previous: int) -> bool:
+        """The same for an output whose iteration is not yet known."""
+        if self.interval is None:
+            return self.redistribute_interval is not None
+        return self.may_redistribute(previous, (ceil(previous / self.interval) + 1) * self.interval)
+
     def first_number(self, iteration: int | None) -> int:
         """The number of the step that a process begins with. After a restart it must fit the run before."""
         if self.first_step is not None or not iteration:

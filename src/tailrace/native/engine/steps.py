@@ -1,5 +1,6 @@
 """One rank's step: as the program wrote it, and as Tailrace's arrays."""
 
+import re
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
 from typing import Any, NamedTuple
@@ -8,7 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from tailrace.bridge.particles.declaration import Particles
-from tailrace.datasets.openpmd_standard import Grid
+from tailrace.datasets.openpmd_standard import Grid, in_si
 from tailrace.native.engine.messages import Attributes
 
 
@@ -27,6 +28,10 @@ class Variable:
     chunks: list[Chunk]
     """What this rank has put, sorted by start."""
     units: str | None = None
+    unit_si: float = 1
+
+    def values(self) -> list[NDArray[Any]]:
+        return [in_si(chunk.values, self.unit_si) for chunk in self.chunks]
 
 
 class Output(NamedTuple):
@@ -50,9 +55,16 @@ class Step:
     particles: dict[str, Species] = field(default_factory=dict)
     grids: dict[str, Grid] = field(default_factory=dict)
     """Those of all meshes, since the rank may later get a block of any."""
+    arrays: dict[str, str] = field(default_factory=dict)
+    """Each variable's field or species, even if that is ignored. The keys are `without_iteration`."""
     time: float | None = None
     iteration: int | None = None
     """The program's own number for the step, if it tells one."""
+
+
+def without_iteration(variable: str) -> str:
+    """With a file for each step, openPMD has the iteration's number in the name of every variable."""
+    return re.sub(r"^/data/\d+/", "/data/", variable)
 
 
 def count_rows(species: str, columns: Mapping[str, Variable]) -> int:
