@@ -58,8 +58,8 @@ def _initial(first: tuple[Expression, Expression]) -> tuple[Initial, ...]:
 
 def _turnover(step: Expression) -> Turnover | None:
     """That of the mean, on average. The latest step in its log is the one that the state has anyway."""
-    largest_bytes = step.dtype.itemsize * int(step.all_parts().sizes().max(initial=0))
-    if (length := log_length(step.dtype, largest_bytes)) == 1:
+    most_elements = int(step.all_parts().sizes().max(initial=0))
+    if (length := log_length(step.dtype, most_elements)) == 1:
         return None
     older_steps = (length - 1) / 2
     return Turnover(1 / length, 1 + older_steps * step.dtype.itemsize / precise(step.dtype).itemsize)

@@ -65,7 +65,7 @@ def test_an_average_covers_every_step_of_its_clock_and_no_stray_one(seed, is_lar
 def test_so_does_one_that_keeps_a_log_of_its_steps_as_blobs(seed, monkeypatch):
     monkeypatch.setattr(campaign, "recipe", recipe_in_floats)
     monkeypatch.setattr(memory_plan, "RUN_AHEAD_SHARE", 0)
-    monkeypatch.setattr(running_means, "LEAST_LOGGED_BYTES", 0)
+    monkeypatch.setattr(running_means, "SMALL_MEAN_BYTES", 0)
     monkeypatch.setitem(running_means.LOG_LENGTHS, np.dtype(float), 4)
     monkeypatch.setattr(packing, "APART_BYTES", 1)
     check_averages(seed, is_large=True)

@@ -20,7 +20,7 @@ TIMES = np.array([0, 0, 1, 1.5, 1.5, 4, 3, 5, 7.25, 8, 11])
 
 
 def simulation(dtype="f4", steps=STEPS):
-    field = np.random.default_rng(0).standard_normal((STEPS, RANKS, 70_000)).astype(dtype)
+    field = np.random.default_rng(0).standard_normal((STEPS, RANKS, 140_000)).astype(dtype)
     return Simulation({"x": field[:steps]}, (RANKS,), times=TIMES[:steps])
 
 
@@ -32,7 +32,7 @@ def test_the_log_changes_no_bit(dtype, before, monkeypatch):
         return sim.run(time_average(before(sim["x"])))
 
     logged = results()
-    monkeypatch.setattr(running_means, "LEAST_LOGGED_BYTES", np.inf)
+    monkeypatch.setattr(running_means, "SMALL_MEAN_BYTES", np.inf)
     np.testing.assert_equal(logged, results())
 
 
@@ -46,7 +46,7 @@ def test_each_step_sends_and_holds_what_the_plan_says_on_a_worker_with_every_sec
         (step, len(blob)) for rank in ranks for (step, _), blob in sim.last_run.state[rank].blobs.items()
     ]
     sent_bytes = sum(size_bytes for step, size_bytes in sizes if step == steps - 1)
-    assert sent_bytes == sum(spec.renewed_bytes[rank] for rank in ranks) == 1.5 * len(ranks) * 4 * 70_000
+    assert sent_bytes == sum(spec.renewed_bytes[rank] for rank in ranks) == 1.5 * len(ranks) * 4 * 140_000
     assert sum(size_bytes for _, size_bytes in sizes) == sum(spec.state_bytes[rank] for rank in ranks)
 
 
@@ -69,7 +69,7 @@ def test_an_executor_that_keeps_its_state_updates_the_mean_in_place_with_the_sam
         block *= 2
         return block
 
-    sim = Simulation({"x": np.random.default_rng(0).standard_normal((9, 70_000), np.float32)}, (1,))
+    sim = Simulation({"x": np.random.default_rng(0).standard_normal((9, 140_000), np.float32)}, (1,))
     mean = time_average(sim["x"])
     analysis = mean.map(lambda step: step.map_blocks(doubled, dtype=float)) - mean.lag(2)
     replayed, spec, runner = sim.values(analysis), sim.compile(analysis), Runner()
@@ -78,7 +78,7 @@ def test_an_executor_that_keeps_its_state_updates_the_mean_in_place_with_the_sam
         running_means.LoggedMean, "replay", lambda log: lengths.append(len(log.shares)) or replay(log)
     )
     states = dict.fromkeys(spec.state_bytes, packing.PackedState(b"", {}))
-    runner.receive(tasks.Load(0, 0, [0, 0], STATIC_STEP), spec.program.pack())
+    runner.receive(tasks.Load(0, 0, [0, 0], STATIC_STEP, spec.result_bytes), spec.program.pack())
     for step in range(9):
         parts, piece = sim.piece(spec.reads[0], step)
         runner.receive(tasks.Arrived(step, 0, parts), piece)

@@ -28,8 +28,8 @@ With these lengths, a state and what a step adds to it take as much memory as tw
 longer log would send less, but take more memory and more reading. See journal/large-state-path.md.
 """
 TURNS = lcm(*LOG_LENGTHS.values())
-LEAST_LOGGED_BYTES = 256 << 10
-"""For a smaller chunk of a step, the messages about the log's blobs would cost more than the log saves."""
+SMALL_MEAN_BYTES = 1 << 20
+"""A chunk of up to this size keeps no log. Such a state may lie on another worker than its update does."""
 
 
 @dataclass
@@ -53,9 +53,9 @@ class LoggedMean(Cached):
         return _trapezoids(len(self.shares))(*reversed(self.steps), self.saved, *_weights(self.shares))
 
 
-def log_length(dtype: np.dtype[Any], size_bytes: int) -> int:
-    """That of a chunk whose steps have this type and size. It is 1 if the mean is saved on every step."""
-    return LOG_LENGTHS.get(dtype, 1) if size_bytes >= LEAST_LOGGED_BYTES else 1
+def log_length(dtype: np.dtype[Any], elements: int) -> int:
+    """That of a chunk whose steps have this type. It is 1 if the mean is saved on every step."""
+    return LOG_LENGTHS.get(dtype, 1) if elements * DOUBLE.itemsize > SMALL_MEAN_BYTES else 1
 
 
 def next_mean(mean: Array | LoggedMean, previous: Array, step: Array, share: float | None) -> Array:
@@ -84,7 +84,7 @@ def carried_mean(
 
     A chunk's first log is shorter by its `turn`, so that the chunks do not all save their means together.
     """
-    if share is None or (length := log_length(step.dtype, step.nbytes)) == 1:
+    if share is None or (length := log_length(step.dtype, step.size)) == 1:
         return read_only(updated)
     log = _log(mean, previous, length - turn % length).extended(step, share)
     if len(log.shares) == log.length:  # A blob must not change, so it is no cache.
