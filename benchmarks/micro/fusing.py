@@ -2,17 +2,22 @@
 
 The analyses, the field and its 12 uneven blocks are those of `benchmarks.features.analyses`. One runner in
 this process computes them, so nothing is sent. Figures are the median CPU ms of a step, and every answer is
-checked against NumPy. With --rivals, which needs numexpr and Numba, it times ways to compute the flux.
+checked against NumPy. Beside some are the time of one loop written by hand in `by_hand.c`, and the ratio.
+With --rivals, which needs numexpr and Numba, it times ways to compute the flux.
 """
 
 import argparse
+import ctypes
 import statistics
+import subprocess
+import tempfile
 import time
+from pathlib import Path
 
 import numpy as np
 from threadpoolctl import threadpool_limits
 
-from benchmarks.features.analyses import CUTS, FEATURES, SHAPES, on_last_step
+from benchmarks.features.analyses import CUTS, FEATURES, SHAPES, SPACE, grid, on_last_step
 from tailrace.executor.kernels.chains import DOUBLE, IDENTITIES, Chain
 from tailrace.executor.kernels.reducers import Fold
 from tailrace.executor.runner import Runner
@@ -27,6 +32,12 @@ CASES = {
     "mean_strided": on_last_step(lambda x, y: (x[..., ::2] * x[..., 1::2]).mean(axis=PLANES)),
     "largest_change": on_last_step(lambda x, y: abs((x - y) / 0.1).max(axis=(1, 2, 3))),
     "mean_exp": on_last_step(lambda x, y: np.exp(-x * x / 2).mean(axis=PLANES)),
+    "count": on_last_step(lambda x, y: (x > 3).sum(axis=SPACE)),
+    "energy": on_last_step(lambda x, y: (x * x).sum(axis=SPACE)),
+    "end_product": on_last_step(lambda x, y: (x[..., 0] * x[..., -1]).sum(axis=(1, 2)) + x.max(axis=SPACE)),
+    "masked_mean": on_last_step(lambda x, y: np.where((x > 1) & (y < 1.5), x * y, 0).mean(axis=PLANES)),
+    "nanmean": on_last_step(lambda x, y: np.nanmean(x, axis=PLANES)),
+    "steepest": on_last_step(lambda x, y: abs(np.gradient(x, 0.1, axis=3)).max(axis=PLANES)),
     **{name: FEATURES[name] for name in COMMON},
 }
 
@@ -47,6 +58,31 @@ def step_ms(simulation, feature):
     expected = feature.reference(simulation.arrays["x"], simulation.arrays["y"])
     np.testing.assert_allclose(values[-1], expected, rtol=1e-4, atol=1e-4)
     return 1e3 * statistics.median(spent_s)
+
+
+def loops_by_hand():
+    flags = ["-O3", "-march=native", "-mprefer-vector-width=512", "-ffast-math", "-fopenmp-simd", "-fPIC"]
+    with tempfile.TemporaryDirectory() as folder:
+        subprocess.run(
+            ["cc", *flags, "-c", Path(__file__).resolve().with_name("by_hand.c")], cwd=folder, check=True
+        )
+        subprocess.run(["cc", "-shared", "by_hand.o", "-o", "by_hand.so", "-lm"], cwd=folder, check=True)
+        return ctypes.CDLL(f"{folder}/by_hand.so")
+
+
+def by_hand_ms(loop, x, y):
+    radii, velocities = grid(len(x)), grid(x.shape[-1])
+    if loop.__name__ == "gradient":
+        weights = np.gradient(np.eye(len(radii)), radii, axis=0)
+    else:
+        weights = np.trapezoid(np.eye(len(velocities)), velocities) * velocities ** [[0], [1]]
+    expected, times_ms = CASES[loop.__name__].reference([x], [y]), []
+    for own_x, own_y in [(x.copy(), y.copy()) for _ in range(STEPS)]:
+        out, began = np.zeros(np.shape(expected)), time.thread_time()
+        loop(own_x.ctypes, own_y.ctypes, weights.ctypes, out.ctypes, *map(ctypes.c_long, x.shape))
+        times_ms.append(1e3 * (time.thread_time() - began))
+    np.testing.assert_allclose(out, expected, rtol=1e-3, atol=1e-4)
+    return statistics.median(times_ms)
 
 
 def compare_rivals(x, y):
@@ -94,10 +130,11 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("cases", nargs="*", metavar="CASE", help=", ".join(CASES))
     parser.add_argument("--size", choices=SHAPES, default="large")
+    parser.add_argument("--shape", type=int, nargs=3, metavar="N", help="in the place of --size")
     parser.add_argument("--order", choices="CF", default="C")
     parser.add_argument("--rivals", action="store_true")
     options = parser.parse_args()
-    shape, rng = SHAPES[options.size], np.random.default_rng(0)
+    shape, rng = options.shape or SHAPES[options.size], np.random.default_rng(0)
     x, y = rng.standard_normal(shape, np.float32), 1 + rng.random(shape, np.float32)
     if options.rivals:
         compare_rivals(x, y)
@@ -106,8 +143,13 @@ def main():
     steps = {"x": np.broadcast_to(x, (STEPS, *shape)), "y": np.broadcast_to(y, (STEPS, *shape))}
     edges = [[round(length * cut) for cut in cuts] for length, cuts in zip(shape, CUTS, strict=True)]
     simulation = Simulation(steps, edges, order=options.order)
+    by_hand = loops_by_hand()
     for name in options.cases or CASES:
-        print(f"{name:16}{step_ms(simulation, CASES[name]):8.2f}", flush=True)
+        figures = [step_ms(simulation, CASES[name])]
+        if loop := getattr(by_hand, name, None):
+            floor_ms = by_hand_ms(loop, x, y)
+            figures += [floor_ms, figures[0] / floor_ms]
+        print(f"{name:16}" + "".join(f"{figure:8.2f}" for figure in figures), flush=True)
 
 
 if __name__ == "__main__":
