@@ -178,10 +178,40 @@ def test_a_window_of_a_quotient_needs_no_more_memory_than_its_float32_steps(redu
     assert sum(carried.values()) <= 1.01 * PLAIN.nbytes
 
 
+@pytest.mark.parametrize("reduction", [np.max, np.mean])
+def test_a_window_that_is_reduced_over_space_carries_one_number_for_each_step(reduction):
+    carried = SIM.compile(reduction((PHI / N).window(4), (1, 2, 3))).state_bytes
+    reduced_first = SIM.compile((PHI / N).mean(SPACE).window(4)).state_bytes
+    assert sum(carried.values()) == sum(reduced_first.values()) < PLAIN.nbytes
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1007")
-def test_nor_does_a_window_of_the_quotient_of_two_arrays():
-    carried = SIM.compile((PHI / N).window(4).mean((1, 2, 3))).state_bytes
+def test_a_moving_mean_of_the_quotient_of_two_arrays_needs_no_more_memory_than_float32_steps():
+    carried = SIM.compile((PHI / N).window(4).mean(1)).state_bytes
     assert sum(carried.values()) <= 1.01 * PLAIN.nbytes
+
+
+@pytest.mark.parametrize("hop", [1, 2])
+@pytest.mark.parametrize("f", [lambda n: n * n[:, ::-1], lambda n: n * n.lag(1), lambda n: (n * n).lag(1)])
+@pytest.mark.parametrize(
+    "reduction",
+    [
+        lambda steps: steps.mean((1, 2, 3)),
+        lambda steps: steps[:, 1:, ::2].sum(2),
+        lambda steps: abs(steps - 1e39).max((1, 3)),
+        lambda steps: (steps * steps)[:, ::-1].min((2, 3)),
+        lambda steps: steps.std((1, 2)) + steps.mean((1, 2)) + steps.mean(1).max(1),
+    ],
+)
+def test_a_window_of_partial_results_answers_as_one_of_whole_steps(f, reduction, hop, monkeypatch):
+    sim = Simulation({"n": np.concatenate([DENSITY, DENSITY[::-1], DENSITY])}, (3,))
+    found = sim.run(reduction(f(sim["n"]).window(3, hop)), skipped={5})
+    monkeypatch.setattr("tailrace.graph.compile.narrow_windows.substitutes", lambda *_: {})
+    whole = sim.run(reduction(f(sim["n"]).window(3, hop)), skipped={5})
+    assert [result.status for result in found] == [result.status for result in whole]
+    found, whole = ([result.value for result in run if result.status == "ok"] for run in (found, whole))
+    assert whole
+    np.testing.assert_allclose(found, whole, rtol=1e-13, strict=True)
 
 
 @pytest.mark.parametrize("hop", [1, 2])
@@ -198,7 +228,10 @@ def test_nor_does_a_window_of_the_quotient_of_two_arrays():
 def test_a_window_that_carries_the_operands_has_the_means_of_the_steps(f, hop):
     sim = Simulation({"n": np.concatenate([DENSITY, DENSITY[::-1], DENSITY])}, (3,))
     y = f(sim["n"])
-    found, true = y.window(3, hop)[:, 1:, ::2].mean((2, 3)), y[:, ::2].mean(SPACE).window(3, hop)[:, 1:]
+    found, true = (
+        y.window(3, hop)[:, 1:, ::2].mean(1).mean(SPACE),
+        y[:, ::2].mean(SPACE).window(3, hop)[:, 1:].mean(1),
+    )
     np.testing.assert_allclose(sim.values(found, skipped={5}), sim.values(true, skipped={5}), rtol=1e-12)
 
 
