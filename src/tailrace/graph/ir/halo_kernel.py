@@ -6,6 +6,7 @@ box, each input lies within one chunk and is read in place. Only small boxes, su
 
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
+from functools import lru_cache
 from itertools import accumulate, islice, pairwise, product
 from math import prod
 from typing import Any, Literal, TypeAlias
@@ -13,8 +14,8 @@ from typing import Any, Literal, TypeAlias
 import numpy as np
 
 from tailrace.executor.kernels.reducers import Array, Reducer
-from tailrace.executor.kernels.tiles import tiles
-from tailrace.graph.templates.regions import with_axis
+from tailrace.executor.kernels.tiles import Index, tiles
+from tailrace.graph.templates.regions import Edges, with_axis
 
 SLAB_ELEMENTS = 1 << 15
 """A box of up to this size is joined, which costs less than running the kernel on each of its parts."""
@@ -31,11 +32,8 @@ class _Patches:
 
     def __init__(self, counts: Sequence[int], axes: _Axes, unused: Iterator[Any]) -> None:
         chunks = [np.asarray(chunk) for chunk in islice(unused, prod(counts))]
-        edges = [
-            [0, *accumulate(chunks[k * prod(counts[n + 1 :])].shape[n] for k in range(count))]
-            for n, count in enumerate(counts)
-        ]
-        self._placed = list(zip(product(*map(pairwise, edges)), chunks, strict=True))
+        edges = _edges(tuple(counts), tuple([chunk.shape for chunk in chunks]))
+        self._chunks, self._own_edges = chunks, edges
         self._shape, self._axes = [axis[-1] for axis in edges], axes
         self.edges = {
             n: [edges[own][-1] - edge for edge in edges[own]] if flipped else edges[own]
@@ -58,22 +56,39 @@ class _Patches:
         for n, (own, flipped) in self._axes.items():
             start, stop, length = box[n].start, box[n].stop, self._shape[own]
             wanted[own] = (length - stop, length - start) if flipped else (start, stop)
-        parts = []
-        for place, chunk in self._placed:
-            source, target = [], []
-            for (start, stop), (first, end) in zip(wanted, place, strict=True):
-                if (low := max(start, first)) >= (high := min(stop, end)):
-                    break
-                source.append(slice(low - first, high - first))
-                target.append(slice(low - start, high - start))
-            else:
-                parts.append((tuple(target), chunk[tuple(source)]))
+        parts = _overlaps(self._own_edges, tuple(wanted))
         if len(parts) == 1:
-            return parts[0][1]
+            number, source, _ = parts[0]
+            return self._chunks[number][source]
         joined = np.empty([stop - start for start, stop in wanted], self.largest.dtype, self._order)
-        for index, part in parts:
-            joined[index] = part
+        for number, source, target in parts:
+            joined[target] = self._chunks[number][source]
         return joined
+
+
+@lru_cache(1 << 10)
+def _edges(counts: tuple[int, ...], shapes: tuple[tuple[int, ...], ...]) -> Edges:
+    """The edges of a grid with so many chunks along each axis, from the chunks' shapes."""
+    return tuple(
+        (0, *accumulate(shapes[k * prod(counts[n + 1 :])][n] for k in range(count)))
+        for n, count in enumerate(counts)
+    )
+
+
+@lru_cache(1 << 11)
+def _overlaps(edges: Edges, wanted: tuple[tuple[int, int], ...]) -> list[tuple[int, Index, Index]]:
+    """For each chunk that meets a box: its number, and the index of their overlap in it and in the box."""
+    parts = []
+    for number, place in enumerate(product(*map(pairwise, edges))):
+        source, target = [], []
+        for (start, stop), (first, end) in zip(wanted, place, strict=True):
+            if (low := max(start, first)) >= (high := min(stop, end)):
+                break
+            source.append(slice(low - first, high - first))
+            target.append(slice(low - start, high - start))
+        else:
+            parts.append((number, tuple(source), tuple(target)))
+    return parts
 
 
 @dataclass(frozen=True)
@@ -90,7 +105,10 @@ class HaloKernel:
         edges = [sorted({edge for x in inputs for edge in x.edges.get(n, ())}) for n in range(self.ndim)]
         whole = tuple(range(max(axis, default=1)) for axis in edges)
         reduced = self.reducer.axes if self.reducer else ()
-        seams = [(n, edge) for n, axis in enumerate(edges) for edge in axis[1:-1]]
+        strides = max(inputs, key=lambda x: x.largest.size).strides(self.ndim)
+        # The rims of the fastest axis are cut off last. They are the dearest to join, and then cross no seam.
+        slowest_first = sorted(range(self.ndim), key=lambda n: -abs(strides[n]))
+        seams = [(n, edge) for n in slowest_first for edge in edges[n][1:-1]]
 
         def answer(place: _Box) -> Array:
             boxes = _cut(place, [seam for seam in seams if seam[0] in reduced])
@@ -100,7 +118,6 @@ class HaloKernel:
         # The axes that stay are cut first, so that each element of the result comes from one place.
         places = _cut(whole, [seam for seam in seams if seam[0] not in reduced])
         if not self.reducer:
-            strides = max(inputs, key=lambda x: x.largest.size).strides(self.ndim)
             places = [part for place in places for part in _tiled(place, strides)]
         # The largest comes first, since the result takes its order in memory.
         places.sort(key=_size, reverse=True)
@@ -125,7 +142,9 @@ def _cut(box: _Box, seams: Sequence[tuple[int, int]]) -> list[_Box]:
     if not crossed or _size(box) <= SLAB_ELEMENTS:
         return [box]
     # The seam nearest to the middle takes off a whole rim at once, however wide the stencil is.
-    n, edge = min(crossed, key=lambda seam: abs((seam[1] - box[seam[0]].start) / len(box[seam[0]]) - 0.5))
+    n = crossed[0][0]
+    middle = (box[n].start + box[n].stop) / 2
+    edge = min((edge for axis, edge in crossed if axis == n), key=lambda edge: abs(edge - middle))
     sides = range(box[n].start, edge), range(edge, box[n].stop)
     return [part for side in sides for part in _cut(with_axis(box, n, side), crossed)]
 
