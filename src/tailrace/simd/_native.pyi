@@ -3,14 +3,21 @@ from typing import Any, TypeAlias
 from numpy.typing import NDArray
 
 def chain(
-    code: bytes, is_single: bool, operands: tuple[_Array, ...], walk: bytes, ending: int, out: _Array, /
+    code: bytes,
+    is_single: bool,
+    operands: tuple[_Array, ...],
+    walk: bytes,
+    ending: int,
+    out: _Array,
+    squares: _Array = ...,
+    /,
 ) -> tuple[int, int]:
     """Run a `chains.Chain` in float32 or float64. Returns whether it overflowed, and whether it underflowed.
 
     The arrays hold booleans or aligned floats. `walk` has two int64 for each axis, the fastest first: its
     number and its length. `ending` is -1 to store the values in `out`, or the code of the operation that
     reduces them into it. It must then be contiguous along the fastest axis, unless that is reduced. Sums are
-    float64.
+    float64. `squares`, if given, gets the same for the squares of the values.
     """
 
 _Reduction: TypeAlias = tuple[Any, ...]

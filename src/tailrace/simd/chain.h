@@ -24,8 +24,10 @@ TARGET INLINE void TYPED(load_row)(const Cursor *cursor, REAL *restrict to, Py_s
     Py_ssize_t stride = cursor->axis->stride;
     int item_bytes = cursor->item_bytes;
     if (count < LANES || (stride && stride != item_bytes)) {
-        for (Py_ssize_t i = 0; i < count; i++, from += stride)
+        for (Py_ssize_t i = 0; i < count; i++, from += stride) {
+            __builtin_prefetch(from + PREFETCH_STRIDES * stride);
             to[i] = element_at(from, item_bytes);
+        }
         return;
     }
     prefetch_ahead(from, count * stride);
@@ -88,10 +90,18 @@ TARGET INLINE double TYPED(sum_of)(const REAL *values, Py_ssize_t count) {
 TARGET INLINE REAL TYPED(extreme_of)(int ending, const REAL *values, Py_ssize_t count) {
     const KEY __attribute__((may_alias)) *bits = (const void *)values;
     KEY least = KEY_MAX, most = -KEY_MAX - 1;
-    for (Py_ssize_t i = 0; i < count; i++) {
-        KEY key = KEY_OF(bits[i]);
-        least = Py_MIN(least, key), most = Py_MAX(most, key);
+#define TAKE(first, end)                                                                                               \
+    for (Py_ssize_t i = 0; i < (end); i++) {                                                                           \
+        KEY key = KEY_OF((first)[i]);                                                                                  \
+        least = Py_MIN(least, key), most = Py_MAX(most, key);                                                          \
     }
+    if (count < WIDTH)
+        TAKE(bits, count)
+    else { /* The last vector overlaps the one before. */
+        TAKE(bits, count & -WIDTH)
+        _Pragma("GCC unroll 1") TAKE(bits + count - WIDTH, WIDTH)
+    }
+#undef TAKE
     union { KEY bits; REAL value; } low = {KEY_OF(least)}, high = {KEY_OF(most)};
     return isnan(low.value) || isnan(high.value) ? NAN : ending == MINIMUM ? low.value : high.value;
 }
@@ -103,20 +113,22 @@ TARGET INLINE REAL TYPED(extreme_of)(int ending, const REAL *values, Py_ssize_t 
     }
 
 /* Takes each value into an element of its own in the result. */
-TARGET INLINE void TYPED(end_each)(const Chain *chain, const REAL *restrict values, Py_ssize_t count) {
-    char *out = chain->out.at;
-    if (chain->ending == ADD)
+TARGET INLINE void TYPED(end_each)(const Result *result, const REAL *restrict values, Py_ssize_t count) {
+    char *out = result->out.at;
+    if (result->ending == STORE)
+        prefetch_ahead(out, count * result->out.item_bytes);
+    if (result->ending == ADD)
         EACH(double, *place + values[i])
-    else if (chain->ending == MINIMUM)
+    else if (result->ending == MINIMUM)
         EACH(REAL, (*place < values[i]) | (*place != *place) ? *place : values[i])
-    else if (chain->ending == MAXIMUM)
+    else if (result->ending == MAXIMUM)
         EACH(REAL, (*place > values[i]) | (*place != *place) ? *place : values[i])
-    else if (chain->out.axis->stride != chain->out.item_bytes)
+    else if (result->out.axis->stride != result->out.item_bytes)
         for (Py_ssize_t i = 0; i < count; i++)
-            set_element(out + i * chain->out.axis->stride, chain->out.item_bytes, values[i]);
-    else if (chain->out.item_bytes == 1)
+            set_element(out + i * result->out.axis->stride, result->out.item_bytes, values[i]);
+    else if (result->out.item_bytes == 1)
         EACH(char, values[i] != 0)
-    else if (chain->out.item_bytes == sizeof(float))
+    else if (result->out.item_bytes == sizeof(float))
         EACH(float, values[i])
     else
         EACH(double, values[i])
@@ -125,23 +137,21 @@ TARGET INLINE void TYPED(end_each)(const Chain *chain, const REAL *restrict valu
 #undef EACH
 
 /* Stores or reduces a stretch. Along a reduced axis, the result's cursor stays in one place. */
-TARGET OUT_OF_LINE void TYPED(end_stretch)(Chain *chain, const REAL *values, Py_ssize_t count) {
-    Cursor *out = &chain->out;
+TARGET OUT_OF_LINE void TYPED(end_stretch)(Result *result, const REAL *values, Py_ssize_t count) {
+    Cursor *out = &result->out;
     for (Py_ssize_t part; count; count -= part, values += part) {
         part = Py_MIN(count, out->axis->left);
-        if (out->axis->stride || chain->ending == STORE)
-            TYPED(end_each)(chain, values, part);
-        else if (chain->ending == ADD) {
-            chain->subtotal += TYPED(sum_of)(values, part);
-            if (part == out->axis->left || ++chain->subtotal_stretches == SUBTOTAL_STRETCHES) {
-                *(double *)out->at += chain->subtotal;
-                chain->subtotal = chain->subtotal_stretches = 0;
+        if (out->axis->stride || result->ending == STORE)
+            TYPED(end_each)(result, values, part);
+        else if (result->ending == ADD) {
+            result->subtotal += TYPED(sum_of)(values, part);
+            if (part == out->axis->left || ++result->subtotal_stretches == SUBTOTAL_STRETCHES) {
+                *(double *)out->at += result->subtotal;
+                result->subtotal = result->subtotal_stretches = 0;
             }
         } else {
-            /* The compiler unrolls the loop whose length it knows. */
-            REAL extreme = part == LENGTH ? TYPED(extreme_of)(chain->ending, values, LENGTH)
-                                          : TYPED(extreme_of)(chain->ending, values, part);
-            TYPED(end_each)(chain, &extreme, 1);
+            REAL extreme = TYPED(extreme_of)(result->ending, values, part);
+            TYPED(end_each)(result, &extreme, 1);
         }
         move_on(out, part);
     }
@@ -182,7 +192,12 @@ TARGET static void TYPED(chain)(Chain *chain) {
         for (Py_ssize_t n = 0; n < stretches; n++) {
             Py_ssize_t count = (fewest + (n < longer)) * layer;
             TYPED(compute_stretch)(chain, rooms, values, count, Py_MIN(run, count));
-            TYPED(end_stretch)(chain, values, count);
+            TYPED(end_stretch)(&chain->of_values, values, count);
+            if (chain->has_squares) {
+                for (Py_ssize_t i = 0; i < count; i++)
+                    values[i] *= values[i];
+                TYPED(end_stretch)(&chain->of_squares, values, count);
+            }
         }
 }
 

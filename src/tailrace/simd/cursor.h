@@ -18,6 +18,8 @@ enum { SAVED, NUMBER, ROW, ROW_OF_SINGLES, SOURCES };
 #define ACCUMULATOR_VECTORS 8
 /* Rows of fewer vectors than this are copied end to end, since they would leave most of the accumulator idle. */
 #define SHORT_ROW_VECTORS 3
+/* Elements that are not adjacent are prefetched this many ahead. */
+#define PREFETCH_STRIDES 48
 /* A long sum is added up from subtotals of this many stretches, so that its rounding errors grow slowly. */
 #define SUBTOTAL_STRETCHES 128
 
@@ -38,15 +40,21 @@ typedef struct {
 } Cursor;
 
 typedef struct {
+    Cursor out;
+    int ending, subtotal_stretches;
+    double subtotal;
+} Result;
+
+typedef struct {
     Instruction instructions[CHAIN_INSTRUCTIONS];
     Py_ssize_t length, operands, size;
     const int64_t (*walk)[2]; /* Each axis' number and length, the fastest axis first. */
     int axes;
     unsigned char sources[CHAIN_OPERANDS], is_copied[CHAIN_OPERANDS];
     unsigned char streams[CHAIN_OPERANDS]; /* The operands that are prefetched. */
-    int stream_count, ending, subtotal_stretches;
-    double subtotal;
-    Cursor out, cursors[CHAIN_OPERANDS];
+    int stream_count, has_squares;
+    Result of_values, of_squares; /* A variance wants the same ending for the squares of the values too. */
+    Cursor cursors[CHAIN_OPERANDS];
 } Chain;
 
 INLINE double element_at(const char *place, int item_bytes) {

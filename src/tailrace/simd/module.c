@@ -97,61 +97,67 @@ static int read_instructions(Chain *chain, const char *code, Py_ssize_t code_byt
     return valid;
 }
 
-/* The views are the operands' and then the result's. Returns whether they all fit the walk and the ending. */
-static int start_cursors(Chain *chain, int is_single, const Py_buffer *views, const int64_t (*walk)[2], int axes) {
-    chain->walk = walk, chain->axes = axes;
-    Cursor *out = &chain->out;
-    const Py_buffer *result = views + chain->operands;
-    int fits = axes <= PyBUF_MAX_NDIM && start_cursor(out, result, walk, axes);
-    for (Py_ssize_t slot = 0; fits && slot < chain->operands; slot++)
-        fits = start_cursor(chain->cursors + slot, views + slot, walk, axes);
-    chain->size = 1, chain->subtotal = chain->subtotal_stretches = 0;
-    for (int n = 0; n < axes; n++)
-        chain->size *= walk[n][1];
-    if (!fits || !chain->size)
-        return fits;
-    if (chain->ending != STORE && out->axis->stride && out->axis->stride != result->itemsize)
+/* Returns whether the array fits the chain's walk and the ending. */
+static int start_result(Result *result, const Chain *chain, int ending, int is_single, const Py_buffer *view) {
+    result->ending = ending, result->subtotal = result->subtotal_stretches = 0;
+    if (!start_cursor(&result->out, view, chain->walk, chain->axes))
         return 0;
-    switch (chain->ending) {
-    case STORE: return out->axis->stride || chain->size == 1;
-    case ADD: return out->item_bytes == sizeof(double);
+    Py_ssize_t stride = result->out.axis->stride;
+    int is_dense = !stride || stride == view->itemsize || !chain->size;
+    switch (ending) {
+    case STORE: return stride || chain->size <= 1;
+    case ADD: return is_dense && view->itemsize == sizeof(double);
     case MINIMUM:
-    case MAXIMUM: return out->item_bytes == (is_single ? sizeof(float) : sizeof(double));
+    case MAXIMUM: return is_dense && view->itemsize == (is_single ? sizeof(float) : sizeof(double));
     default: return 0;
     }
 }
 
+/* The views are the operands' and then the results'. Returns whether they all fit the walk and the ending. */
+static int start_cursors(Chain *chain, int ending, int is_single, const Py_buffer *views) {
+    chain->size = 1;
+    for (int n = 0; n < chain->axes; n++)
+        chain->size *= chain->walk[n][1];
+    int fits = chain->axes <= PyBUF_MAX_NDIM;
+    for (Py_ssize_t slot = 0; fits && slot < chain->operands; slot++)
+        fits = start_cursor(chain->cursors + slot, views + slot, chain->walk, chain->axes);
+    views += chain->operands;
+    return fits && start_result(&chain->of_values, chain, ending, is_single, views) &&
+           (!chain->has_squares || start_result(&chain->of_squares, chain, ending, is_single, views + 1));
+}
+
 static PyObject *chain(PyObject *module, PyObject *args) {
     Chain chain;
-    PyObject *operands, *out, *result = NULL;
-    const int64_t (*walk)[2];
+    PyObject *operands, *outs[2] = {NULL}, *result = NULL;
     const char *code;
     Py_ssize_t code_bytes, walk_bytes;
-    int is_single;
-    if (!PyArg_ParseTuple(args, "y#pO!y#iO", &code, &code_bytes, &is_single, &PyTuple_Type, &operands, &walk,
-                          &walk_bytes, &chain.ending, &out))
+    int is_single, ending;
+    if (!PyArg_ParseTuple(args, "y#pO!y#iO|O", &code, &code_bytes, &is_single, &PyTuple_Type, &operands, &chain.walk,
+                          &walk_bytes, &ending, outs, outs + 1))
         return NULL;
-    chain.operands = PyTuple_Size(operands);
+    chain.operands = PyTuple_Size(operands), chain.axes = walk_bytes / sizeof *chain.walk;
+    chain.has_squares = outs[1] != NULL;
     if (!read_instructions(&chain, code, code_bytes))
         return PyErr_Format(PyExc_ValueError, "a chain is too long or empty, or has a step that is not valid");
-    Py_buffer views[CHAIN_SLOTS + 1];
-    int held = 0;
-    while (held < chain.operands && !PyObject_GetBuffer(PyTuple_GetItem(operands, held), views + held, PyBUF_RECORDS_RO))
-        held++;
-    if (held == chain.operands && !PyObject_GetBuffer(out, views + held, PyBUF_RECORDS)) {
-        held++;
-        if (start_cursors(&chain, is_single, views, walk, walk_bytes / sizeof *walk)) {
-            int raised;
-            Py_BEGIN_ALLOW_THREADS
-            feclearexcept(FE_OVERFLOW | FE_UNDERFLOW);
-            if (chain.size)
-                (is_single ? loops->chain32 : loops->chain64)(&chain);
-            raised = fetestexcept(FE_OVERFLOW | FE_UNDERFLOW);
-            Py_END_ALLOW_THREADS
-            result = Py_BuildValue("ii", raised & FE_OVERFLOW, raised & FE_UNDERFLOW);
-        } else
-            PyErr_SetString(PyExc_ValueError, "a chain takes aligned floats that fit its walk and its ending");
+    Py_buffer views[CHAIN_OPERANDS + 2];
+    int held = 0, arrays = chain.operands + 1 + chain.has_squares;
+    for (; held < arrays; held++) {
+        int is_operand = held < chain.operands;
+        PyObject *array = is_operand ? PyTuple_GetItem(operands, held) : outs[held - chain.operands];
+        if (PyObject_GetBuffer(array, views + held, is_operand ? PyBUF_RECORDS_RO : PyBUF_RECORDS))
+            break;
     }
+    if (held == arrays && start_cursors(&chain, ending, is_single, views)) {
+        int raised;
+        Py_BEGIN_ALLOW_THREADS
+        feclearexcept(FE_OVERFLOW | FE_UNDERFLOW);
+        if (chain.size)
+            (is_single ? loops->chain32 : loops->chain64)(&chain);
+        raised = fetestexcept(FE_OVERFLOW | FE_UNDERFLOW);
+        Py_END_ALLOW_THREADS
+        result = Py_BuildValue("ii", raised & FE_OVERFLOW, raised & FE_UNDERFLOW);
+    } else if (held == arrays)
+        PyErr_SetString(PyExc_ValueError, "a chain takes aligned floats that fit its walk and its ending");
     while (held)
         PyBuffer_Release(views + --held);
     return result;

@@ -102,6 +102,24 @@ def test_a_sum_has_the_same_bits_in_a_part_of_a_larger_piece(rng, dtype, axes):
         np.testing.assert_array_equal(*sums)
 
 
+@pytest.mark.parametrize("step", [0, 1, 1e6])
+def test_a_variance_keeps_its_digits_however_far_the_first_values_are_from_the_mean(rng, step):
+    fluctuations = np.round(1024 * rng.normal(size=16_000)) / 1024 + step * (np.arange(16_000) < 1000)
+    variance = Variance((0,), DOUBLE, 0)
+    found = variance.finish(IDENTITIES[DOUBLE].reduce(variance, 1e12 + fluctuations))
+    assert found[0] == pytest.approx(fluctuations.var(), rel=3e-14)
+
+
+@pytest.mark.parametrize("odd", [0.1, 1e200, np.inf, np.nan])
+@pytest.mark.parametrize("place", [0, -1])
+@np.errstate(all="ignore")
+def test_the_variance_of_a_constant_with_one_odd_value_is_numpys(odd, place):
+    values, variance = np.full(700, 0.1), Variance((0,), DOUBLE, 0)
+    values[place] = odd
+    found = variance.finish(IDENTITIES[DOUBLE].reduce(variance, values))
+    np.testing.assert_allclose(np.sqrt(found), values.std(), atol=1e-16)
+
+
 def test_a_long_sum_keeps_its_digits():
     total = IDENTITIES[DOUBLE].reduce(Fold((0,), np.add, DOUBLE), np.broadcast_to(0.1, 10**7))
     assert total[0] == pytest.approx(1e6, rel=3e-14)

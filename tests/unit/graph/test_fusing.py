@@ -130,7 +130,8 @@ def assert_reductions(fused, chunks, expected, axes):
     ):
         if largest < 1e100:  # Otherwise the order of the terms decides whether a sum overflows.
             found, tolerance = fused.reduce(reducer, *chunks), 1e-14 * scale * expected.size
-            np.testing.assert_allclose(found, reducer.start(expected), 1e-12, tolerance, strict=True)
+            found, right = reducer.finish(found), reducer.finish(reducer.start(expected))
+            np.testing.assert_allclose(found, right, 1e-12, tolerance, strict=True)
 
 
 @pytest.mark.parametrize("batch", range(2))

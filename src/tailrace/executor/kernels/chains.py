@@ -3,7 +3,7 @@
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from functools import cached_property, lru_cache
-from math import prod
+from math import ceil, prod
 from typing import Any, NamedTuple, TypeAlias
 
 import numpy as np
@@ -21,6 +21,11 @@ DTYPES = SINGLE, DOUBLE = np.dtype(np.float32), np.dtype(np.float64)
 SLOTS = 38
 """The most operands and operations in a chain. The native loop has room for roundings and a variance too."""
 
+_ROUGH_SHARE = 1 / 16
+"""The mean of this share of any values is within four standard deviations of the mean of them all.
+
+So squares about it lose at most four bits more than squares about the true mean.
+"""
 _STORE, _LOAD, _SAVE = -1, 0, len(FUNCTIONS) + 1
 _READABLE = (*DTYPES, np.dtype(bool))
 _CODES = {function: code for code, function in enumerate(FUNCTIONS, 1)}
@@ -72,25 +77,45 @@ class Chain:
     def reduce(self, reducer: Reducer, *operands: Any) -> Array:
         """Returns the reducer's partial result for the chain's values, without storing those."""
         arrays, walk = _prepare(operands)
-        if not isinstance(reducer, Variance):
-            ufunc = _BOOLEAN_FOLDS.get(reducer.ufunc, reducer.ufunc)
-            return self._fold(arrays, walk, ufunc, reducer).astype(reducer.dtype, copy=False)
-        count = prod(walk.shape[axis] for axis in reducer.axes)
-        mean = self._fold(arrays, walk, np.add, reducer)
-        mean /= count
-        partial = np.empty((3, *mean.shape))
-        partial[0], partial[1] = count, mean
-        partial[2] = self._squared_deviations._fold((mean, *arrays), walk, np.add, reducer)
-        return partial
+        if isinstance(reducer, Variance):
+            return self._variance(arrays, walk, reducer.axes)
+        ufunc = _BOOLEAN_FOLDS.get(reducer.ufunc, reducer.ufunc)
+        return self._fold(arrays, walk, ufunc, reducer.axes).astype(reducer.dtype, copy=False)
 
-    def _fold(self, arrays: tuple[Array, ...], walk: "_Walk", ufunc: np.ufunc, reducer: Reducer) -> Array:
-        out = walk.empty(DOUBLE if ufunc is np.add else self.dtype, reducer.axes)
+    def _fold(self, arrays: tuple[Array, ...], walk: "_Walk", ufunc: np.ufunc, axes: Sequence[int]) -> Array:
+        out = walk.empty(DOUBLE if ufunc is np.add else self.dtype, axes)
         out.fill(_NEUTRAL[ufunc])
         return self._run(arrays, walk, _CODES[ufunc], out)
 
-    def _run(self, arrays: tuple[Array, ...], walk: "_Walk", ending: int, out: Array) -> Array:
+    def _variance(self, arrays: tuple[Array, ...], walk: "_Walk", axes: Sequence[int]) -> Array:
+        """Adds up the values' distances from a rough mean, and their squares, in one pass."""
+        count, origin = prod(walk.shape[axis] for axis in axes), self._rough_mean(arrays, walk, axes)
+        total, squares = walk.empty(DOUBLE, axes), walk.empty(DOUBLE, axes)
+        total[...] = squares[...] = 0
+        self._deviations._run((origin, *arrays), walk, _CODES[np.add], total, squares)
+        partial, shift = np.empty((3, *origin.shape)), total / count
+        with np.errstate(invalid="ignore"):
+            partial[0], partial[1], partial[2] = count, origin + shift, np.maximum(squares - total * shift, 0)
+        # Finite values whose squares overflow have an infinite variance, and not a NaN.
+        np.copyto(partial[2, ...], np.inf, where=np.isinf(squares) & np.isfinite(total))
+        return partial
+
+    def _rough_mean(self, arrays: tuple[Array, ...], walk: "_Walk", axes: Sequence[int]) -> Array:
+        """The mean of the first values along the slowest of these axes."""
+        cut = next((axis for axis in walk.order if axis in axes and walk.shape[axis] > 1), None)
+        if cut is not None:
+            first = (*[slice(None)] * cut, slice(ceil(walk.shape[cut] * _ROUGH_SHARE)))
+            added = [(None,) * (len(walk.shape) - array.ndim) for array in arrays]
+            arrays, walk = _prepare([array[new][first] for array, new in zip(arrays, added, strict=True)])
+        mean = self._fold(arrays, walk, np.add, axes)
+        mean /= prod(walk.shape[axis] for axis in axes)
+        return mean
+
+    def _run(
+        self, arrays: tuple[Array, ...], walk: "_Walk", ending: int, out: Array, *squares: Array
+    ) -> Array:
         overflows, underflows = _native.chain(
-            self._code, self.dtype == SINGLE, arrays, walk.code, ending, out
+            self._code, self.dtype == SINGLE, arrays, walk.code, ending, out, *squares
         )
         # NumPy meets the same trouble here, and reports it as `np.errstate` says.
         if overflows:
@@ -128,13 +153,11 @@ class Chain:
         return b"".join(bytes(line) for line in code if line[0] != _SAVE or line[1] in read)
 
     @cached_property
-    def _squared_deviations(self) -> "Chain":
-        """The chain for the squared distance of this one's values from a new first operand."""
+    def _deviations(self) -> "Chain":
+        """The chain for the distance of this one's values from a new first operand."""
         moved = [(ufunc, tuple(slot + 1 for slot in slots)) for ufunc, slots in self.steps]
         value = self.operands + len(self.steps)
-        return Chain(
-            self.operands + 1, (*moved, (np.subtract, (value, 0)), (np.square, (value + 1,))), self.dtype
-        )
+        return Chain(self.operands + 1, (*moved, (np.subtract, (value, 0))), self.dtype)
 
 
 IDENTITIES: dict[np.dtype[Any], Chain] = {dtype: Chain(1, (), dtype) for dtype in DTYPES}
