@@ -24,10 +24,17 @@ TARGET INLINE void TYPED(load_row)(const Cursor *cursor, REAL *restrict to, Py_s
     Py_ssize_t stride = cursor->axis->stride;
     int item_bytes = cursor->item_bytes;
     if (count < LANES || (stride && stride != item_bytes)) {
-        for (Py_ssize_t i = 0; i < count; i++, from += stride) {
-            __builtin_prefetch(from + PREFETCH_STRIDES * stride);
-            to[i] = element_at(from, item_bytes);
-        }
+        if (Py_ABS(stride) >= CACHE_LINE_BYTES)
+            for (Py_ssize_t i = 0; i < count; i++, from += stride) {
+                __builtin_prefetch(from + PREFETCH_STRIDES * stride);
+                to[i] = element_at(from, item_bytes);
+            }
+        else if (item_bytes == 1)
+            for (Py_ssize_t i = 0; i < count; i++, from += stride)
+                to[i] = *from != 0;
+        else
+            for (Py_ssize_t i = 0; i < count; i++, from += stride)
+                to[i] = item_bytes == sizeof(float) ? (REAL)*(const float *)from : (REAL)*(const double *)from;
         return;
     }
     prefetch_ahead(from, count * stride);
@@ -90,18 +97,18 @@ TARGET INLINE double TYPED(sum_of)(const REAL *values, Py_ssize_t count) {
 TARGET INLINE REAL TYPED(extreme_of)(int ending, const REAL *values, Py_ssize_t count) {
     const KEY __attribute__((may_alias)) *bits = (const void *)values;
     KEY least = KEY_MAX, most = -KEY_MAX - 1;
-#define TAKE(first, end)                                                                                               \
+#define COMPARE(first, end)                                                                                            \
     for (Py_ssize_t i = 0; i < (end); i++) {                                                                           \
         KEY key = KEY_OF((first)[i]);                                                                                  \
         least = Py_MIN(least, key), most = Py_MAX(most, key);                                                          \
     }
     if (count < WIDTH)
-        TAKE(bits, count)
+        COMPARE(bits, count)
     else { /* The last vector overlaps the one before. */
-        TAKE(bits, count & -WIDTH)
-        _Pragma("GCC unroll 1") TAKE(bits + count - WIDTH, WIDTH)
+        COMPARE(bits, count & -WIDTH)
+        _Pragma("GCC unroll 1") COMPARE(bits + count - WIDTH, WIDTH)
     }
-#undef TAKE
+#undef COMPARE
     union { KEY bits; REAL value; } low = {KEY_OF(least)}, high = {KEY_OF(most)};
     return isnan(low.value) || isnan(high.value) ? NAN : ending == MINIMUM ? low.value : high.value;
 }
