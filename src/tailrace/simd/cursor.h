@@ -15,12 +15,10 @@ enum { SAVED, NUMBER, ROW, ROW_OF_SINGLES, SOURCES };
 #define CHAIN_SLOTS 128
 #define CHAIN_INSTRUCTIONS (5 * CHAIN_SLOTS)
 #define CHAIN_STRETCH_BYTES 4096
-/* AVX-512 has 32 vector registers, and the others have 16. In the rest of a run, each vector needs an index too. */
-#define ACCUMULATOR_VECTORS (LANES == 16 ? 16 : 12)
-#define REST_VECTORS 8
+#define ACCUMULATOR_VECTORS 8
 /* Rows of fewer vectors than this are copied end to end, since they would leave most of the accumulator idle. */
 #define SHORT_ROW_VECTORS 3
-/* Elements that are a cache line or more apart are prefetched this many ahead. */
+/* Elements that are not adjacent are prefetched this many ahead. */
 #define PREFETCH_STRIDES 48
 /* A long sum is added up from subtotals of this many stretches, so that its rounding errors grow slowly. */
 #define SUBTOTAL_STRETCHES 128

@@ -1,6 +1,6 @@
 /* The interpreter of a chain's instructions, which rounds each operation as NumPy does.
  *
- * It is an accumulator machine. The accumulator is a dozen vectors or so, which stay in registers from the first
+ * It is an accumulator machine. The accumulator is ACCUMULATOR_VECTORS vectors, which stay in registers from the first
  * instruction to the last, and an instruction reads its other argument straight from the operand's memory.
  * True and false are the numbers 1 and 0. */
 
@@ -29,7 +29,7 @@ TARGET INLINE Vector TYPED(root_of)(Vector vector) {
     return roots;
 }
 
-#define EACH_VECTOR _Pragma("GCC unroll 16") for (int k = 0; k < vectors; k++)
+#define EACH_VECTOR _Pragma("GCC unroll 8") for (int k = 0; k < ACCUMULATOR_VECTORS; k++)
 #define CHOOSE(mask, yes, no) (Vector)(((Mask)(mask) & (Mask)(yes)) | (~(Mask)(mask) & (Mask)(no)))
 #define TRUTH(mask) (Vector)((Mask)(mask) & (Mask)(zero + 1))
 #define MAGNITUDE(vector) (Vector)((Mask)(vector) & KEY_MAX)
@@ -46,32 +46,26 @@ TARGET INLINE Vector TYPED(root_of)(Vector vector) {
 #define BINARY(operation, value)                                                                                       \
     CASE(operation, SAVED, saved[next->slot][k], value)                                                                \
     CASE(operation, NUMBER, *(const REAL *)runs[next->slot] - zero, value)                                             \
-    CASE(operation, ROW, *(const Vector *)((const REAL *)runs[next->slot] + first + places[k]), value)                 \
-    CASE(operation, ROW_OF_SINGLES, TYPED(from_singles)((const float *)runs[next->slot] + first + places[k]), value)
+    CASE(operation, ROW, *(const Vector *)((const REAL *)runs[next->slot] + places[k]), value)                         \
+    CASE(operation, ROW_OF_SINGLES, TYPED(from_singles)((const float *)runs[next->slot] + places[k]), value)
 
-/* Computes the values from `first` on, one accumulator after the other, and returns where it stopped. `runs` has the
- * address of each operand's elements. Unless it `takes_rest`, it stops before an accumulator that would not be full. */
-TARGET INLINE Py_ssize_t TYPED(interpret)(const Chain *chain, const void *const *runs, REAL *values, Py_ssize_t first,
-                                          Py_ssize_t count, const int takes_rest) {
-    const int vectors = takes_rest ? REST_VECTORS : ACCUMULATOR_VECTORS, length = vectors * WIDTH;
+/* Computes `count` values, which must fill one vector at least. `runs` has the address of each operand's elements. */
+TARGET INLINE void TYPED(evaluate)(const Chain *chain, const void *const *runs, REAL *values, Py_ssize_t count) {
     _Alignas(CACHE_LINE_BYTES) Vector saved[CHAIN_SLOTS][ACCUMULATOR_VECTORS];
     const Vector zero = {0};
     const Instruction *end = chain->instructions + chain->length;
-    for (; first + (takes_rest ? 1 : length) <= count; first += length) {
+    for (Py_ssize_t first = 0; first < count; first += ACCUMULATOR_VECTORS * WIDTH) {
         for (int n = 0; n < chain->stream_count; n++) {
             int slot = chain->streams[n];
             if (chain->sources[slot] == ROW)
-                prefetch_ahead((const REAL *)runs[slot] + first, length * sizeof(REAL));
+                prefetch_ahead((const REAL *)runs[slot] + first, ACCUMULATOR_VECTORS * WIDTH * sizeof(REAL));
             else
-                prefetch_ahead((const float *)runs[slot] + first, length * sizeof(float));
+                prefetch_ahead((const float *)runs[slot] + first, ACCUMULATOR_VECTORS * WIDTH * sizeof(float));
         }
-        /* The vectors of the rest overlap where they would pass its end, so that no loop takes single elements. */
+        /* At the end of the run the vectors overlap, so that no loop is needed for the rest. */
         Py_ssize_t places[ACCUMULATOR_VECTORS];
         Vector accumulator[ACCUMULATOR_VECTORS];
-        EACH_VECTOR {
-            places[k] = takes_rest ? Py_MIN(k * WIDTH, count - first - WIDTH) : k * WIDTH;
-            accumulator[k] = zero;
-        }
+        EACH_VECTOR places[k] = Py_MIN(first + k * WIDTH, count - WIDTH), accumulator[k] = zero;
         for (const Instruction *next = chain->instructions; next < end; next++)
             switch (next->code) {
                 BINARY(LOAD, b)
@@ -97,17 +91,9 @@ TARGET INLINE Py_ssize_t TYPED(interpret)(const Chain *chain, const void *const 
                 UNARY(IS_FINITE, TRUTH(MAGNITUDE(a) < (REAL)INFINITY))
                 UNARY(ROUND_TO_SINGLE, TYPED(rounded_to_single)(a))
                 UNARY(SAVE, saved[next->slot][k] = a)
-            default: __builtin_unreachable();
             }
-        EACH_VECTOR *(Vector *)(values + first + places[k]) = accumulator[k];
+        EACH_VECTOR *(Vector *)(values + places[k]) = accumulator[k];
     }
-    return first;
-}
-
-/* Computes `count` values, which must fill one vector at least. */
-TARGET INLINE void TYPED(evaluate)(const Chain *chain, const void *const *runs, REAL *values, Py_ssize_t count) {
-    Py_ssize_t done = TYPED(interpret)(chain, runs, values, 0, count, 0);
-    TYPED(interpret)(chain, runs, values, done, count, 1);
 }
 
 #undef Vector
