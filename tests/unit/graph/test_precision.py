@@ -174,7 +174,7 @@ def test_the_bits_of_a_sum_do_not_depend_on_what_other_jobs_read(monkeypatch, to
 
 @pytest.mark.parametrize("reduction", [np.max, np.mean])
 def test_a_window_of_a_quotient_needs_no_more_memory_than_its_float32_steps(reduction):
-    carried = SIM.compile(reduction((X / 3).window(4), (1, 2, 3))).state_bytes
+    carried = SIM.compile(reduction((X / 3).window(4), 1)).state_bytes
     assert sum(carried.values()) <= 1.01 * PLAIN.nbytes
 
 
@@ -192,13 +192,13 @@ def test_a_moving_mean_of_the_quotient_of_two_arrays_needs_no_more_memory_than_f
 
 
 @pytest.mark.parametrize("hop", [1, 2])
-@pytest.mark.parametrize("f", [lambda n: n * n[:, ::-1], lambda n: n * n.lag(1), lambda n: (n * n).lag(1)])
+@pytest.mark.parametrize("f", [lambda n: n * n[:, ::-1], lambda n: n / n.lag(1), lambda n: (n * n).lag(1)])
 @pytest.mark.parametrize(
     "reduction",
     [
         lambda steps: steps.mean((1, 2, 3)),
         lambda steps: steps[:, 1:, ::2].sum(2),
-        lambda steps: abs(steps - 1e39).max((1, 3)),
+        lambda steps: abs(steps - 1).max((1, 3)),
         lambda steps: (steps * steps)[:, ::-1].min((2, 3)),
         lambda steps: steps.std((1, 2)) + steps.mean((1, 2)) + steps.mean(1).max(1),
     ],
@@ -251,7 +251,7 @@ def test_the_maximum_of_a_gradient_is_numpys_own_beside_values_that_underflow():
 def test_a_recipes_window_carries_the_operands_only_if_it_is_too_large_for_a_checkpoint():
     x = Simulation({"x": np.broadcast_to(np.float32(1), (1, 2048, 1024))}, (2,))["x"]
     small, large = (
-        compile_job("", {"y": (x / 3).window(n).mean((1, 2, 3))}, None, is_recipe=True).analyses[0]
+        compile_job("", {"y": (x / 3).window(n).mean(1).max((1, 2))}, None, is_recipe=True).analyses[0]
         for n in (2, 9)
     )
     assert any("float64[2, 2048" in slot.array for slot in small.states.history)

@@ -14,13 +14,15 @@ from tailrace.graph.ir.fields import Kept, Reduction
 from tailrace.graph.ir.history import Window
 from tailrace.graph.ir.precision import double, is_item
 from tailrace.graph.ir.subexpressions import fields_behind
+from tailrace.graph.rules.extremes import Rounded
 from tailrace.graph.templates.tasks import Graph
 
 
 def substitutes(graph: Graph, expressions: Sequence[Expression]) -> dict[Field, Field]:
     """What to compute in the place of float64 twins of windows, and of their reductions, where that gains."""
     found: dict[Field, Field] = {}
-    for field in fields_behind(expressions):
+    for behind in fields_behind(expressions):
+        field = behind.in_range() if isinstance(behind, Rounded) else behind
         if isinstance(field, Reduction):
             smaller = _reduced_first(graph, field)
         elif isinstance(field, Window) and _is_free_twin(graph, field):
@@ -53,7 +55,7 @@ def _reduced_first(graph: Graph, reduction: Reduction) -> Field | None:
     if of_step.view().lag:  # The lag would move behind the reduction, where it is kept in another way.
         return None
     partials = twin.of_operand(of_step.view()).view()
-    return Reduction(partials.select((view.ranges[0], *partials.ranges[1:])), fold, fold.dtype)
+    return reduction.over(partials.select((view.ranges[0], *partials.ranges[1:])))
 
 
 def _of_operands(twin: Window) -> Field | None:

@@ -40,7 +40,7 @@ class Rounded(Derived):
         return self._wide
 
     def build(self, graph: Graph, regions: Regions, lag: int) -> Tasks:
-        wide = self._wide.chunks(graph, regions, lag)
+        wide = graph.substitutes.get(self._wide, self._wide).chunks(graph, regions, lag)
         return graph.add(CALL, (_rounded, self.dtype), [wide], self.nbytes(regions))
 
     def view(self) -> Selection:
