@@ -164,9 +164,10 @@ TARGET OUT_OF_LINE void TYPED(end_stretch)(Result *result, const REAL *values, P
     }
 }
 
-/* Computes a stretch's values, in runs of one length. Each operand has a room for what cannot be read in place. */
-TARGET OUT_OF_LINE void TYPED(compute_stretch)(Chain *chain, REAL (*rooms)[LENGTH], REAL *values, Py_ssize_t count,
-                                               Py_ssize_t run) {
+/* Returns a stretch's values, which it computes into `values` in runs of one length. Each operand has a room for what
+ * cannot be read in place. */
+TARGET OUT_OF_LINE const REAL *TYPED(compute_stretch)(Chain *chain, REAL (*rooms)[LENGTH], REAL *values,
+                                                      Py_ssize_t count, Py_ssize_t run) {
     const void *runs[CHAIN_OPERANDS];
     for (int slot = 0; slot < chain->operands; slot++)
         if (chain->is_copied[slot])
@@ -183,27 +184,33 @@ TARGET OUT_OF_LINE void TYPED(compute_stretch)(Chain *chain, REAL (*rooms)[LENGT
                 *rooms[slot] = element_at(cursor->at, cursor->item_bytes), runs[slot] = rooms[slot];
             move_on(cursor, run);
         }
+        if (run == count && chain->operands == 1 && chain->length == 1 && *chain->sources == ROW) {
+            /* The chain only loads its operand, as for a plain sum, so the values are there already. */
+            prefetch_ahead(*runs, chain->stream_count * count * sizeof(REAL));
+            return *runs;
+        }
         TYPED(evaluate)(chain, runs, values + done, Py_MAX(run, WIDTH));
     }
+    return values;
 }
 
 /* A layer is as many of the fastest axes as fit in a stretch, and a sheet is those and one more. Each sheet is cut into
  * stretches of whole layers, as evenly as can be. So an operand's row either divides a stretch or spans all of it. */
 TARGET static void TYPED(chain)(Chain *chain) {
-    _Alignas(CACHE_LINE_BYTES) REAL rooms[CHAIN_OPERANDS][LENGTH], values[LENGTH];
-    Py_ssize_t run = choose_sources(chain, sizeof(REAL), WIDTH), layer = 1, layers = 1;
+    _Alignas(CACHE_LINE_BYTES) REAL rooms[CHAIN_OPERANDS][LENGTH], computed[LENGTH], squares[LENGTH];
+    Py_ssize_t run = choose_sources(chain, sizeof(REAL)), layer = 1, layers = 1;
     for (int n = 0; n < chain->axes && layer * layers <= LENGTH; n++)
         layer *= layers, layers = chain->walk[n][1];
     Py_ssize_t stretches = (layers - 1) / (LENGTH / layer) + 1, fewest = layers / stretches, longer = layers % stretches;
     for (Py_ssize_t done = 0; done < chain->size; done += layer * layers)
         for (Py_ssize_t n = 0; n < stretches; n++) {
             Py_ssize_t count = (fewest + (n < longer)) * layer;
-            TYPED(compute_stretch)(chain, rooms, values, count, Py_MIN(run, count));
+            const REAL *values = TYPED(compute_stretch)(chain, rooms, computed, count, Py_MIN(run, count));
             TYPED(end_stretch)(&chain->of_values, values, count);
             if (chain->has_squares) {
                 for (Py_ssize_t i = 0; i < count; i++)
-                    values[i] *= values[i];
-                TYPED(end_stretch)(&chain->of_squares, values, count);
+                    squares[i] = values[i] * values[i];
+                TYPED(end_stretch)(&chain->of_squares, squares, count);
             }
         }
 }

@@ -16,9 +16,9 @@ enum { SAVED, NUMBER, ROW, ROW_OF_SINGLES, SOURCES };
 #define CHAIN_INSTRUCTIONS (5 * CHAIN_SLOTS)
 #define CHAIN_STRETCH_BYTES 4096
 #define ACCUMULATOR_VECTORS 8
-/* Rows of fewer vectors than this are copied end to end, since they would leave most of the accumulator idle. */
-#define SHORT_ROW_VECTORS 3
-/* Elements that are not adjacent are prefetched this many ahead. */
+/* Rows of fewer elements than this are copied end to end, since they would leave most of the accumulator idle. */
+#define SHORT_ROW 32
+/* Elements that are a cache line or more apart are prefetched this many ahead. */
 #define PREFETCH_STRIDES 48
 /* A long sum is added up from subtotals of this many stretches, so that its rounding errors grow slowly. */
 #define SUBTOTAL_STRETCHES 128
@@ -119,16 +119,16 @@ static int is_stream(const Chain *chain, int slot) {
     return own->axis->stride && (own->axes < 2 || own->axis[1].stride);
 }
 
-/* Decides how each operand is read, for vectors of `width` elements of `real_bytes`, and completes the instructions.
+/* Decides how each operand is read by a chain whose type has `real_bytes`, and completes the instructions.
  * Returns the longest run: how many values can be computed before an operand that is read in place ends its row. */
-static Py_ssize_t choose_sources(Chain *chain, int real_bytes, int width) {
+static Py_ssize_t choose_sources(Chain *chain, int real_bytes) {
     Py_ssize_t run = chain->size;
     chain->stream_count = 0;
     for (int slot = 0; slot < chain->operands; slot++) {
         const Cursor *cursor = chain->cursors + slot;
         Py_ssize_t stride = cursor->axis->stride, row = cursor->axis->length;
         int is_readable = stride == cursor->item_bytes && (stride == real_bytes || stride == sizeof(float));
-        chain->is_copied[slot] = row < SHORT_ROW_VECTORS * width || (stride && !is_readable);
+        chain->is_copied[slot] = row < SHORT_ROW || (stride && !is_readable);
         chain->sources[slot] = chain->is_copied[slot] || stride == real_bytes ? ROW : stride ? ROW_OF_SINGLES : NUMBER;
         if (chain->is_copied[slot])
             continue;

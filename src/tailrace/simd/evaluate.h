@@ -91,6 +91,7 @@ TARGET INLINE void TYPED(evaluate)(const Chain *chain, const void *const *runs, 
                 UNARY(IS_FINITE, TRUTH(MAGNITUDE(a) < (REAL)INFINITY))
                 UNARY(ROUND_TO_SINGLE, TYPED(rounded_to_single)(a))
                 UNARY(SAVE, saved[next->slot][k] = a)
+            default: __builtin_unreachable();
             }
         EACH_VECTOR *(Vector *)(values + places[k]) = accumulator[k];
     }

@@ -143,6 +143,8 @@ class Chain:
                 if condition < self.operands:  # A condition is read only from among the saved values.
                     code += [(_LOAD, condition, 0), (_SAVE, condition, 0)]
                     held = condition
+            if function is np.multiply and slots[0] == slots[1]:
+                function, slots = np.square, slots[:1]
             if slots[-1] == held and function in _SWAPPED:
                 function, slots = _SWAPPED[function], slots[::-1]
             if slots[0] != held:
