@@ -80,7 +80,7 @@ def pack_state(value: Any, old: PackedState, step: int) -> PackedState:
 
 def read_only(array: NDArray[Any]) -> NDArray[Any]:
     """In a state, such an array is a blob: it is not packed, and goes to a second worker only once."""
-    view = np.asarray(array).view()
+    view = np.asanyarray(array).view()
     view.flags.writeable = False
     return view
 
