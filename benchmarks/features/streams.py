@@ -51,8 +51,10 @@ def read(address, options, shard, ready):
     with tailrace.Client(address) as client, ThreadPoolExecutor() as threads:
         stream = client.stream({"f": client.array("f")}, "timed", shard=(shard, options.shards))
         ready.wait()
-        for _ in islice(stream, WARM_STEPS):
-            cpu_before_s = time.process_time()
+        for _ in range(WARM_STEPS):
+            result = next(stream)  # Like any program, it holds one step while it reads the next.
+        del result
+        cpu_before_s = time.process_time()
         commits = threads.submit(delays_ms, client.job("timed").results("steps"), options)
         delays, commit_ms = delays_ms(islice(stream, options.steps), options), np.median(commits.result())
     cpu_ms = 1e3 * (time.process_time() - cpu_before_s) / len(delays)
