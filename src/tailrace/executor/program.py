@@ -50,7 +50,7 @@ SAVE     a (slot, positions of its gates among the inputs) for each of the first
 PUBLISH  (whether the store needs the result as plain numbers, how many of the last inputs follow from every
          SHARD). The first input is the result, and the others are its gates, or follow from every SAVE.
 SHARD    (name, dtype, boxes) for each array: the partition's shard of a capture or a stream. The inputs are
-         the time and each box's chunk.
+         the time, the shift and each box's chunk.
 """
 
 Record: TypeAlias = tuple[int, int, tuple[Any, ...], tuple[int, ...], tuple[int, ...], int]

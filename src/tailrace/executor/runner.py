@@ -31,6 +31,7 @@ from tailrace.executor.program import (
     TIMESTAMP,
 )
 from tailrace.executor.reads.watcher import TaskReads
+from tailrace.protocol.arrays.shifts import Shift
 from tailrace.protocol.control import steering
 from tailrace.protocol.control.jobs import COORDINATOR, Part, Timestamp
 from tailrace.protocol.state_machine import Payload
@@ -544,9 +545,11 @@ class Runner:
         others = [step for step, time in self._times.items() if step < now.step and time != now.time]
         return np.float64(self._times[max(others)] if others else np.nan)
 
-    def _shard(self, step: _Step, task: _Task, time: float, *chunks: Any) -> None:
+    def _shard(self, step: _Step, task: _Task, time: float, shift: Shift, *chunks: Any) -> None:
         parts, payload = packing.pack_shard(task.details, chunks)
-        self._emit(ShardMade(self._load.epoch, step.number, task.partition, float(time), parts), payload)
+        self._emit(
+            ShardMade(self._load.epoch, step.number, task.partition, float(time), parts, shift), payload
+        )
 
     def _publish(self, step: _Step, value: Any, as_numbers: bool) -> None:
         payload = outcomes.pickled(value)

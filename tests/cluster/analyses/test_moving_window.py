@@ -59,6 +59,20 @@ def test_alerts_results_recordings_and_plots_follow_the_window(cluster, client, 
     assert_allclose(curve.x.values, Z + 30)
 
 
+def test_streams_and_saved_captures_have_each_steps_shift(cluster, client, tmp_path):
+    with opened(cluster) as bridge:
+        e = client.array("e")
+        job = client.submit({"event": tailrace.capture(e, when=e.time >= 2, before=2, after=1)})
+        stream = client.stream({"e": e}, priority=0, timeout=PATIENCE_S)
+        play(bridge)
+    assert [(result.status, result.shift) for result in stream] == [("ok", {"z": z}) for z in SHIFTS]
+    published(job)["event"][2].value.save(tmp_path / "event.zarr")
+    saved = tailrace.open_capture(tmp_path / "event.zarr")
+    assert (list(saved.data_vars), saved.attrs["event_step"]) == (["value"], 2)
+    assert_allclose(saved.value.z_shift + saved.z, SHIFTS[:, None] + Z)
+    assert_allclose(saved.value, [PULSE] * 4)
+
+
 def test_the_coordinates_of_a_moving_axis_are_each_steps_own(cluster, client):
     with opened(cluster, moving="z") as bridge:
         e = client.array("e")

@@ -13,6 +13,7 @@ from tailrace.graph import compile_job, source
 from tailrace.graph.compile.borrowing import borrow
 from tailrace.protocol.arrays.assembly import assemble
 from tailrace.protocol.control import memory, steering
+from tailrace.protocol.control.jobs import Timestamp
 from tailrace.protocol.control.placement import PEEK_PRIORITY
 from tailrace.protocol.state_machine import SCHEDULER, TICK_S
 from tailrace.protocol.wire import messages as m
@@ -157,7 +158,7 @@ def test_the_workers_end_up_with_two_copies_of_each_capture_and_nothing_else(see
     for which in (0, 1):
         values = np.zeros((len(steps), X.shape[1]), np.int64)
         for (step, _), copies in held.items():
-            place(values, steps, step, step / 2, copies[which].copy.parts, copies[which].payload)
+            place(values, steps, Timestamp(step, step / 2), copies[which].copy.parts, copies[which].payload)
         np.testing.assert_array_equal(values, [whole_step(step) + 1 for step in steps])
 
 

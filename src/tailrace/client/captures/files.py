@@ -1,4 +1,7 @@
-"""A saved capture: a Zarr store with the variable `value`, and the coordinates `step` and `time`."""
+"""A saved capture: a Zarr store with the variable `value`, and the coordinates `step` and `time`.
+
+A moving window adds a coordinate with its shifts, such as `z_shift`.
+"""
 
 import os
 import shutil
@@ -22,7 +25,8 @@ from tailrace import storage
 from tailrace.client.captures import checksums
 from tailrace.client.captures.shards import Sink, place
 from tailrace.client.columns import Axes
-from tailrace.protocol.control.jobs import Part
+from tailrace.protocol.arrays import shifts
+from tailrace.protocol.control.jobs import Part, Timestamp
 from tailrace.protocol.state import formats
 from tailrace.protocol.state.captures import ShardPlan
 from tailrace.protocol.state_machine import Payload
@@ -48,16 +52,17 @@ def writing(path: Path, plan: ShardPlan, event_step: int, steps: Sequence[int]) 
         _lay_out(draft, plan, event_step, steps)
         values, times = (zarr.open_array(LocalStore(draft / name), mode="r+") for name in ("value", "time"))
         values = values.with_config({"write_empty_chunks": True})  # Looking for empty ones is slow.
-        by_step: dict[int, float] = {}
+        by_step: dict[int, Timestamp] = {}
         lock = threading.Lock()  # Two shards of the capture may write to one of Zarr's chunks.
 
-        def sink(step: int, time: float, parts: list[Part], payload: Payload) -> None:
-            by_step[step] = time
+        def sink(timestamp: Timestamp, parts: list[Part], payload: Payload) -> None:
+            by_step[timestamp.step] = timestamp
             with lock:
-                place(values, steps, step, time, parts, payload)
+                place(values, steps, timestamp, parts, payload)
 
         yield sink
-        times[:] = np.array([by_step[step] for step in steps])
+        times[:] = np.array([by_step[step].time for step in steps])
+        _add_shifts(draft, [by_step[step].shift for step in steps])
         checksums.write(draft, FORMAT)
         for each in (*draft.rglob("*"), draft):
             storage.sync(each)
@@ -91,6 +96,20 @@ def _chunk_shape(plan: ShardPlan) -> list[int]:
     return shape
 
 
+def _add_shifts(path: Path, by_step: list[shifts.Shift]) -> None:
+    """Only the shards tell which axes have moved, so these coordinates cannot be laid out ahead."""
+    coords = {
+        storage.file_name(shifts.column_name(axis)): (
+            "step",
+            [shifts.distance_along(axis, shift) for shift in by_step],
+        )
+        for axis in {axis for shift in by_step for axis, _ in shift}
+    }
+    if coords:
+        dataset = xr.Dataset(coords=coords, attrs=dict(zarr.open_group(LocalStore(path), mode="r").attrs))
+        _write(dataset, path, {})
+
+
 def _lay_out(path: Path, plan: ShardPlan, event_step: int, steps: Sequence[int]) -> None:
     """Writes everything but the values and the times.
 
@@ -109,8 +128,14 @@ def _lay_out(path: Path, plan: ShardPlan, event_step: int, steps: Sequence[int])
         {"tailrace_capture_format": FORMAT, "event_step": event_step},
     )
     flat = {"name": "default", "separator": "."}  # A slash costs a folder for each axis.
-    encoding: dict[Any, Any] = {name: {"compressors": [Crc32cCodec()]} for name in dataset.variables}
-    encoding["value"] |= {"chunks": (1, *_chunk_shape(plan)), "chunk_key_encoding": flat}
+    _write(dataset, path, {"value": {"chunks": (1, *_chunk_shape(plan)), "chunk_key_encoding": flat}})
+
+
+def _write(dataset: xr.Dataset, path: Path, layouts: dict[Any, dict[str, Any]]) -> None:
+    """Adds the variables to the store, but for the values of Dask arrays. `layouts` is more encoding."""
+    encoding = {name: {"compressors": [Crc32cCodec()], **layouts.get(name, {})} for name in dataset.variables}
     with warnings.catch_warnings():
         warnings.filterwarnings("ignore", "Consolidated metadata is currently not part")
-        dataset.to_zarr(LocalStore(path), zarr_format=3, encoding=encoding, compute=False, safe_chunks=False)
+        dataset.to_zarr(
+            LocalStore(path), mode="a", zarr_format=3, encoding=encoding, compute=False, safe_chunks=False
+        )

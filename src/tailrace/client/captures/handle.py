@@ -13,6 +13,7 @@ from numpy.typing import NDArray
 from tailrace.client import deadlines
 from tailrace.client.captures.shards import ShardSource, Sink, place
 from tailrace.net.system import limits
+from tailrace.protocol.control.jobs import Timestamp
 from tailrace.protocol.state.captures import CaptureIndex, Event, ShardPlan
 from tailrace.protocol.wire.tasks import ShardMade
 
@@ -89,7 +90,7 @@ class HeldShards:
     def deliver(self, event: Event, steps: Sequence[int], sink: Sink, timeout_s: float | None) -> None:
         for step in steps:
             for shard, payload in self._shards[step]:
-                sink(step, shard.time, shard.parts, payload)
+                sink(Timestamp(step, shard.time, shift=shard.shift), shard.parts, payload)
 
 
 def require_memory(size_bytes: int, what: str, way_out: str) -> None:

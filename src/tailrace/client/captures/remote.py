@@ -17,6 +17,7 @@ from tailrace.client.items import ItemLostError, ItemReader
 from tailrace.client.poller import Poller
 from tailrace.errors import CaptureLost, ClusterError
 from tailrace.net import frames, loops
+from tailrace.protocol.control.jobs import Timestamp
 from tailrace.protocol.control.placement import Pipeline, Watermark
 from tailrace.protocol.state.captures import Event, ShardPlan
 from tailrace.protocol.state_machine import TICK_S
@@ -198,7 +199,8 @@ class RemoteShards:
                 copy, payload = await read(
                     m.Take(m.Key(m.Kind.SHARD, step, partition, self._pipeline.id), *span)
                 )
-                await asyncio.to_thread(sink, step, copy.time, parts_within(copy.parts, *span), payload)
+                timestamp = Timestamp(step, copy.time, shift=copy.shift)
+                await asyncio.to_thread(sink, timestamp, parts_within(copy.parts, *span), payload)
 
         readers = [asyncio.create_task(take_turns()) for _ in range(PARALLEL_READS)]
         try:

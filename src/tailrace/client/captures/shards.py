@@ -11,12 +11,12 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from tailrace.protocol.arrays import boxes
-from tailrace.protocol.control.jobs import Part
+from tailrace.protocol.control.jobs import Part, Timestamp
 from tailrace.protocol.state.captures import Event, ShardPlan
 from tailrace.protocol.state_machine import Payload
 
-Sink: TypeAlias = Callable[[int, float, list[Part], Payload], None]
-"""Takes one shard: its step, the step's time, its parts and its bytes. Several threads may call it."""
+Sink: TypeAlias = Callable[[Timestamp, list[Part], Payload], None]
+"""Takes one shard: its step's timestamp, its parts and its bytes. Several threads may call it."""
 
 
 class ShardSource(Protocol):
@@ -36,11 +36,11 @@ class ShardSource(Protocol):
 
 
 def place(
-    target: Any, steps: Sequence[int], step: int, _: float, parts: list[Part], payload: Payload
+    target: Any, steps: Sequence[int], timestamp: Timestamp, parts: list[Part], payload: Payload
 ) -> None:
     """Writes a shard into a NumPy or Zarr array that has `steps` on its first axis."""
     for part in parts:
-        target[steps.index(step), *slices_of(part)] = chunk_of(part, payload, target.dtype)
+        target[steps.index(timestamp.step), *slices_of(part)] = chunk_of(part, payload, target.dtype)
 
 
 def parts_within(parts: list[Part], start: int, stop: int) -> list[Part]:

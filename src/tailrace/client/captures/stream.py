@@ -22,7 +22,7 @@ from tailrace.errors import ClusterError
 from tailrace.net import loops
 from tailrace.net.system import pages
 from tailrace.net.system.pool import Pool
-from tailrace.protocol.control.jobs import FOREVER, Part
+from tailrace.protocol.control.jobs import FOREVER, Part, Timestamp
 from tailrace.protocol.control.placement import JobEntry, Placement
 from tailrace.protocol.state.captures import Event
 from tailrace.protocol.state_machine import TICK_S, Message, Payload
@@ -98,7 +98,7 @@ class _Assembly:
             return target.reshape(-1).view(np.uint8).data
         return self._buffers.span_pool.take(size_bytes)
 
-    def fill(self, step: int, time: float, parts: list[Part], payload: Payload) -> None:
+    def fill(self, timestamp: Timestamp, parts: list[Part], payload: Payload) -> None:
         for part in parts:  # NumPy copies nothing if the chunk was received in its place.
             array = self.arrays[part.array]
             array[slices_of(part)] = chunk_of(part, payload, array.dtype)

@@ -13,6 +13,7 @@ from tailrace.graph.ir.expressions import widest
 from tailrace.graph.ir.fields import TIME
 from tailrace.graph.ir.history import gates
 from tailrace.graph.ir.lowering import compute
+from tailrace.graph.ir.moving_windows import shift_task
 from tailrace.graph.ir.warmup import together
 from tailrace.graph.templates.groups import Groups, Tasks
 from tailrace.graph.templates.regions import SCALAR, Regions
@@ -63,7 +64,7 @@ class Sharding:
             details.append((name, array.dtype.name, its_boxes))
             inputs.append(Groups(tasks[order], counts))
             np.add.at(sizes[reader], places, parts.sizes() * array.dtype.itemsize)
-        shards = graph.add(SHARD, tuple(details), [time, *inputs], 0, partitions)
+        shards = graph.add(SHARD, tuple(details), [time, shift_task(graph, 0), *inputs], 0, partitions)
         return self._plan(partitions.tolist(), sizes), graph.waiting_for(
             np.concatenate([shards, *self._gates])
         )

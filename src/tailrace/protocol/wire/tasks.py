@@ -7,6 +7,7 @@ The first one counts. Only a state's blobs have a fixed place: right before its 
 
 from typing import Literal, TypeAlias
 
+from tailrace.protocol.arrays.shifts import Shift
 from tailrace.protocol.control.jobs import Part, Timestamp
 from tailrace.protocol.control.steering import Numbers
 from tailrace.protocol.state_machine import Message
@@ -118,6 +119,7 @@ class ShardMade(Message):
     partition: int
     time: float
     parts: list[Part]
+    shift: Shift = ()
 
 
 class Outcome(Message):

@@ -205,7 +205,10 @@ class TaskDriver:
             case tasks.ShardMade():
                 key = m.Key(m.Kind.SHARD, message.step, message.partition, self._pipeline.id)
                 self._replicas.add(
-                    m.ShardCopy(key, message.parts, message.time), payload, shared=True, fresh=True
+                    m.ShardCopy(key, message.parts, message.time, message.shift),
+                    payload,
+                    shared=True,
+                    fresh=True,
                 )
             case tasks.Outcome():
                 self._end(

@@ -126,6 +126,7 @@ class ShardCopy(Copy):
 
     parts: list[Part]
     time: float
+    shift: Shift = ()
 
 
 AnyCopy: TypeAlias = Copy | TileCopy | TimestampCopy | EndMarkerCopy | StateCopy | ResultCopy | ShardCopy
