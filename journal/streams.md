@@ -3,7 +3,7 @@
 ## Problem
 
 A result is gathered on one worker, pickled, and limited to 64 MiB. So a step of 48 MiB took 350 to 1,200 ms to reach an analyst, and one of 128 MiB was refused.
-The aim was the time of ADIOS2's SST, 68 to 83 ms, with the promises of a job. **The promises hold. The time is [close, but has not been seen to be met](#where-the-time-went).**
+The aim was the time of ADIOS2's SST, 68 to 83 ms, with the promises of a job. **The promises hold. The time is missed, at [98 to 144 ms](#figures).**
 
 ## Where does a step wait for its reader?
 
@@ -93,22 +93,27 @@ A test with random values and their running sum holds a commit back, lets the re
 
 ## Figures
 
-`python -m benchmarks.features.streams`, with two ranks, two workers and one reader, on a 32-core virtual machine with other work on it.
-Each row is one run, of 8 to 16 steps, and SST was not timed beside them. Times are medians in ms.
+`python -m benchmarks.features.streams`, with two ranks, two workers and one reader, on a 32-core virtual machine. Nothing else ran on it, but its host was busy.
+Each cell is the range of three runs' medians in ms, of 8 or 12 steps each. The versions took turns, and SST was not timed beside them.
 
 | Version | Step | Delay from `put` | Until the commit | The reader's CPU, as a mean |
 |---|---|---|---|---|
-| The first | 48 MiB | 215 | 59 | 107 |
-| With the three changes | 48 MiB | 91 | 58 | 50 |
-| The same | 128 MiB | 243 | 151 | 125 |
+| The first | 48 MiB | 129 to 188 | 45 to 55 | 62 to 88 |
+| With the changes to the cipher and the store's loop | 48 MiB | 114 to 175 | 42 to 65 | 47 to 58 |
+| **And reading before the commit** | 48 MiB | 98 to 144 | 57 to 94 | 50 to 58 |
+| The same | 128 MiB | 214 to 269 | 94 to 124 | 119 to 135 |
 
-With `--alerts 15`, another job checks a small array every 20 ms. These are its delays over 240 steps.
+The ranges overlap: in the first of the three rounds, when the host was busiest for the new version, the old one was faster.
+With `--alerts 15`, another job checks a small array every 20 ms, 180 times in a run. A stream still adds to its slowest steps.
 
-| Beside | Median | 90th percentile | 99th percentile |
-|---|---|---|---|
-| No stream | 12 | 14 | 18 |
-| The first version | 22 | 38 | 48 |
-| The present one | 15 | 22 | 34 |
+| Beside | The alert's median | 90th percentile | 99th percentile | The stream's delay |
+|---|---|---|---|---|
+| No stream | 8 to 13 | 10 to 18 | 11 to 26 | |
+| The first version | 14 to 19 | 21 to 31 | 28 to 43 | 187 to 257 |
+| The present one | 10 to 13 | 16 to 22 | 26 to 35 | 95 to 128 |
+
+One rough trial was dropped. It answered with a whole shard, and encrypted each MiB only while at most three were unconfirmed.
+In two runs on a loaded machine, the reader was done by the commit, but that came later: the delay was 104 and 106 ms, against 93 and 103. The alert's 99th percentile rose from 35 to 53 ms.
 
 ## What would close the gap
 
