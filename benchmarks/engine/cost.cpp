@@ -19,7 +19,9 @@ void run(std::vector<double> &field, const std::function<void()> &put) {
         std::fill(field.begin(), field.end(), step);
         const auto began = std::chrono::steady_clock::now();
         put();
-        std::cout << std::chrono::duration<double, std::micro>(std::chrono::steady_clock::now() - began).count() << "\n";
+        std::cout
+            << std::chrono::duration<double, std::micro>(std::chrono::steady_clock::now() - began).count()
+            << "\n";
     }
 }
 
@@ -28,7 +30,8 @@ void through_library(const char *address, std::vector<double> &field, size_t blo
     std::vector<tailrace_block> declared;
     std::vector<tailrace_array> arrays;
     for (size_t start = 0; start < field.size(); start += length) {
-        declared.push_back({"x", TAILRACE_FLOAT64, 1, {int64_t(field.size())}, {int64_t(start)}, {int64_t(length)}});
+        declared.push_back(
+            {"x", TAILRACE_FLOAT64, 1, {int64_t(field.size())}, {int64_t(start)}, {int64_t(length)}});
         arrays.push_back({"x", &field[start], nullptr});
     }
     tailrace_bridge *bridge = tailrace_open(address, 0, 1, declared.data(), blocks, nullptr);
@@ -42,15 +45,18 @@ void through_engine(const char *address, std::vector<double> &field, size_t bloc
     adios2::ADIOS adios;
     adios2::IO io = adios.DeclareIO("output");
     io.SetEngine("plugin");
-    io.SetParameters({{"PluginName", "tailrace"}, {"PluginLibrary", "tailrace_adios2"}, {"Address", address}});
-    auto variable = io.DefineVariable<double>(way == "unread" ? "unread" : "x", {field.size()}, {0}, {length});
+    io.SetParameters(
+        {{"PluginName", "tailrace"}, {"PluginLibrary", "tailrace_adios2"}, {"Address", address}});
+    auto variable =
+        io.DefineVariable<double>(way == "unread" ? "unread" : "x", {field.size()}, {0}, {length});
     auto small = io.DefineVariable<double>(way == "unread" ? "x" : "unused", {1}, {0}, {1});
     adios2::Engine engine = io.Open("unused", adios2::Mode::Write);
     run(field, [&] {
         engine.BeginStep();
         for (size_t start = 0; start < field.size(); start += length) {
             variable.SetSelection({{start}, {length}});
-            engine.Put(variable, &field[start], way == "deferred" ? adios2::Mode::Deferred : adios2::Mode::Sync);
+            engine.Put(variable, &field[start],
+                       way == "deferred" ? adios2::Mode::Deferred : adios2::Mode::Sync);
         }
         if (way == "unread") engine.Put(small, field.data());
         engine.EndStep();

@@ -8,7 +8,6 @@ in each round. A figure is the median step of one round in ms, without its first
 """
 
 import argparse
-import importlib.util
 import os
 import shlex
 import subprocess
@@ -19,7 +18,7 @@ import numpy as np
 
 import tailrace
 from tailrace.native import build
-from tailrace.native.engine.build import plugin_dir
+from tests.cluster.native.engine import FLAGS, plugin_variable
 
 CASES = [(4 << 10, 1), (1 << 20, 1), (48 << 20, 1), (48 << 20, 192)]
 """The bytes of a step, and its number of blocks."""
@@ -35,11 +34,8 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("--rounds", type=int, default=3)
     rounds = parser.parse_args().rounds
-    root = Path(importlib.util.find_spec("adios2").origin).parent
-    os.environ["ADIOS2_ROOT"] = str(root)
-    os.environ["ADIOS2_PLUGIN_PATH"] = plugin_dir()
-    flags = [f"-I{root}/include", root / "libadios2_cxx.so", root / "libadios2_core.so", f"-Wl,-rpath,{root}"]
-    flags += shlex.split(f"-O2 {build.cflags()} {build.libs()}")
+    os.environ.update(plugin_variable())
+    flags = [*FLAGS, *shlex.split(f"-O2 {build.cflags()} {build.libs()}")]
     with (
         TemporaryDirectory() as folder,
         tailrace.LocalCluster(workers=2, memory_limit="4GB") as cluster,

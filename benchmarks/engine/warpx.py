@@ -5,6 +5,7 @@
 
 WarpX sends one diagnostic to Tailrace, and writes another just like it to openPMD files. Every live result
 is compared with NumPy on those files, and so is every result of `tailrace replay` on them.
+conda-forge's WarpX has no MPI. So at the end four ranks share out its boxes, and put them through the engine.
 """
 
 import argparse
@@ -20,6 +21,7 @@ from numpy.testing import assert_allclose, assert_array_equal
 from scipy.constants import c, m_e
 
 import tailrace
+from tests.cluster.native.engine import launch_command, plugin_variable
 
 INTERVAL = 10
 CRASH_STEP = 15
@@ -50,6 +52,7 @@ def analyses(arrays):
         "wake": wake[:, :, 28:36],
         "mean_wake": tailrace.time_average(wake[:, :, 28:36]),
         "laser": (arrays["E/y"] ** 2).sum(axis=(1, 2)),
+        "z": wake.coords["z"] + 0 * wake[:, :, 0],
         "iteration": arrays["iteration"] + 0,
     }
 
@@ -57,7 +60,7 @@ def analyses(arrays):
 def by_numpy(folder, step):
     with h5py.File(folder / f"diags/files/openpmd_{INTERVAL * step:06}.h5") as file:
         stored = file[f"data/{INTERVAL * step}"]
-        e = {}
+        e, mesh = {}, stored["fields/E"].attrs
         for name in ("id", "charge", "weighting", "position/z", "momentum/x", "momentum/y", "momentum/z"):
             column = stored[f"particles/electrons/{name}"]
             is_constant = "value" in column.attrs
@@ -67,6 +70,7 @@ def by_numpy(folder, step):
             "fastest": {name: e[name][fastest] for name in ("id", "momentum/z")},
             "wake": stored["fields/E/z"][:, 28:36],
             "laser": (stored["fields/E/y"][:] ** 2).sum(),
+            "z": mesh["gridGlobalOffset"][0] + (np.arange(512) + 0.5) * mesh["gridSpacing"][0],
             "iteration": INTERVAL * step,
             "time": stored.attrs["time"],
             "rows": len(e["id"]),
@@ -87,6 +91,8 @@ def check(title, job, folder, steps):
                 # WarpX converts the momenta to SI and back for each diagnostic, which alters the last bit.
                 assert_allclose(result.value["momentum/z"], expected[step][name]["momentum/z"], rtol=1e-15)
                 assert_array_equal(result.value["id"], expected[step][name]["id"], where)
+            elif name == "z":
+                assert_allclose(result.value, expected[step][name], rtol=0, atol=1e-13, err_msg=where)
             elif not name.startswith("mean_"):
                 assert_allclose(result.value, expected[step][name], rtol=1e-11, err_msg=where)
             elif step:
@@ -98,6 +104,14 @@ def check(title, job, folder, steps):
     print(f"{title}: all results match on steps {steps[0]} to {steps[-1]}, with up to {most:,} particles")
 
 
+def run_with_crash(command, launch, victim, recipe):
+    with subprocess.Popen(command, **launch) as ranks:
+        next(result for result in recipe.results("laser", timeout=120) if result.step == CRASH_STEP)
+        victim.kill()
+        assert ranks.poll() is None, "the simulation ended before the crash"
+    assert ranks.returncode == 0
+
+
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("environment", type=Path, help="where WarpX and its ADIOS2 are installed")
@@ -107,26 +121,31 @@ def main():
     options = parser.parse_args()
     root, folder = options.environment.resolve(), options.folder.resolve()
     folder.mkdir()
-    environment = os.environ | {"ADIOS2_ROOT": str(root), "OMP_NUM_THREADS": "2"}
-    plugin = subprocess.check_output([*TAILRACE, "config", "--adios2-plugin"], env=environment, text=True)
-    environment |= {"ADIOS2_PLUGIN_PATH": plugin.strip(), "OPENPMD_ADIOS2_PRETEND_ENGINE": "bp5"}
+    environment = os.environ | plugin_variable(root)
+    environment |= {"OPENPMD_ADIOS2_PRETEND_ENGINE": "bp5", "OMP_NUM_THREADS": "2"}
 
-    with tailrace.LocalCluster(workers=3) as cluster, tailrace.Client(cluster.address) as client:
+    with tailrace.LocalCluster(workers=4) as cluster, tailrace.Client(cluster.address) as client:
         recipe = client.submit(analyses, name="wake")
         warpx = [*shlex.split(options.launcher), root / "bin/warpx.2d", Path(__file__).with_suffix(".inputs")]
         warpx += [f"live.adios2_engine.parameters.Address={cluster.address}", *options.settings]
         launch = {"cwd": folder, "env": environment, "stdout": subprocess.DEVNULL}
-        with subprocess.Popen([*warpx, *RUNS[0]], **launch) as first:
-            next(result for result in recipe.results("laser", timeout=120) if result.step == CRASH_STEP)
-            cluster.workers[0].kill()
-            assert first.poll() is None, "WarpX ended before the crash"
-        assert first.returncode == 0
+        run_with_crash([*warpx, *RUNS[0]], launch, cluster.workers[0], recipe)
         check("With a crash", recipe.latest(), folder, range(38))
         subprocess.run([*warpx, *RUNS[1]], check=True, **launch)
         check("Restarted", recipe.latest(), folder, range(31, 61))
         series = folder / "diags/files/openpmd_%T.h5"
         subprocess.run([*TAILRACE, "replay", cluster.address, series, "--ranks", "4"], check=True)
         check("Replayed", recipe.latest(), folder, range(61))
+
+        recipe.cancel()
+        recipe = client.submit(analyses, name="boxes")
+        parameters = {"Address": cluster.address, "Interval": INTERVAL, "CheckpointInterval": 100}
+        copier = launch_command("copier", folder, 4, parameters | {"Moving": "z:-56e-6"})
+        files, launch["env"] = sorted(folder.glob("diags/boxes/*.bp5")), os.environ | plugin_variable()
+        run_with_crash([*copier, *files[:38]], launch, cluster.workers[1], recipe)
+        check("On four ranks, with a crash", recipe.latest(), folder, range(38))
+        subprocess.run([*copier, *files[31:]], check=True, **launch)
+        check("On four ranks, restarted", recipe.latest(), folder, range(31, 61))
 
 
 if __name__ == "__main__":

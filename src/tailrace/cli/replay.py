@@ -49,10 +49,11 @@ def replay(address: str, path: Path, ranks: int, choice: Choice) -> None:
     raise_file_limit()
     with open_arrays(path) as stored, ExitStack() as stack:
         try:
-            arrays, particles, times = _chosen(stored, choice)
+            run, particles, times = _chosen(stored, choice)
         except (KeyError, ValueError) as error:  # The reader names the arguments of `evaluate`.
             reason = error.args[0].replace("`time_dim`", "--time-dim").replace("in `static`", "with --static")
             raise ValueError(reason.replace("`static`", "--static").replace("`time`", "--time")) from None
+        arrays = list(run.opened.values())
         blocks = {array.name: _blocks(array, ranks) for array in arrays}
         owned = [{name: cut[rank] for name, cut in blocks.items() if cut[rank:]} for rank in range(ranks)]
         declared = {species.name: Particles(species.dtypes, species.units) for species in particles}
@@ -73,6 +74,7 @@ def replay(address: str, path: Path, ranks: int, choice: Choice) -> None:
             _put(
                 step,
                 now,
+                run.shift(step),
                 [array for array in arrays if step == 0 or array.time_axis is not None],
                 particles,
                 bridges,
@@ -86,9 +88,7 @@ def replay(address: str, path: Path, ranks: int, choice: Choice) -> None:
         note(f"Replayed {len(times)} steps")
 
 
-def _chosen(
-    stored: Any, choice: Choice
-) -> tuple[list[SavedArray], list[SavedParticles], NDArray[np.float64]]:
+def _chosen(stored: Any, choice: Choice) -> tuple[SavedRun, list[SavedParticles], NDArray[np.float64]]:
     numbered = Counter(
         re.sub(r"[0-9]+", "N", str(name))
         for name in stored
@@ -115,10 +115,11 @@ def _chosen(
         name for name in run.names if name != clock and not time_axes.could_be_times(name, stored[name])
     ]
     particles = {name: run.particles(name) for name in choice.names or fields}
-    arrays = [run.open(name) for name, species in particles.items() if not species]
+    for name in (name for name, species in particles.items() if not species):
+        run.open(name)
     if not len(times := run.times(clock_values)):
         raise ValueError("the file has no steps")
-    return arrays, [*filter(None, particles.values())], times
+    return run, [*filter(None, particles.values())], times
 
 
 def _blocks(array: SavedArray, ranks: int) -> list[Block]:
@@ -127,6 +128,7 @@ def _blocks(array: SavedArray, ranks: int) -> list[Block]:
     if (labels := array.labels) and TIME_DIM not in labels.dims:
         units = {**labels.coord_units, **({"": labels.units} if labels.units else {})}
         options |= {"dims": labels.dims, "coords": labels.coords, "units": units}
+        options["moving"] = tuple(array.shifts) or None
     if not shape:
         return [Block((), (), (), array.dtype, **options)]
     axis = int(np.argmax(np.minimum(shape, ranks)))
@@ -160,6 +162,7 @@ def _wait_for_room(bridge: Bridge, step: int) -> None:
 def _put(
     step: int,
     now: float,
+    shift: dict[str, float],
     arrays: list[SavedArray],
     particles: list[SavedParticles],
     bridges: list[Bridge],
@@ -178,7 +181,7 @@ def _put(
         pieces: dict[str, Any] = {name: values[name][_slices(own[name])] for name in own if name in values}
         for name, table in tables.items():
             pieces[name] = {key: np.array_split(table[key], bridge.size)[bridge.rank] for key in table}
-        if bridge.put(pieces, time=now, wait=False).status == "skipped":
+        if bridge.put(pieces, time=now, wait=False, shift=shift).status == "skipped":
             raise ClusterError(f"step {step} was skipped, so the replay ends there")
 
 

@@ -14,6 +14,7 @@ from tailrace.graph.rules import labelling
 from tailrace.protocol.arrays import dlpack
 from tailrace.protocol.arrays.boxes import Span
 from tailrace.protocol.arrays.labels import Labels
+from tailrace.protocol.arrays.shifts import column_name
 
 READ_AHEAD_BYTES = 1 << 30
 """The most that is read of an array at once, if its file's chunks span several steps."""
@@ -44,6 +45,17 @@ class SavedArray:
         dims = [dim for axis, dim in enumerate(stored.dims) if axis != self.time_axis]
         axes = [labelling.of_constant(stored, dim) for dim in dims]
         return labelling.to_plain(axes, stored.attrs.get("units"))
+
+    @cached_property
+    def shifts(self) -> dict[str, list[float]]:
+        """By axis: a moving window's shift on each step, from an xarray coordinate such as `z_shift`."""
+        if self.time_axis is None or not time_axes.is_xarray(stored := self.stored):
+            return {}
+        found = {
+            dim: stored.coords[column_name(dim)] for dim in stored.dims if column_name(dim) in stored.coords
+        }
+        along_time = (stored.dims[self.time_axis],)
+        return {dim: shifts.values.tolist() for dim, shifts in found.items() if shifts.dims == along_time}
 
     def read(self, step: int, box: tuple[Span, ...]) -> NDArray[Any]:
         """One step's values, perhaps with a mask."""
@@ -158,6 +170,15 @@ class SavedRun:
             return 0
         dim = self._time_dim or time_axes.find_time_dim(self._given.values())
         return names.index(dim) if dim in names else None
+
+    def shift(self, step: int) -> dict[str, float]:
+        """How far the window of the opened arrays has moved."""
+        shift: dict[str, float] = {}
+        for array in self.opened.values():
+            for axis, distances in array.shifts.items():
+                if shift.setdefault(axis, distances[step]) != distances[step]:
+                    raise ValueError(f"the arrays have no common {column_name(axis)} at step {step}")
+        return shift
 
     def times(self, given: ArrayLike | None) -> NDArray[np.float64]:
         """Those that are given, or else the opened arrays' coordinate, or else the file's array of times."""

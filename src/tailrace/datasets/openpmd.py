@@ -13,6 +13,7 @@ from xarray.core import indexing
 
 from tailrace.datasets import openpmd_standard as standard
 from tailrace.datasets.openpmd_standard import OFFSET, POSITION
+from tailrace.protocol.arrays.shifts import column_name
 
 
 class _Series:
@@ -122,7 +123,8 @@ def _species_in(iteration: Any) -> list[str]:
 def open_series(path: Path) -> Iterator[dict[str, Any]]:
     """A component of a vector is named as in `E/x`. The meshes are the first iteration's.
 
-    An axis whose grid changes, as under a moving window, has no coordinates.
+    A moving window has its shifts in a coordinate such as `z_shift`. An axis that changes in any other way
+    has no coordinates.
     """
     series = _Series(path)
     try:
@@ -138,25 +140,31 @@ def open_series(path: Path) -> Iterator[dict[str, Any]]:
         arrays: dict[str, Any] = {
             name: _Species(series, name, step, times) for name, step in first_steps.items()
         }
-        moving = {label for moved in shifts for label in moved}
+        changed = {label: [moved.get(label, 0.0) for moved in shifts] for label in set().union(*shifts)}
         for name, mesh in series.iteration(0).meshes.items():
             for part, _ in mesh.items():
                 grid = grids[_array_name(name, mesh, part)]
-                coords = {
-                    label: (label, axis.coords(), {"units": "m"})
-                    for label, axis in grid.axes.items()
-                    if label not in moving
-                }
                 values = indexing.LazilyIndexedArray(_Component(series, name, part))
                 arrays[_array_name(name, mesh, part)] = xr.DataArray(
                     xr.Variable(("time", *grid.dims), values),
-                    {"time": times, **coords},
+                    {"time": times, **_coords(grid, changed)},
                     attrs={"units": standard.units_of(mesh.unit_dimension)},
                 )
         arrays.setdefault(standard.ITERATION, xr.DataArray(series.numbers, {"time": times}))
         yield arrays
     finally:
         series.series.close()
+
+
+def _coords(grid: standard.Grid, changed: Mapping[str, list[float | None]]) -> dict[str, Any]:
+    """`changed` has each step's shift along the axes that do not stay as they are."""
+    coords: dict[str, Any] = {}
+    for label, axis in standard.at_start(grid, dict.fromkeys(changed)).axes.items():
+        if None not in changed.get(label, ()):
+            coords[label] = label, axis.coords(), {"units": "m"}
+            if label in changed:
+                coords[column_name(label)] = "time", changed[label]
+    return coords
 
 
 def _array_name(name: str, mesh: Any, part: str) -> str:

@@ -1,5 +1,6 @@
 """What openPMD's attributes mean. Files and the ADIOS2 engine go by this, and so give the same arrays."""
 
+import math
 from collections.abc import Mapping, Sequence
 from typing import Any, NamedTuple
 
@@ -12,16 +13,20 @@ POSITION, OFFSET = "position", "positionOffset"
 """A particle's place is the sum of these two records, and goes by the name of the first."""
 SAME_PLACE_CELLS = 1e-3
 """Coordinates count as equal within this share of a cell. Rounding alters a moving window's spacing."""
+SPACING_BITS = 30
+"""So much is kept of a moving window's spacing, which makes it the same after a restart."""
 _BASE_UNITS = ("m", "kg", "s", "A", "K", "mol", "cd")
 
 
 class Axis(NamedTuple):
-    first_m: float
+    offset_m: float
     spacing_m: float
+    within: float
+    """Where in its cell a value lies, from 0 to 1."""
     length: int
 
     def coords(self) -> NDArray[np.float64]:
-        return self.first_m + np.arange(self.length) * self.spacing_m
+        return self.offset_m + (np.arange(self.length) + self.within) * self.spacing_m
 
 
 class Grid(NamedTuple):
@@ -41,7 +46,7 @@ def grid_of(mesh: Mapping[str, Any], position: Sequence[float], shape: Sequence[
     if np.ravel(mesh.get("dataOrder", "C"))[0] == "F":  # The attributes then list the fastest axis first.
         described.reverse()
     axes = {
-        label: Axis((offset + within * spacing) * scale, spacing * scale, length)
+        label: Axis(offset * scale, spacing * scale, within, length)
         for (label, offset, spacing, scale, within), length in zip(
             described, shape[-len(labels) :], strict=True
         )
@@ -58,12 +63,24 @@ def shifts(first: Mapping[str, Grid], later: Mapping[str, Grid]) -> dict[str, fl
     deformed = set()
     for name in sorted(first.keys() & later.keys()):
         for label, old in first[name].axes.items():
-            new = later[name].axes.get(label, Axis(np.nan, np.nan, 0))
-            shift = moved.setdefault(label, new.first_m - old.first_m)
-            error_m = abs(new.first_m - old.first_m - shift) + abs(new.spacing_m - old.spacing_m) * old.length
+            new = later[name].axes.get(label, old._replace(offset_m=np.nan))
+            shift = moved.setdefault(label, new.offset_m - old.offset_m)
+            error_m = abs(new.offset_m - old.offset_m - shift + (new.within - old.within) * old.spacing_m)
+            error_m += abs(new.spacing_m - old.spacing_m) * old.length
             if not error_m <= SAME_PLACE_CELLS * abs(old.spacing_m):
                 deformed.add(label)
     return {label: shift for label, shift in moved.items() if shift} | dict.fromkeys(deformed)
+
+
+def at_start(grid: Grid, starts_m: Mapping[str, float | None]) -> Grid:
+    """The grid as it is declared. `starts_m` has each moving axis' first offset, or None for this one."""
+    axes = dict(grid.axes)
+    for label in axes.keys() & starts_m.keys():
+        fraction, exponent = math.frexp(axes[label].spacing_m)
+        spacing_m = math.ldexp(round(fraction * 2**SPACING_BITS), exponent - SPACING_BITS)
+        offset_m = axes[label].offset_m if (start_m := starts_m[label]) is None else start_m
+        axes[label] = axes[label]._replace(offset_m=offset_m, spacing_m=spacing_m)
+    return Grid(grid.dims, axes)
 
 
 def units_of(powers: Sequence[float]) -> str | None:

@@ -1,13 +1,10 @@
 """The ADIOS2 engine, loaded by the real library into programs that know nothing of Tailrace."""
 
-import importlib.util
 import json
-import os
 import subprocess
 import sys
 from contextlib import contextmanager
 from itertools import islice
-from pathlib import Path
 
 import numpy as np
 import openpmd_api
@@ -16,20 +13,17 @@ import xarray as xr
 
 import tailrace
 from tests.cluster import commands
-from tests.cluster.native import BARE, HERE, need_to_link, run, running
+from tests.cluster.native import BARE, need_to_link, run, running
+from tests.cluster.native.engine import PLUGIN, launch_command, plugin_variable
 from tests.cluster.playing import published, values
-from tests.system import BIN, PATIENCE_S
-
-ADIOS2 = Path(importlib.util.find_spec("adios2").origin).parent
-PLUGIN = {"PluginName": "tailrace", "PluginLibrary": "tailrace_adios2", "StepWait": str(PATIENCE_S)}
+from tests.system import PATIENCE_S
 
 
 @pytest.fixture(scope="module")
 def environment(tmp_path_factory):
     need_to_link("c++")
-    folder = run(BIN / "tailrace", "config", "--adios2-plugin", env=os.environ | {"ADIOS2_ROOT": str(ADIOS2)})
     home = str(tmp_path_factory.mktemp("home"))  # ADIOS2 crashes without one.
-    return BARE | {"HOME": home, "ADIOS2_PLUGIN_PATH": folder.strip(), "OPENBLAS_NUM_THREADS": "1"}
+    return BARE | plugin_variable() | {"HOME": home, "OPENBLAS_NUM_THREADS": "1"}
 
 
 @pytest.fixture(scope="module")
@@ -38,30 +32,8 @@ def launch(environment, cluster, tmp_path_factory):
     folder = tmp_path_factory.mktemp("programs")
 
     def launch(program, arguments, ranks=2, **parameters):
-        if not (folder / program).exists():
-            libraries = [ADIOS2 / "libadios2_cxx.so", ADIOS2 / "libadios2_core.so", f"-Wl,-rpath,{ADIOS2}"]
-            run(
-                "c++",
-                f"-I{ADIOS2}/include",
-                HERE / f"adios2_{program}.cpp",
-                *libraries,
-                "-o",
-                folder / program,
-            )
-        parameters = PLUGIN | {"address": cluster.address} | parameters
-        lines = "".join(f'<parameter key="{key}" value="{value}"/>' for key, value in parameters.items())
-        engine = f'<engine type="plugin">{lines}</engine>'
-        (folder / "adios2.xml").write_text(f'<adios-config><io name="output">{engine}</io></adios-config>')
-        run(
-            BIN / "mpiexec",
-            "-n",
-            str(ranks),
-            folder / program,
-            "adios2.xml",
-            *arguments,
-            env=environment,
-            cwd=folder,
-        )
+        parameters |= {"address": cluster.address}
+        run(*launch_command(program, folder, ranks, parameters), *arguments, env=environment, cwd=folder)
 
     return launch
 
@@ -143,6 +115,7 @@ def openpmd_recipe(arrays):
     return {
         "field": arrays["E/z"][:, :],
         "iteration": arrays["iteration"] + 0,
+        "front": (arrays["E/z"].coords["z"] + 0 * arrays["E/z"]).max(axis=(1, 2)),
         "z": e["position/z"].sum(),
         "charge": e["charge"].sum(),
         "last": e["id"].max(),
@@ -157,9 +130,9 @@ def tables(job):
 
 @pytest.mark.parametrize(("name", "ranks"), [("data.bp5", 2), ("data_%03T.bp5", 4)])
 def test_openpmd_gives_the_same_arrays_live_as_in_a_replay(name, ranks, launch, cluster, client, tmp_path):
-    files = write_series(tmp_path / name)
+    files = write_series(tmp_path / name, speed=3)
     with submitted(client, openpmd_recipe, f"live-{ranks}") as job:
-        launch("copier", files, ranks)
+        launch("copier", files, ranks, Moving="z")
         live = tables(job)
     with submitted(client, openpmd_recipe, f"replay-{ranks}") as job:
         assert commands.run("replay", cluster.address, tmp_path / name)[0] == 0
@@ -174,6 +147,7 @@ def test_openpmd_gives_the_same_arrays_live_as_in_a_replay(name, ranks, launch, 
     np.testing.assert_allclose(live["field"].time, np.arange(6) / 3e15, rtol=1e-15)
     np.testing.assert_allclose(field.x, 2 + np.arange(5) / 3, rtol=1e-15)
     assert (field.z[0], field.z.units, field.units) == (-0.875, "m", "m^-3")
+    assert list(live["field"].z_shift) == list(live["front"].value - 0.875) == [0, 3, 6, 9, 12, 15]
     assert list(live["iteration"].value) == [0, 10, 20, 30, 40, 50]
     assert list(live["z"].value) == [(1e9 + step + np.arange(n) / 2).sum() for step, n in enumerate(COUNTS)]
     assert list(live["charge"].value) == [-1.5 * n for n in COUNTS]
@@ -185,10 +159,10 @@ def averaging_recipe(arrays):
 
 
 def test_a_restart_goes_on_from_the_checkpoints_iteration(launch, client, tmp_path):
-    parameters = {"Interval": "10", "CheckpointInterval": "20"}
+    parameters = {"Interval": "10", "CheckpointInterval": "20", "Moving": "z:-1"}
     with submitted(client, averaging_recipe, "restart") as job:
-        launch("copier", write_series(tmp_path / "first.bp5", range(4)), **parameters)
-        launch("copier", write_series(tmp_path / "second.bp5", range(3, 6)), 3, **parameters)
+        launch("copier", write_series(tmp_path / "first.bp5", range(4), speed=3), **parameters)
+        launch("copier", write_series(tmp_path / "second.bp5", range(3, 6), speed=3), 3, **parameters)
         results = published(job.latest())["mean"]
     assert [(result.step, result.since) for result in results] == [(3, 0), (4, 0), (5, 0)]
     np.testing.assert_allclose(results[-1].value, np.trapezoid(FIELD, axis=0) / 5)

@@ -112,8 +112,19 @@ def test_a_slow_job_gets_every_step_with_its_time_and_labels(write, cluster, cli
     np.testing.assert_array_equal(table.time, TIMES)
     if write not in (plain_zarr, hdf5, dedalus):
         assert (table.r.values.tolist(), table.r.units) == (R.tolist(), "m")
-        assert "z" in table.dims and "z" not in table.coords  # In openPMD the window moves along z.
+        assert "z" in table.dims
+    if "openpmd" in write.__name__:
+        assert (list(table.z), list(table.z_shift)) == ([*range(5)], [*range(12)])
     assert job.latest().ending == "closed"
+
+
+def test_evaluate_follows_a_saved_window_too():
+    saved = LABELLED.assign_coords(r_shift=("time", 2 * TIMES))
+    results = tailrace.evaluate(lambda arrays: {"r": arrays["phi"].coords["r"] + 0 * arrays["phi"]}, saved)[
+        "r"
+    ]
+    assert [result.shift for result in results] == [{"r": 2 * now} for now in TIMES]
+    np.testing.assert_array_equal([result.value[:, 0] for result in results], R + 2 * TIMES[:, None])
 
 
 def test_a_damaged_chunk_is_named_and_aborts_the_run(cluster, client, tmp_path):

@@ -22,7 +22,8 @@ template <class T> void copy_attribute(const std::string &name, Side &source, Si
 }
 
 template <class T> void copy_variable(const std::string &name, Side &source, Side &target) {
-    adios2::Variable<T> stored = source.io.InquireVariable<T>(name), copy = target.io.InquireVariable<T>(name);
+    adios2::Variable<T> stored = source.io.InquireVariable<T>(name),
+                        copy = target.io.InquireVariable<T>(name);
     if (!copy) copy = target.io.DefineVariable<T>(name, stored.Shape());
     copy.SetShape(stored.Shape());
     const auto blocks = source.engine.BlocksInfo(stored, source.engine.CurrentStep());
@@ -37,11 +38,17 @@ template <class T> void copy_variable(const std::string &name, Side &source, Sid
 }
 
 void copy_step(Side &source, Side &target) {
-#define ATTRIBUTE(T) if (description["Type"] == adios2::GetType<T>()) copy_attribute<T>(name, source, target);
-#define VARIABLE(T) if (description["Type"] == adios2::GetType<T>()) copy_variable<T>(name, source, target);
+#define ATTRIBUTE(T)                                                                                         \
+    if (description["Type"] == adios2::GetType<T>()) copy_attribute<T>(name, source, target);
+#define VARIABLE(T)                                                                                          \
+    if (description["Type"] == adios2::GetType<T>()) copy_variable<T>(name, source, target);
     target.engine.BeginStep();
-    for (auto [name, description] : source.io.AvailableAttributes()) { ADIOS2_FOREACH_ATTRIBUTE_STDTYPE_1ARG(ATTRIBUTE) }
-    for (auto [name, description] : source.io.AvailableVariables()) { ADIOS2_FOREACH_PRIMITIVE_STDTYPE_1ARG(VARIABLE) }
+    for (auto [name, description] : source.io.AvailableAttributes()) {
+        ADIOS2_FOREACH_ATTRIBUTE_STDTYPE_1ARG(ATTRIBUTE)
+    }
+    for (auto [name, description] : source.io.AvailableVariables()) {
+        ADIOS2_FOREACH_PRIMITIVE_STDTYPE_1ARG(VARIABLE)
+    }
     target.engine.EndStep();
 }
 

@@ -7,7 +7,7 @@
 #include <string>
 #include <vector>
 
-constexpr size_t ROWS = 600, COLUMNS = 900;  // Of a block, which is large enough to be deferred.
+constexpr size_t ROWS = 600, COLUMNS = 900; // Of a block, which is large enough to be deferred.
 constexpr size_t HELD_ROWS = ROWS + 3, HELD_COLUMNS = COLUMNS + 5;
 
 int main(int, char **arguments) {
@@ -46,7 +46,7 @@ int main(int, char **arguments) {
         for (size_t chunk = 0; chunk < step * rank; chunk++) {
             const std::vector<uint64_t> numbers(3, (1ul << 60) + chunk);
             ids.SetSelection({{}, {3}});
-            engine.Put(ids, numbers.data());  // They are freed too early, which BP5 forgives.
+            engine.Put(ids, numbers.data()); // They are freed too early, which BP5 forgives.
         }
         engine.Put(load, static_cast<int32_t>(10 * step + rank));
         engine.Put(time, 0.5 * step + rank);

@@ -5,7 +5,7 @@ from dataclasses import replace
 from typing import Any
 
 from tailrace.bridge import Bridge, Receipt
-from tailrace.datasets.openpmd_standard import shifts
+from tailrace.datasets.openpmd_standard import at_start, shifts
 from tailrace.native.engine.settings import Settings, matches
 from tailrace.native.engine.steps import Chunk, Step, Variable, without_iteration
 from tailrace.protocol.arrays.declaration import Block
@@ -29,7 +29,13 @@ class Feed:
             if matches(name, settings.static)
         }
         """The program may put them only once, but the bridge needs them again whenever blocks have moved."""
-        self._forms, self._boxes, self._grids = _forms(first), self._boxes_in(first), first.grids
+        self._forms, self._boxes = _forms(first), self._boxes_in(first)
+        self._moving = settings.window_starts_m()
+        self._grids = {name: at_start(grid, self._moving) for name, grid in first.grids.items()}
+        if unknown := self._moving.keys() - {label for grid in self._grids.values() for label in grid.axes}:
+            raise ValueError(
+                f"the parameter Moving names {min(unknown)!r}, which is no axis of an openPMD mesh"
+            )
         # As in tailrace_open, the bridge's threads start with the host's signals blocked.
         host_mask = signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals() - _FAULTS)
         try:
@@ -69,15 +75,17 @@ class Feed:
                 if self._is_flowing:  # The cluster needs a moment for the new blocks.
                     wait_s = max(wait_s, settings.first_wait)
         self._check_declared(step)
-        if moved := shifts(self._grids, step.grids):
-            raise ValueError(f"the grid has changed along {min(moved)!r}, which the engine cannot carry")
         self._wait_once(wait_s)
         fields |= {name: step.fields[name] for name in self._boxes if bridge.wants(name)}
         arrays = {name: _unlisted(field.values()) for name, field in fields.items()}
         arrays |= {name: species.table() for name, species in step.particles.items() if bridge.wants(name)}
         # The program never sees the receipt, so it would gain nothing by waiting for it.
         self._receipt = bridge.put(
-            arrays, step.time, wait=False, checkpoint=settings.is_checkpoint(iteration)
+            arrays,
+            step.time,
+            wait=False,
+            shift=self._shift(step),
+            checkpoint=settings.is_checkpoint(iteration),
         )
         self.position, self.iteration, self._has_waited = self.position + 1, iteration, False
 
@@ -91,6 +99,16 @@ class Feed:
         if not self._has_waited and (timeout_s or not self._is_flowing):
             self.bridge.wait_for_analysis(timeout_s)
         self._has_waited = True
+
+    def _shift(self, step: Step) -> dict[str, float]:
+        shift = dict.fromkeys(self._moving, 0.0)
+        for axis, distance_m in shifts(self._grids, step.grids).items():
+            if distance_m is None:
+                raise ValueError(
+                    f"along {axis!r} the meshes have changed their spacing, or not moved together"
+                )
+            shift[axis] = distance_m
+        return shift if self._settings.rank == 0 else {}
 
     def _redistribute(self, step: Step) -> None:
         self._forms, self._boxes = _forms(step) | self._forms, self._boxes_in(step)
@@ -112,6 +130,7 @@ class Feed:
                 "dims": grid.dims,
                 "coords": {label: axis.coords() for label, axis in grid.axes.items()},
             }
+            options["moving"] = tuple(label for label in grid.axes if label in self._moving) or None
         if any(nodal := [self._settings.is_nodal(name, axis) for axis in range(len(field.shape))]):
             options["nodal"] = nodal
         return [

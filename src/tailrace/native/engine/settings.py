@@ -25,6 +25,7 @@ class Settings(msgspec.Struct, rename="pascal", frozen=True):
     static: str = ""
     particles: str = ""
     nodal: str = ""
+    moving: str = ""
     time: str | None = None
     first_wait: Seconds = 60.0
     step_wait: Seconds = 0.0
@@ -39,6 +40,16 @@ class Settings(msgspec.Struct, rename="pascal", frozen=True):
     def is_checkpoint(self, iteration: int) -> bool:
         since_first, interval = iteration - self.first_checkpoint, self.checkpoint_interval
         return interval is not None and since_first >= 0 and since_first % interval == 0
+
+    def window_starts_m(self) -> dict[str, float | None]:
+        """For each axis of a moving window: the grid's offset at iteration 0, if that is given."""
+        entries = [entry.partition(":") for entry in listed(self.moving)]
+        try:
+            return {axis: float(start) if start else None for axis, _, start in entries}
+        except ValueError:
+            raise ValueError(
+                f"the parameter Moving must be like z or z:-56e-6, not {self.moving!r}"
+            ) from None
 
     def is_nodal(self, name: str, axis: int) -> bool:
         return matches(name, self.nodal) or matches(f"{name}:{axis}", self.nodal)

@@ -125,20 +125,20 @@ class Engine : public adios2::plugin::PluginEngineInterface {
     }
 
     void DoClose(int) override {
-        if (is_step_open) EndStep();  // A file of one step needs neither BeginStep nor EndStep.
+        if (is_step_open) EndStep(); // A file of one step needs neither BeginStep nor EndStep.
         send("Close", {});
     }
 
-#define PUT(T)                                                                                         \
-    void DoPutSync(adios2::Variable<T> variable, const T *data) override { put(variable, data, false); } \
+#define PUT(T)                                                                                               \
+    void DoPutSync(adios2::Variable<T> variable, const T *data) override { put(variable, data, false); }     \
     void DoPutDeferred(adios2::Variable<T> variable, const T *data) override { put(variable, data, true); }
     ADIOS2_FOREACH_STDTYPE_1ARG(PUT)
 
     /* ADIOS2 gives a plugin no way to point a span at memory. */
-#define REFUSE_SPAN(T)                                                                                 \
-    void DoPut(adios2::Variable<T> variable, adios2::Variable<T>::Span &, bool, const T &) override {  \
-        throw std::invalid_argument("tailrace: the engine has no spans, so put " + variable.Name() +   \
-                                    " from the program's own memory");                                 \
+#define REFUSE_SPAN(T)                                                                                       \
+    void DoPut(adios2::Variable<T> variable, adios2::Variable<T>::Span &, bool, const T &) override {        \
+        throw std::invalid_argument("tailrace: the engine has no spans, so put " + variable.Name() +         \
+                                    " from the program's own memory");                                       \
     }
     ADIOS2_FOREACH_PRIMITIVE_STDTYPE_1ARG(REFUSE_SPAN)
 
@@ -171,8 +171,8 @@ class Engine : public adios2::plugin::PluginEngineInterface {
         Members definitions;
         for (const auto &entry : m_IO.AvailableVariables(true)) {
             const std::string &name = entry.first, type = m_IO.VariableType(name);
-#define ADD_VARIABLE(T)                                                                                \
-    if (type == adios2::GetType<T>())                                                                  \
+#define ADD_VARIABLE(T)                                                                                      \
+    if (type == adios2::GetType<T>())                                                                        \
         definitions.emplace_back(name, definition_json(m_IO.InquireVariable<T>(name)));
             ADIOS2_FOREACH_STDTYPE_1ARG(ADD_VARIABLE)
         }
@@ -184,8 +184,8 @@ class Engine : public adios2::plugin::PluginEngineInterface {
         Members values;
         for (const auto &[name, description] : m_IO.AvailableAttributes()) {
             const std::string &type = description.at("Type");
-#define ADD_ATTRIBUTE(T)                                                                               \
-    if (type == adios2::GetType<T>())                                                                  \
+#define ADD_ATTRIBUTE(T)                                                                                     \
+    if (type == adios2::GetType<T>())                                                                        \
         values.emplace_back(name, attribute_json(m_IO.InquireAttribute<T>(name)));
             ADIOS2_FOREACH_ATTRIBUTE_STDTYPE_1ARG(ADD_ATTRIBUTE)
         }
@@ -195,23 +195,27 @@ class Engine : public adios2::plugin::PluginEngineInterface {
     void send(const std::string &call, Members members) {
         members.emplace_back("call", json(call));
         members.emplace_back("engine", json(reinterpret_cast<uintptr_t>(this)));
-        if (tailrace_engine(object(members).c_str()) == TAILRACE_ERROR) throw std::runtime_error(tailrace_error());
+        if (tailrace_engine(object(members).c_str()) == TAILRACE_ERROR)
+            throw std::runtime_error(tailrace_error());
     }
 };
 
-}  // namespace
+} // namespace
 
 extern "C" {
 
 /* ADIOS2 passes no communicator, even where it was built with MPI. */
-adios2::plugin::PluginEngineInterface *EngineCreate(adios2::IO io, const std::string &name, adios2::Mode mode) {
+adios2::plugin::PluginEngineInterface *EngineCreate(adios2::IO io, const std::string &name,
+                                                    adios2::Mode mode) {
     // Any other ADIOS2 would hand us objects that our own copy of the library misreads.
     Dl_info caller{};
     dladdr(__builtin_return_address(0), &caller);
     const std::string library = caller.dli_fname ? caller.dli_fname : "";
     if (library.find("adios2") == std::string::npos || library.find(".so." BUILT_FOR) == std::string::npos)
-        throw std::runtime_error("tailrace: the engine was built for the shared libraries of ADIOS2 " BUILT_FOR
-                                 ", but this program has its ADIOS2 in " + library);
+        throw std::runtime_error(
+            "tailrace: the engine was built for the shared libraries of ADIOS2 " BUILT_FOR
+            ", but this program has its ADIOS2 in " +
+            library);
     return new Engine(io, name, mode);
 }
 
