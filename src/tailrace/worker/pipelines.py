@@ -1,6 +1,7 @@
 """The pipelines that a worker takes part in: a task driver for each, and a coordinator for some."""
 
 from collections import Counter
+from collections.abc import Iterable
 from functools import partial
 
 from tailrace.protocol.control.jobs import Timestamp
@@ -143,9 +144,14 @@ class Pipelines:
         for driver in self.drivers.values():
             driver.report_losses()
 
-    def commit(self) -> None:
-        for coordinator in self.coordinators.values():
+    def commit(self, pipelines: Iterable[int]) -> bool:
+        """Advances these pipelines' coordinators. Returns whether any has something new to report."""
+        has_news = False
+        for coordinator in filter(None, map(self.coordinators.get, pipelines)):
+            before = coordinator.standing
             coordinator.advance()
+            has_news |= coordinator.standing != before
+        return has_news
 
     def follow_run_state(self) -> None:
         for driver in self.drivers.values():

@@ -7,6 +7,7 @@ committed state. A job comes or goes by `Amend`, which touches nothing of the ot
 
 from collections import defaultdict
 from collections.abc import Set
+from typing import get_args
 
 from tailrace.protocol.control.jobs import JobSpec, Timestamp
 from tailrace.protocol.control.placement import Member, Placement, Watermark
@@ -40,8 +41,14 @@ from tailrace.worker.storage.programs import Programs
 from tailrace.worker.storage.replicas import Item, Replicas
 from tailrace.worker.view import View
 
-_ROUTINE = (m.Join, m.Attach, m.Copy, m.RankStatus, m.Beat, m.Take, m.Routed, tasks.Value, tasks.Finished)
-"""These messages come often, and do not by themselves call for a new progress report."""
+_FROM_RANKS = m.Join | m.Attach | m.RankStatus | m.AnyCopy | m.Beat
+_FROM_EXECUTORS = tasks.Value | tasks.Carried | blobs.Blob | tasks.Outcome | tasks.Finished
+_FROM_OTHERS = (
+    m.Routed | m.Got | m.Saved | m.NextState | Timestamp | ProgressReport | m.Poll | m.Take | m.Leading
+)
+_ROUTINE = frozenset(get_args(_FROM_RANKS | _FROM_EXECUTORS | _FROM_OTHERS))
+"""These messages come often, and do not by themselves call for a review."""
+_MADE_BY_STEPS = (m.Kind.STATE, m.Kind.SHARD, m.Kind.RESULT)
 
 
 class Store(Machine):
@@ -89,8 +96,10 @@ class Store(Machine):
         self._incoming: dict[Link, blobs.Incoming] = defaultdict(blobs.Incoming)
         self._flushed = (0, 0.0)
         """The epoch and the time of the latest flush, by which the next one times an install."""
-        self._dirty = False
-        """Whether a message outside `_ROUTINE` has come since the last progress report, which is costly."""
+        self._stirred: set[int] = set()
+        """The pipelines for which something has come that may let them commit, or their readers read."""
+        self._needs_review = False
+        """Whether to look at every pipeline and build a new progress report, which is costly."""
 
     @property
     def running(self) -> bool:
@@ -139,7 +148,8 @@ class Store(Machine):
         return m.Register(self.member, self._sealed + is_installed, self.leaving, self.view.placement.cluster)
 
     def receive(self, link: Link, message: Message, payload: Payload) -> None:
-        self._dirty = self._dirty or not isinstance(message, _ROUTINE)
+        if type(message) not in _ROUTINE:
+            self._needs_review = True
         if isinstance(message, m.Ping) and self._ranks.owns(link):
             self._scheduler_link.tell_once(message)
         elif link in self._reachability.probes:
@@ -164,7 +174,7 @@ class Store(Machine):
             self._from_stranger(link, message, payload)
 
     def closed(self, link: Link, ending: Ending) -> None:
-        self._dirty = True
+        self._needs_review = True
         if link == self._scheduler_link.link:
             self._scheduler_link.closed()
             self._downloads.abandon()
@@ -191,7 +201,12 @@ class Store(Machine):
         self.stand_in.closed(link, ending)
 
     def watch(self, heard: Set[Link]) -> None:
-        self._dirty = True
+        # What changes merely with time, such as a silence or a timing, can wait for a heartbeat.
+        is_due = self._ranks.has_changed or self._results.owes_answer or self.ticks % TIMEOUTS.beat == 0
+        if is_due or not self._is_steady:
+            self._needs_review = True
+        elif self._relay:
+            self._relay.pass_up(self._scheduler_link.link)
         self._scheduler_link.watch(
             self.running,
             owes_run_state=bool(self._unannounced_commits()),
@@ -224,22 +239,29 @@ class Store(Machine):
         if self.view.epoch != self._flushed[0]:
             self._reachability.install_ticks = round((now - self._flushed[1]) / TICK_S)
         self._flushed = (self.view.epoch, now)
-        if not self.refusal:
+        if self._scheduler_link.link is None and not self.refusal:
             self._scheduler_link.dial_if_due(self._registration())
         self._lobby.report()
         self._takes.answer(self.view)
-        if not (self._dirty or (self._relay and self._ranks.has_news)):
-            return
+        if self._needs_review or (self._stirred and not self._is_steady):
+            self._review()
+        elif self._relay and (self._stirred or self._ranks.has_news or not self._relay.is_merged):
+            has_committed = self.pipelines.commit(sorted(self._stirred))
+            stirred, self._stirred = self._stirred, set()
+            self._results.answer(self.running, self._stale, stirred)
+            if has_committed or self._ranks.has_news:
+                self._relay.report(self._progress())
+            self._pass_up(self._relay)
+
+    def _review(self) -> None:
         self._replicas.announce_more()
         if self.running:
             self._helpers.advance(self._scheduler_link.link)
-        self.pipelines.commit()
-        self._dirty = False
+        self.pipelines.commit(self.pipelines.coordinators)
+        self._needs_review, self._stirred = False, set()
         if self._relay:
-            self._relay.pass_up(self._progress(), self._scheduler_link.link)
-            # A scheduler seals when it loses a worker, so no further run state can come in this epoch.
-            if not self._scheduler_link.is_answered and (watermarks := self._unannounced_commits()):
-                self._commit(m.Committed(self.view.committed | watermarks))
+            self._relay.report(self._progress())
+            self._pass_up(self._relay)
         if self._relay and (broken := self._peers.broken()):
             self._scheduler_link.tell_once(m.Broken(self.view.epoch, broken))
         elif self.leaving and not self._relay and self.suspects:
@@ -247,6 +269,19 @@ class Store(Machine):
         if self.view.epoch and self.is_drained:
             self._scheduler_link.tell_once(m.Drained(self.view.epoch))
         self._results.answer(self.running, self._stale)
+
+    def _pass_up(self, relay: Relay) -> None:
+        relay.pass_up(self._scheduler_link.link)
+        # A scheduler seals when it loses a worker, so no further run state can come in this epoch.
+        if not self._scheduler_link.is_answered and (watermarks := self._unannounced_commits()):
+            self._commit(m.Committed(self.view.committed | watermarks))
+
+    @property
+    def _is_steady(self) -> bool:
+        """Whether no copy is moving, and no analysis is being prepared. Any event may take those further."""
+        own = self._relay.own if self._relay else None
+        is_reported_so = own is not None and own.settled and not own.pipelines.loading
+        return is_reported_so and self._replicas.settled and self._helpers.is_idle
 
     @property
     def _stale(self) -> bool:
@@ -330,6 +365,7 @@ class Store(Machine):
             case m.Beat():
                 self._peers.hear_beat(link, message)
             case m.Got():
+                self._needs_review |= not self._replicas.settled
                 self._replicas.confirm(worker, message.keys)
             case m.Have():
                 self.send(link, m.Got(self._replicas.consider(link, message, shared=not message.is_spare)))
@@ -385,6 +421,7 @@ class Store(Machine):
             case m.ProbeGroup():
                 self._surveys.begin(link, message, self.view.workers)
             case m.Poll():
+                self._stirred.add(message.pipeline)
                 self._results.poll(link, message)
             case campaign_messages.Recorded():
                 self._results.note_recorded(message)
@@ -432,7 +469,10 @@ class Store(Machine):
             self.send(self._peers.link(worker, payload), message, payload)
             return
         match message:
-            case m.Routed() | m.NextState() | m.Ended() | m.Saved():
+            case m.Routed() | m.NextState():
+                self.pipelines.from_worker(message, payload)
+            case m.Ended() | m.Saved():
+                self._stirred.add(message.pipeline)
                 self.pipelines.from_worker(message, payload)
             case m.Upload():
                 self._programs.upload(message, payload)
@@ -532,6 +572,7 @@ class Store(Machine):
     def _timestamp(self, timestamp: Timestamp) -> None:
         assert self._relay
         self._timestamps.add(timestamp)
+        self._stirred.update(self.pipelines.coordinators)
         self._relay.pass_down(timestamp)
         self.pipelines.on_timestamp(timestamp)
 
@@ -541,7 +582,10 @@ class Store(Machine):
 
     def _added(self, item: Item) -> None:
         key = item.copy.key
-        self._dirty = self._dirty or key.kind is not m.Kind.PIECE
+        if key.kind in _MADE_BY_STEPS:
+            self._stirred.add(key.pipeline)
+        elif key.kind is not m.Kind.PIECE:
+            self._needs_review = True
         self._ranks.note(item.copy)
         if key.kind is m.Kind.RESULT:
             self._results.added(item)
@@ -552,7 +596,8 @@ class Store(Machine):
             self.pipelines.added(item)
 
     def _replicated(self, key: m.Key) -> None:
-        self._dirty = True
+        if key.pipeline:
+            self._stirred.add(key.pipeline)
         if key.kind in (m.Kind.STATE, m.Kind.SHARD):
             if self.running:
                 self.pipelines.replicated(key)

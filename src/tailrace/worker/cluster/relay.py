@@ -1,5 +1,7 @@
 """The relay tree: run states and timestamps go down it, and progress reports are merged on their way up."""
 
+from functools import reduce
+
 from msgspec.structs import replace
 
 from tailrace.protocol.control.progress_report import ProgressReport
@@ -16,8 +18,12 @@ FAN_IN = 16
 
 class Relay:
     def __init__(self, machine: Machine, peers: Peers, view: View) -> None:
+        self.own: ProgressReport | None = None
+        """This worker's latest report."""
         self.merged: ProgressReport | None = None
         """None until every child has been heard in this epoch."""
+        self.is_merged = True
+        """False while `pass_up` has yet to look at a new report."""
         self._machine, self._view = machine, view
         count, root = len(view.placement.members), view.placement.root
         place = (view.me - root) % count
@@ -33,19 +39,25 @@ class Relay:
             self._machine.send(link, message)
 
     def hear(self, child: int, progress: ProgressReport) -> None:
-        self._progress_reports[child] = progress
+        self._progress_reports[child], self.is_merged = progress, False
 
-    def pass_up(self, own: ProgressReport, scheduler: Link | None) -> None:
-        if len(self._progress_reports) == len(self._children):
-            for progress in self._progress_reports.values():
-                own = own.merge(progress)
-            self.merged = own
+    def report(self, own: ProgressReport) -> None:
+        if own != self.own:
+            self.own, self.is_merged = own, False
+
+    def pass_up(self, scheduler: Link | None) -> None:
+        if not self.is_merged and self.own and len(self._progress_reports) == len(self._children):
+            self.merged = reduce(ProgressReport.merge, self._progress_reports.values(), self.own)
+        self.is_merged = True
         link = scheduler if self._parent is None else self._parent
         if link is None:
             return
-        news = self.merged and (self._sent is None or self._is_news(self.merged, self._sent))
         quiet_ticks = self._machine.ticks - self._sent_at
-        if self.merged and self.merged != self._sent and (news or quiet_ticks >= TIMEOUTS.beat):
+        if (
+            self.merged
+            and self.merged != self._sent
+            and (quiet_ticks >= TIMEOUTS.beat or self._sent is None or self._is_news(self.merged, self._sent))
+        ):
             known = self._parent is None and self._sent and self._sent.timings == self.merged.timings
             self._sent, self._sent_at = self.merged, self._machine.ticks
             self._machine.send(link, replace(self.merged, timings=TimingSummary()) if known else self.merged)

@@ -92,6 +92,10 @@ class HelperManager:
         is_lost = self._has_lost_state(self._resumer(pipeline)) and not self._is_unconfirmed(pipeline)
         return bool(analysis and self._lacks_a_seed(analysis)) and not is_lost
 
+    @property
+    def is_idle(self) -> bool:
+        return not self._helpers
+
     def delays_start(self, pipeline: int) -> bool:
         """Whether the pipeline must wait for its earlier state before it starts.
 

@@ -43,6 +43,8 @@ class Ranks:
         self.received_bytes = 0
         self.has_news = False
         """Whether a rank's status has changed in a way that calls for a new progress report."""
+        self.has_changed = False
+        """Whether a rank has brought anything since the last report. That can wait for the next tick."""
         self._machine, self._control_links, self._replicas, self._view = (
             machine,
             control_links,
@@ -135,6 +137,7 @@ class Ranks:
                 session.unmatched_beats = {lane: count + 1 for lane, count in session.unmatched_beats.items()}
             case m.RankStatus() if link == session.link and message.epoch == self._view.epoch:
                 before, session.status = session.status, message
+                self.has_changed = True
                 self.has_news = self.has_news or is_news(self._sessions, before, message)
                 self._send_schedule_if_due(attach.rank, session)
             case m.Copy() if _is_well_formed(attach.rank, message):
@@ -177,7 +180,7 @@ class Ranks:
 
     def note(self, copy: m.Copy) -> None:
         """Takes in what an item says about its rank."""
-        key = copy.key
+        key, self.has_changed = copy.key, True
         if isinstance(copy, m.TileCopy) and copy.excess_bytes and self._view.holders(key)[0] == self._view.me:
             self._excess.hold(key, copy.excess_bytes)
         if (
@@ -254,7 +257,7 @@ class Ranks:
         }
 
     def progress(self) -> ProgressReport:
-        self.has_news = False
+        self.has_news = self.has_changed = False
         votes = count_votes(self._sessions, self._view.run_state, self._delivered)
         return replace(votes, pipelines=PipelineSummary(short_of_room=self._excess.readers))
 
@@ -332,14 +335,14 @@ class Ranks:
         return isinstance(message, m.RankStatus) and message.position > self._view.run_state.end
 
     def _dismiss(self, session: RankSession) -> None:
-        session.gone = session.end_marker is None
+        session.gone, self.has_changed = session.end_marker is None, True
         self._tell(session, m.Route(self._view.epoch, None))
 
     def _route(self, link: Link) -> None:
         if self._control_links.route(link):
             rank = self._control_links.attached[link].rank
             session = self._sessions[rank]
-            session.link = link
+            session.link, self.has_changed = link, True
             if session.gone:
                 self._dismiss(session)
             else:

@@ -82,6 +82,11 @@ class Coordinator:
             self._losses[message.step] = message
 
     @property
+    def standing(self) -> tuple[Watermark | None, Setting | None, bool]:
+        """What `advance` can change of the worker's progress report."""
+        return self.committed, self.setting, self.is_held_up
+
+    @property
     def has_stopped(self) -> bool:
         """Whether its job is cancelled, and every record that it has written is committed."""
         is_committed = self.committed is None or self.committed.step >= self._written.step

@@ -5,7 +5,7 @@ out in slices, one for each poll, which are views of the stored value. Only a fe
 each batch of events, so that the store's other work and the small results pass between them.
 """
 
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Container, Iterator
 from dataclasses import dataclass
 from itertools import islice
 
@@ -54,6 +54,12 @@ class Readers:
         self._transfers: dict[tuple[int, int], _Transfer] = {}
         """The large values that are being read in slices, by pipeline and step, oldest first."""
 
+    @property
+    def is_any_due(self) -> bool:
+        """Whether a reader is owed an answer, even if there is no new result."""
+        asked_by = self._machine.ticks - TIMEOUTS.beat
+        return bool(self._queued) or any(asked_at <= asked_by for _, asked_at in self._polls.values())
+
     def poll(self, link: Link, poll: m.Poll) -> None:
         self.closed(link)
         self._polls[link] = (poll, self._machine.ticks)
@@ -65,14 +71,16 @@ class Readers:
         self._polls.pop(link, None)
         self._queued.discard(link)
 
-    def answer(self, running: bool, ask_elsewhere: bool) -> None:
-        """Answers the polls that are due.
+    def answer(self, running: bool, ask_elsewhere: bool, pipelines: Container[int] | None) -> None:
+        """Answers the polls that are due, of these pipelines or of all.
 
         Readers who are furthest into a value go first, so that some finish if not all can.
         """
         self._end_transfers()
         large_left = LARGE_ANSWERS
         for link, (poll, asked_at) in sorted(self._polls.items(), key=lambda each: -each[1][0].offset):
+            if pipelines is not None and poll.pipeline not in pipelines and link not in self._queued:
+                continue
             is_due = self._machine.ticks - asked_at >= TIMEOUTS.beat
             answer = m.Records(poll.step)
             payload: Payload = b""

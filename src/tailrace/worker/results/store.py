@@ -8,7 +8,7 @@ When the room for results is full, the oldest are dropped. But those that a reco
 and their analysis waits instead.
 """
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Container, Iterable, Iterator
 from itertools import takewhile
 
 from msgspec.structs import replace
@@ -150,15 +150,19 @@ class ResultStore:
         """The record that covers the step, if readers may see it."""
         return next(self._visible_from(pipeline, step), None)
 
+    @property
+    def owes_answer(self) -> bool:
+        return self._readers.is_any_due
+
     def poll(self, link: Link, poll: m.Poll) -> None:
         self._readers.poll(link, poll)
 
     def closed(self, link: Link) -> None:
         self._readers.closed(link)
 
-    def answer(self, running: bool, ask_elsewhere: bool) -> None:
-        """Runs after each batch of events. It answers the readers, and then tidies the logs."""
-        self._readers.answer(running, ask_elsewhere)
+    def answer(self, running: bool, ask_elsewhere: bool, pipelines: Container[int] | None = None) -> None:
+        """Answers the readers of these pipelines, or of all, and then tidies the logs."""
+        self._readers.answer(running, ask_elsewhere, pipelines)
         if running and self._grown:
             grown, self._grown = self._grown, set()
             for pipeline in sorted(grown):
