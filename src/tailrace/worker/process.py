@@ -179,6 +179,8 @@ class _StoreShell(Shell[Store]):
         """The links for which no process could be made. The state machine hears of them on the next tick."""
         self._priorities: dict[Link, int] = {}
         """The priority of each executor and helper process."""
+        self._contenders: dict[Executor, cpu_shares.Contender] = {}
+        """What the executors' present shares of the CPU were worked out from."""
         self._obstacle = ""
         """Why the scheduler last could not take this worker on."""
         self._executor_bytes = 0
@@ -376,10 +378,12 @@ class _StoreShell(Shell[Store]):
 
     def tick(self) -> None:
         self._intake.tick(self._link_timer.bytes_per_s)
-        self.machine.timings = self._step_timer.tick(time.monotonic(), self.machine.view)
+        self._step_timer.tick(time.monotonic(), self.machine.view)
         self._meter.tick()
         self.follow_contact()
         super().tick()
+        if self.machine.ticks % TIMEOUTS.beat == 0 or not self.machine.timings.stages:
+            self.machine.timings = self._step_timer.summary(self.machine.view)
         self._deposits.release_abandoned()
         self._arena.tick(self._arena_room_bytes)
         self._arena.trim(self._idle_room_bytes)
@@ -520,6 +524,9 @@ class _StoreShell(Shell[Store]):
             for driver in self.machine.pipelines.drivers.values()
             if (executor := self._executors.get(driver.link))
         }
+        if contenders == self._contenders:
+            return
+        self._contenders = contenders
         for executor, demotion in zip(contenders, cpu_shares.demotions([*contenders.values()]), strict=True):
             executor.demote(demotion)
 

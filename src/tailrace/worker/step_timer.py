@@ -36,13 +36,12 @@ class StepTimer:
         self._opened: tuple[float, int] | None = None
         """When the present window opened, and at which step."""
 
-    def tick(self, now: float, view: View) -> TimingSummary:
-        """Returns what this worker has to report just now."""
+    def tick(self, now: float, view: View) -> None:
         reached = view.run_state.schedule.reached
         if view.epoch != self._epoch:
             self._begin_epoch(view)
         if view.is_sealed or not view.serving:
-            return TimingSummary()
+            return
         self._follow_executors(now)
         has_stepped, self._reached = reached > self._reached, reached
         if has_stepped and (self._opened is None or now - self._opened[0] >= WINDOW_S):
@@ -52,6 +51,11 @@ class StepTimer:
             self._link.open_window()
         elif self._opened:
             self._link.tick(reached - self._opened[1], WINDOW_S)
+
+    def summary(self, view: View) -> TimingSummary:
+        """What this worker has to report, as of the latest tick."""
+        if view.is_sealed or not view.serving:
+            return TimingSummary()
         timings = {LINK: self._link_timing, **self._task_timings(view)}
         stages = {stage: StageSummary.of(timing) for stage, timing in timings.items()}
         has_lacked_room = any(driver.has_lacked_room for driver in self._pipelines.drivers.values())

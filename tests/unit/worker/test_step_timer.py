@@ -49,7 +49,8 @@ class Worker:
         self.step_timer = StepTimer(
             self.link_timer, SimpleNamespace(drivers={}, bytes_by_rank=lambda: sizes), {}
         )
-        self.summary = self.step_timer.tick(self.now, self.view).stages[LINK]
+        self.step_timer.tick(self.now, self.view)
+        self.summary = self.step_timer.summary(self.view).stages[LINK]
         self.steps = 0
 
     @property
@@ -69,7 +70,8 @@ class Worker:
         for moment in range(10 * TICKS_A_STEP):
             if moment % 10 == 0:
                 self.intake.tick(self.link_timer.bytes_per_s)
-                self.summary = self.step_timer.tick(self.now, self.view).stages[LINK]
+                self.step_timer.tick(self.now, self.view)
+                self.summary = self.step_timer.summary(self.view).stages[LINK]
             self.now += 0.01
             for rank in (flowing := [rank for rank in left if not self.sockets[rank].held]):
                 size_bytes = min(left[rank], round(0.01 * min(self.sender, self.link / len(flowing))))

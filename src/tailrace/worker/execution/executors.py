@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+import select
 import signal
 import socket
 from concurrent.futures import Future, ThreadPoolExecutor
@@ -80,6 +81,8 @@ class Executor:
         self._passed = (theirs, Connection(os.dup(arena_fd)), Connection(os.dup(self._activity.fd)))
         self._process = starting.context.Process(target=_main, args=(module, *self._passed))
         self._handle: psutil.Process | None = None
+        self._exit = select.poll()
+        """It tells whether an exit status has come, at a tenth of the cost of asking for that."""
         self._batch, self._batch_ticks = 0, 0
         """The batch of tasks that was last seen running, and for how many ticks it has been."""
         self._stuck_s = 0.0
@@ -93,6 +96,7 @@ class Executor:
         """Starts the process from a thread, since that takes a second if the fork server must restart."""
         try:
             await asyncio.wrap_future(_starter.submit(starting.start, self._process))
+            self._exit.register(self._process.sentinel, select.POLLIN)
             self._handle = psutil.Process(self._process.pid)
             self._inherited_bytes = self._anonymous_bytes()
         except (OSError, EOFError, psutil.Error) as error:  # Its socket closes, which reports the death.
@@ -114,7 +118,7 @@ class Executor:
         """
         if (self._disconnected_ticks or 0) >= EXIT_TICKS:
             return True
-        return self._handle is not None and self._process.exitcode is not None
+        return self._handle is not None and bool(self._exit.poll(0)) and self._process.exitcode is not None
 
     @property
     def is_gone(self) -> bool:

@@ -259,10 +259,11 @@ class TaskDriver:
     def report_losses(self) -> None:
         """Ends each step for which an input will never come."""
         self.lacks_data = False
-        run_state, pieces = self._run_state, cache(partial(self._replicas.pieces_coming, self._pipeline.id))
-        why_missing = cache(partial(self._why_missing, pieces))
-        for step in self._windows:
-            if step < run_state.schedule.reached:
+        reached = self._run_state.schedule.reached
+        if steps := [step for step in self._windows if step < reached]:
+            pieces = cache(partial(self._replicas.pieces_coming, self._pipeline.id))
+            why_missing = cache(partial(self._why_missing, pieces))
+            for step in steps:
                 reasons = map(why_missing, self._inputs(step))
                 if reason := next(filter(None, reasons), ""):
                     self._end(step, "lost", reason)
