@@ -49,11 +49,18 @@ class _LogShell(Shell[M]):
     def __init__(self, machine: M, contact_file: Path, token: str) -> None:
         super().__init__(machine, scheduler=str(contact_file), token=token)
         self._folder = LogFolder(contact_file)
+        self._flushed = asyncio.Event()
 
     def flush(self) -> None:
         super().flush()
+        self._flushed.set()
         if self._timer and (operation := self.machine.log.take_operation()):
             self.spawn(self._run_on_log(operation))
+
+    async def _next_flush(self) -> None:
+        """Waits for a tick at most, and wakes the process no more often than it wakes anyway."""
+        self._flushed.clear()
+        await self._flushed.wait()
 
     async def _run_on_log(self, operation: Operation) -> None:
         self.machine.log.finish(await loops.in_daemon_thread(partial(operation.run, self._folder)))
@@ -64,7 +71,7 @@ class StandInShell(_LogShell[StandIn]):
     def __init__(self, machine: StandIn, contact_file: Path, token: str, ended: asyncio.Event) -> None:
         """`ended` is set once the process should end."""
         super().__init__(machine, contact_file, token)
-        self._ended, self._flushed = ended, asyncio.Event()
+        self._ended = ended
 
     def opened(self, link: Link) -> None:
         """A stand-in leads only with a token that a worker has accepted."""
@@ -76,8 +83,7 @@ class StandInShell(_LogShell[StandIn]):
         while not self._ended.is_set():
             if self.machine.won not in (None, last):
                 return self.machine.won
-            self._flushed.clear()
-            await self._flushed.wait()
+            await self._next_flush()
         return None
 
     def tick(self) -> None:
@@ -86,7 +92,6 @@ class StandInShell(_LogShell[StandIn]):
 
     def flush(self) -> None:
         super().flush()
-        self._flushed.set()
         if self.machine.is_over:
             self._ended.set()
 
@@ -116,7 +121,7 @@ class SchedulerShell(_LogShell[Scheduler]):
         server = await self._loop.create_server(self.accept, sock=listener, backlog=loops.BACKLOG)
         logger.info("listening at %s", self._own.address)
         while not (self._ended.is_set() or machine.is_deposed or machine.is_stopping):
-            await asyncio.sleep(TICK_S / 2)
+            await self._next_flush()
         if machine.is_stopping:
             await self._stop_cluster()
         loops.background().call_soon_threadsafe(heartbeats.stop)
@@ -132,7 +137,7 @@ class SchedulerShell(_LogShell[Scheduler]):
         """Keeps the file from which ranks learn where to join. If it is out of date, they ask here."""
         published: list[str] = []
         while self._timer:
-            await asyncio.sleep(TICK_S)
+            await self._next_flush()
             if (addresses := self.machine.lobby_addresses) and addresses != published:
                 try:
                     await loops.in_daemon_thread(partial(contact.write_workers, self._own, addresses))

@@ -162,7 +162,9 @@ class Admission:
         """Starts jobs and makes offers. Returns the run state if it should go out."""
         running, is_full = self._running, self.reasons.is_top_full
         self._needed_ahead = self._pace.ahead(FIRST_AHEAD, now)
-        if self.progress and self._batcher.may_offer(self.run_state, running, now, is_full=is_full):
+        if self.progress and self._batcher.may_offer(
+            self.run_state, running, self.progress, now, is_full=is_full
+        ):
             self._make_offers(self.progress, now)
             started = self.run_state.cursors.keys()
             funded = [job for job in running if job.id not in self.ledger.waiting]

@@ -7,11 +7,14 @@ from itertools import count
 from msgspec.structs import replace
 
 from tailrace.protocol.control.placement import JobEntry
+from tailrace.protocol.control.progress_report import ProgressReport
 from tailrace.protocol.control.run_state import RunState
 from tailrace.scheduler.flow.rate import MIN_BACKLOG
 
 BATCH_S = 0.05
 """Changes of the run state are batched for this long, while the verdicts are well ahead of the ranks."""
+IDLE_OFFER_S = 0.35
+"""The time between two rounds of offers while nothing happens. Only the estimated pace changes meanwhile."""
 FLOODED_BATCH_S = 0.025
 """The least time between two run states under overload.
 
@@ -34,9 +37,25 @@ class Batcher:
         """The first step for which the ranks need a further run state."""
         self._backlog, self._offered_at = set[int](), 0.0
         """The steps that the ranks kept at the latest round of offers, and its time."""
+        self._offered_on: tuple[RunState, Sequence[JobEntry], ProgressReport] | None = None
+        """What the latest round went by."""
 
-    def may_offer(self, run_state: RunState, jobs: Sequence[JobEntry], now: float, *, is_full: bool) -> bool:
+    def may_offer(
+        self,
+        run_state: RunState,
+        jobs: Sequence[JobEntry],
+        progress: ProgressReport,
+        now: float,
+        *,
+        is_full: bool,
+    ) -> bool:
         """Whether it is time for a round of offers. `is_full` says that the highest priority has no room."""
+        if (
+            (run_state, jobs, progress) == self._offered_on
+            and not is_full
+            and now - self._offered_at < IDLE_OFFER_S
+        ):
+            return False
         if self._is_flooded(run_state, jobs, is_full):
             committed = len(self._backlog.difference(run_state.schedule.kept))
             is_worthwhile = committed >= FLOODED_OFFER_SHARE * len(self._backlog)
@@ -44,6 +63,7 @@ class Batcher:
             if not is_due or now - self._sent_at < FLOODED_BATCH_S:
                 return False
         self._backlog, self._offered_at = set(run_state.schedule.kept), now
+        self._offered_on = (run_state, jobs, progress)
         return True
 
     def release(
