@@ -1,6 +1,7 @@
 """Event loops: one in the background of a user's process, and one that is a server's whole life."""
 
 import asyncio
+import gc
 import logging
 import os
 import resource
@@ -129,6 +130,7 @@ def serve(main: Callable[[asyncio.Event], Coroutine[Any, Any, None]]) -> None:
     resource.setrlimit(resource.RLIMIT_CORE, (0, 0))  # A core file would put simulation data on a disk.
     ignore_warnings()
     import_module("tailrace.net.stream.certificates")  # A failover must not wait for a file system.
+    gc.freeze()  # A full collection would otherwise walk every imported module, in the middle of some step.
     log = logs.move_to_background()
     try:
         uvloop.run(run())

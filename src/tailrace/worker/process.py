@@ -43,6 +43,7 @@ from tailrace.protocol.wire.messages import (
     Kind,
     Padding,
     Probe,
+    RankStatus,
     Register,
     ShardCopy,
     StateCopy,
@@ -240,6 +241,8 @@ class _StoreShell(Shell[Store]):
         if isinstance(message, TileCopy):
             self.connections[link].fillers = self._fillers
             self._intake.begin(link, message.key, size_bytes, self.machine.view.priority_of(message.key))
+            if size_bytes < mmap.PAGESIZE and message.is_summary:  # Copying it costs less than sharing it.
+                return memoryview(bytearray(size_bytes))
             return self._take_buffer(link, size_bytes)
         if isinstance(message, Blob):
             self.connections[link].fillers = self._fillers
@@ -256,6 +259,15 @@ class _StoreShell(Shell[Store]):
         return super().allocate(link, message, size_bytes)
 
     def received(self, link: Link, message: Message, payload: Payload) -> None:
+        if type(message) is Beat:  # Whatever comes of it can wait for the next flush, or else the tick's.
+            self.machine.deliver(link, message, payload)
+        elif type(message) in (TileCopy, RankStatus):
+            self._intake.end(link)
+            super().received(link, message, payload)
+        else:
+            self._receive_other(link, message, payload)
+
+    def _receive_other(self, link: Link, message: Message, payload: Payload) -> None:
         if isinstance(message, tasks.Borrow | tasks.Repaid) and link in self._executors:
             self._hear_of_scratch(link, message)
             return

@@ -82,6 +82,7 @@ class View:
             for job in placement.running()
             for pipeline, spec in zip(job.pipelines, specs[job.id].analyses, strict=True)
         }
+        self._stopped = self.pipelines.keys() - self.analyses.keys()
         self.fed = [analysis for analysis in self.analyses.values() if not analysis.pipeline.draining]
         """The analyses that get this run's steps."""
         replacements = {job.replaces: job for job in placement.fed()}
@@ -92,6 +93,7 @@ class View:
             for pipeline in job.pipelines
         }
         self._run_of = {pipeline.id: job.run for job in placement.jobs for pipeline in job.pipelines}
+        self._of_other_runs = {pipeline for pipeline, run in self._run_of.items() if run != placement.run}
         self._static_revisions = {job.static_step: job.revision for job in placement.running()}
         self._revisions = {
             pipeline.id: job.revision for job in placement.running() for pipeline in job.pipelines
@@ -141,8 +143,7 @@ class View:
 
     def is_draining(self, key: Key) -> bool:
         """Whether it is a tile of an earlier run."""
-        run = self.placement.run
-        return any(self._run_of.get(pipeline, run) != run for pipeline in key.readers)
+        return not self._of_other_runs.isdisjoint(key.readers)
 
     def primary(self, partition: int, pipeline: Pipeline) -> int:
         return self.placement.holders(partition, pipeline)[0]
@@ -234,9 +235,7 @@ class View:
 
         Their room goes to the others at once, while a paused rank may hold the verdict up for any time.
         """
-        return not self.run_state.schedule.is_past(key.step) and all(
-            pipeline in self.pipelines and pipeline not in self.analyses for pipeline in key.readers
-        )
+        return self._stopped.issuperset(key.readers) and not self.run_state.schedule.is_past(key.step)
 
     def _is_indexed(self, step: int, pipeline: Pipeline) -> bool:
         """Whether a step's shards are captured, or may yet be."""

@@ -50,6 +50,8 @@ class TaskDriver:
     """The latest known watermark, whose state version the next step starts from."""
     _first: int | None
     """The analysis' first step, once the run state has it."""
+    _held: set[int]
+    """The steps that the pipeline leases, or that are on offer to it."""
     _windows: dict[int, list[int]]
     """The steps that have begun, each with its lagged steps."""
     _retained: tasks.Retain
@@ -118,6 +120,7 @@ class TaskDriver:
     def follow_run_state(self) -> None:
         """Tells the executor which steps it may drop, and begins those that the run state has admitted."""
         run_state, pipeline = self._run_state, self._pipeline
+        self._held = set(run_state.steps_of(pipeline.id))
         if self.fetching or (cursor := self._view.cursor(pipeline.id)) is None:
             return
         if self._first is None:
@@ -374,7 +377,7 @@ class TaskDriver:
                 self._end(step, "failed", self.error)
 
     def _uses(self, step: int) -> bool:
-        return self._first is not None and step in self._run_state.steps_of(self._pipeline.id)
+        return self._first is not None and step in self._held
 
     def _due(self) -> int | None:
         """Returns the next step whose starting state is known.

@@ -91,7 +91,11 @@ def is_news(sessions: dict[int, RankSession], before: m.RankStatus | None, statu
         return True
     if status.position > before.position and all(other.position < status.position for other in others()):
         return True
-    return any(all(offer in other.yes for other in others()) for offer in status.yes - before.yes)
+    unopposed = status.yes - before.yes
+    for other in others():
+        if not (unopposed := unopposed & other.yes):
+            break
+    return bool(unopposed)
 
 
 def count_votes(
