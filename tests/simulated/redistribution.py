@@ -10,8 +10,12 @@ from functools import partial
 from itertools import pairwise
 from unittest import mock
 
+from msgspec.structs import replace
+
 import tailrace
 from tailrace.bridge.arrays.statics import Statics
+from tailrace.campaign import transcripts
+from tailrace.graph import compile_job
 from tailrace.protocol.arrays import assembly
 from tailrace.protocol.state import legs
 from tailrace.protocol.wire import fragments
@@ -24,8 +28,10 @@ from tests.simulated.campaign import (
     Run,
     WorldWithHelpers,
     expected,
+    recipe,
 )
 from tests.simulated.scenario import Cluster, Faults
+from tests.simulated.users import Submitter
 
 
 class MovingRun(Run):
@@ -58,6 +64,9 @@ class Redistributions(Campaign):
         rng = self.rng = random.Random(seed)
         self.world = WorldWithHelpers(rng, rng.choice([0.0005, 0.01]), rng.choice([0.001, 0.02, 0.3]))
         self.cluster = Cluster(self.world, rng.randint(2, 4), has_stand_ins=rng.random() < 0.5)
+        self.is_dict = seed % 4 == 1
+        """A dict's lags warm up again at its first redistribution, so it goes without that analysis."""
+        self.names = [name for name in NAMES if not (self.is_dict and name == "lagged")]
         self.waited_for = set()
         """The steps before which every rank has waited for the analysis."""
         self._is_fault_over = True
@@ -68,8 +77,11 @@ class Redistributions(Campaign):
 
     def _play(self):
         world, rng = self.world, self.rng
-        self.propose(Edition())
+        if not self.is_dict:
+            self.propose(Edition())
         run = MovingRun(world, "run", 0, rng.choice([0.01, 0.1, 0.4]))
+        if self.is_dict:
+            self._submit_dict()
         self._put(run, rng.randint(1, 8), waits=True)
         for _ in range(4):
             self._plan_fault(run)
@@ -95,6 +107,13 @@ class Redistributions(Campaign):
     def _run_state(self):
         return self.cluster.scheduler.machine.registry.admission.run_state
 
+    def _submit_dict(self):
+        assert self.world.run(60, lambda: self.placement.run)
+        analyses = recipe(Edition(), transcripts.noted_arrays(self.cluster.scheduler.machine.registry.run))
+        spec = replace(compile_job("", analyses, None), transcript=transcripts.transcript_of(analyses))
+        self.world.start("submitter", submitter := Submitter(self.world, 1000, spec))
+        assert self.world.run(60, lambda: submitter.done) and not submitter.refusal
+
     def _put(self, run, steps, waits):
         for _ in range(steps):
             self.waited_for |= {run.position} if waits else set()
@@ -102,7 +121,13 @@ class Redistributions(Campaign):
 
     def _plan_fault(self, run):
         def begin():
-            name, undo = Faults(self.cluster, run).draw()
+            faults = Faults(self.cluster, run)
+            is_machine = self.rng.random() < 0.15
+            name, undo = (
+                ("the scheduler's machine is lost", faults.lose_machine_with_scheduler())
+                if is_machine
+                else faults.draw()
+            )
             self.note(self.world.now, name)
             self.world.after(self.rng.choice([0.05, 1.5, 4]) * self.rng.uniform(0.7, 1.5), end, undo)
 
@@ -122,7 +147,7 @@ class Redistributions(Campaign):
         (campaign,) = self.placement.campaigns
         assert len({legs.whole_run(attempt.run) for attempt in campaign.attempts}) == 1
         assert not any(attempt.error for attempt in campaign.attempts), campaign.attempts
-        for name in NAMES:
+        for name in self.names:
             results = self._results(name, campaign)
             steps = [got.step for got in results]
             stride = 3 if name == "rare" else 1

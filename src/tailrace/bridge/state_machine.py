@@ -473,7 +473,8 @@ class Rank(Machine):
     def _leave_run(self, *, may_return: bool) -> None:
         if session := self.session:
             session.links.hang_up()
-            if may_return and self.parked is None and not session.sent_end_marker:
+            is_done = session.sent_end_marker and session.leg_end is None  # Or the next leg needs a marker.
+            if may_return and self.parked is None and not is_done:
                 self.parked = session
                 self.outbox.park(list(self.outbox.entries))
             else:

@@ -3,7 +3,7 @@
 import os
 import secrets
 import time
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from contextlib import suppress
 from functools import partial
 from operator import index
@@ -190,12 +190,19 @@ class Client:
 
         _check_priority(priority)
         reader, readers = checked_shard(shard, name)
-        request = m.Submit(_new_id(), index(priority))
-        name = _job_name(name, "stream", request.job)
-        subscription = Subscription(self._directory, request, name, streaming(arrays, readers), reader)
-        stream = Stream(subscription, timeout)
-        self._subscriptions.add(subscription)
-        return stream
+        job_name, analysis = _job_name(name, "stream", _new_id()), streaming(arrays, readers)
+
+        def by_leg() -> Iterator[Subscription]:
+            present = self._on_present_blocks(arrays, analysis.array.timeline.run) or arrays
+            while present:
+                request, own = m.Submit(_new_id(), index(priority)), streaming(present, readers)
+                self._subscriptions.add(
+                    subscription := Subscription(self._directory, request, job_name, own, reader)
+                )
+                yield subscription
+                present = self._on_present_blocks(present, own.array.timeline.run) or {}
+
+        return Stream(by_leg(), timeout)
 
     def job(self, name: str) -> Job:
         """The latest job of that name, running or not."""
@@ -262,8 +269,12 @@ class Client:
         if present == leg or not legs.is_same_run(present, leg):
             return None
         arrays = transcripts.noted_arrays(loops.call(self._directory.run(present)))
-        transcript = transcripts.transcript_of(analyses)
-        return transcripts.replay(transcript, arrays) if transcript else None
+        if not (transcript := transcripts.transcript_of(analyses)):
+            raise JobRefused(
+                "the ranks have redistributed their blocks, and these arrays cannot be built again for the "
+                "new ones: get them again with client.array()"
+            )
+        return transcripts.replay(transcript, arrays)
 
     def _start(self, request: m.Submit, spec: JobSpec) -> Job:
         return DictJob(self._directory, loops.call(submission.start(self._directory, request, spec)))

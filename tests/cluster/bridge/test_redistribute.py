@@ -185,6 +185,14 @@ def test_an_analyst_need_not_know_of_a_redistribution(cluster, client):
     assert_array_equal(values(published(late)["phi"]), PHI[4:])
 
 
+def test_a_stream_goes_on(cluster, client):
+    with ThreadPoolExecutor() as pool, simulation(cluster) as ranks:
+        stream = client.stream({"phi": client.array("phi")[:, ::2]}, timeout=60)
+        steps = pool.submit(lambda: [result.value["phi"].copy() for result in stream])
+        ranks.put_all()
+    assert_array_equal(steps.result(), PHI[:, ::2])
+
+
 def test_a_dict_with_a_large_constant_says_that_it_cannot_go_on(cluster, client):
     table = np.random.default_rng(0).random(1 << 18)
     with simulation(cluster) as ranks:

@@ -6,7 +6,7 @@ from tests.simulated.campaign import LENGTH, Edition
 from tests.simulated.redistribution import MovingRun, Redistributions
 
 
-@pytest.mark.parametrize("seed", [1, 5])
+@pytest.mark.parametrize("seed", [0, 1])
 def test_every_accepted_step_counts_once_amid_faults(seed):
     Redistributions(seed).play()
 
@@ -40,6 +40,15 @@ def test_ranks_that_redistribute_before_different_steps_are_both_told(story):
     run.redistribute([0, 6, LENGTH], ranks=[1])
     assert story.world.run(3, lambda: all(node.machine.waiting.fatal for node in run.nodes))
     assert "4 on rank 1" in run.nodes[1].machine.waiting.reason
+
+
+def test_ranks_that_close_just_as_the_next_leg_forms_end_the_run_cleanly(story):
+    registry = story.cluster.scheduler.machine.registry
+    story.run.redistribute()
+    assert story.world.run(30, lambda: registry.run.earlier_legs)
+    story.run.end(killed=False)
+    assert story.world.run(30, lambda: registry.ended)
+    assert not registry.admission.run_state.schedule.aborted
 
 
 def test_blocks_that_clash_can_be_mended_by_another_call(story):

@@ -4,6 +4,7 @@ import asyncio
 import threading
 import time
 import weakref
+from collections.abc import Iterator
 from concurrent.futures import Future
 from contextlib import suppress
 from typing import Any, Self
@@ -24,6 +25,7 @@ from tailrace.net.system import pages
 from tailrace.net.system.pool import Pool
 from tailrace.protocol.control.jobs import FOREVER, Part, Timestamp
 from tailrace.protocol.control.placement import JobEntry, Placement
+from tailrace.protocol.state import legs
 from tailrace.protocol.state.captures import Event
 from tailrace.protocol.state_machine import TICK_S, Message, Payload
 from tailrace.protocol.wire import messages as m
@@ -32,10 +34,15 @@ from tailrace.protocol.wire import messages as m
 class Stream(ResultIterator):
     """What `Client.stream` returns. Closing it, or dropping it, ends its job for all of its readers."""
 
-    def __init__(self, subscription: Subscription, timeout_s: float | None) -> None:
-        """Returns once the job runs, or the scheduler waits for other readers."""
+    def __init__(self, subscriptions: Iterator[Subscription], timeout_s: float | None) -> None:
+        """`subscriptions` gives one for each leg of the run, once the leg before it has ended."""
         super().__init__()
-        self.name, self._subscription, self._timeout_s = subscription.name, subscription, timeout_s
+        self._subscriptions, self._timeout_s = subscriptions, timeout_s
+        self._join(next(subscriptions))
+
+    def _join(self, subscription: Subscription) -> None:
+        """Returns once the job runs, or the scheduler waits for other readers."""
+        self.name, self._subscription = subscription.name, subscription
         self._steps: _Steps | None = None
         weakref.finalize(self, loops.background().call_soon_threadsafe, subscription.leave)
         loops.call(subscription.join())
@@ -61,8 +68,12 @@ class Stream(ResultIterator):
                 job = loops.call(self._subscription.job())
             self._steps = _Steps(self._subscription, job, self._timeout_s)
         if (result := next(self._steps, None)) is None:
+            was_left_behind = self._steps.was_left_behind
             self.close()
-            raise StopIteration
+            if not was_left_behind:
+                raise StopIteration
+            self._join(next(self._subscriptions))  # That raises StopIteration if the run has ended since.
+            return self._read_next()
         return result
 
 
@@ -160,6 +171,13 @@ class _Steps(RunResults):
         loops.background().call_soon_threadsafe(self._subscription.move_to, result.step + 1)
         self._was_ok = result.status == "ok"
         return result
+
+    @property
+    def was_left_behind(self) -> bool:
+        """Whether it has ended at a redistribution, although it asks for later steps."""
+        present = self._job.directory.placement.run
+        has_later_leg = present != self._job.run and legs.is_same_run(present, self._job.run)
+        return has_later_leg and bool(self._pipeline.steps.between(self._step))
 
     def _uncancelled_job(self, placement: Placement) -> JobEntry:
         """Raises if it was cancelled, so that no program takes the loss of a reader for the run's end."""

@@ -106,7 +106,9 @@ class JobRegistry:
 
     def may_end_leg(self, step: int) -> bool:
         """Whether the run's next leg may begin at this step, which every rank has stopped at."""
-        run_state = self.admission.run_state
+        run_state, progress = self.admission.run_state, self.admission.progress
+        if progress is None or progress.ranks.left:  # Its lobby may be slower to say that a rank has closed.
+            return False
         is_settled = (run_state.complete or run_state.awaits_workers) and not self.admission.verdicts_unknown
         is_cancelling = any(job.state == "cancelling" for job in self.own_jobs())
         return run_state.is_open and is_settled and run_state.schedule.decided == step and not is_cancelling
@@ -124,7 +126,8 @@ class JobRegistry:
                 draining, its_cursors = drain.start_draining(
                     job, run_state, self.demand(), self.admission.ledger
                 )
-                if run.earlier_legs and not job.campaign and job.asks_from(run.first_step):
+                goes_on = job.campaign or job.is_stream  # A stream's readers submit it again.
+                if run.earlier_legs and not goes_on and job.asks_from(run.first_step):
                     draining = replace(draining, aborted=endings.left_behind(run.first_step))
                 self.table.put(draining)
                 cursors |= its_cursors
