@@ -124,6 +124,21 @@ def test_a_recipe_goes_on_with_its_states_and_lags(cluster, client, recipe):
     assert (recipe.ending, run.first_step, run.accepted, run.skipped) == ("closed", 0, len(PHI), 0)
 
 
+def test_no_accepted_step_is_lost_if_a_worker_is_killed_in_the_middle():
+    with tailrace.LocalCluster(workers=3) as cluster, tailrace.Client(cluster.address) as client:
+        recipe = client.submit(analyses)
+        with simulation(cluster) as ranks:
+            job = client.submit({"mean": analyses(client.arrays())["mean"]}, priority=-1)
+            ranks.put(5)
+            busiest = max(client.status().workers, key=lambda worker: worker.ranks)
+            ranks.redistribute(1)
+            next(worker for worker in cluster.workers if worker.address == busiest.address).kill()
+            ranks.put(len(PHI) - 5)
+        check_table(job.results("mean", timeout=60).to_xarray(), "mean")
+        for name in EXPECTED:
+            check_table(recipe.results(name, timeout=60).to_xarray(), name)
+
+
 def test_a_dict_goes_on_as_it_was_written_without_its_analyst(cluster, client):
     class Total:
         def __init__(self, value):

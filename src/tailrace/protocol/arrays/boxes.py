@@ -46,11 +46,17 @@ def common(a: range, b: range) -> range:
 
 
 def intersect(a: Box, b: Box) -> Box | None:
-    for x, y in zip(a, b, strict=True):  # Most pairs of many boxes are far apart, which is quick to see.
-        if x[1] <= y[0] or y[1] <= x[0]:
+    shared = []
+    for x, y in zip(a, b, strict=True):
+        if (start := max(x[0], y[0])) >= (stop := min(x[1], y[1])):
             return None
-    axes = [common(range(*x), range(*y)) for x, y in zip(a, b, strict=True)]
-    return tuple(map(span, axes)) if all(axes) else None
+        if x[2] == y[2] == 1:  # A rank may have thousands of blocks, and few reads have strides.
+            shared.append((start, stop, 1))
+        elif indices := common(range(*x), range(*y)):
+            shared.append(span(indices))
+        else:
+            return None
+    return tuple(shared)
 
 
 def within(boxes: Iterable[Box], outer: Box) -> list[Box]:
