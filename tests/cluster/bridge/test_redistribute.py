@@ -300,3 +300,4 @@ def test_ranks_that_disagree_are_told_why(cluster, client, second, message):
         with pytest.raises(ValueError, match=message):
             bridges[0].wait_for_analysis(60)
     assert [result.value for result in job.results("sum", timeout=60) if result.status == "ok"] == [4]
+    eventually(lambda: client.status().waiting_for == "a simulation")

@@ -232,8 +232,8 @@ def test_nodal_needs_a_flag_for_each_axis(nodal):
 
 
 def test_a_list_holds_a_limited_number_of_blocks_and_nothing_else(cluster):
-    blocks = [Block((16_385,), (start,), (1,), "f4") for start in range(16_385)]
-    with pytest.raises(ValueError, match="16,384 blocks of an array at most"):
+    blocks = [Block((8193,), (start,), (1,), "f4") for start in range(8193)]
+    with pytest.raises(ValueError, match="8,192 blocks of an array at most"):
         tailrace.Bridge(cluster.address, rank=0, size=1, arrays={"x": blocks})
     with pytest.raises(TypeError, match="lists of them"):
         tailrace.Bridge(cluster.address, rank=0, size=1, arrays={"x": [blocks[0], WALL]})

@@ -6,8 +6,8 @@ from typing import Any, NamedTuple, TypeAlias
 from tailrace.bridge.particles.declaration import Particles
 from tailrace.protocol.arrays.declaration import Block, Declaration, as_list, check_name
 
-MOST_BLOCKS = 16_384
-"""The most blocks of one array on one rank. Each costs `put` a few microseconds."""
+MOST_BLOCKS = 8192
+"""The most blocks of one array on one rank. Each costs `put` 4 to 15 microseconds."""
 
 
 class Listed(NamedTuple):

@@ -58,7 +58,7 @@ typedef struct tailrace_axis {
 } tailrace_axis;
 
 /* One rank's part of an array. The fields after `shape` may be left zero. A rank that holds several
- * blocks of an array, up to 16,384, declares each under the same name.
+ * blocks of an array, up to 8,192, declares each under the same name.
  *
  * Particles are declared column by column, alike on every rank. A column has `is_column`, a dtype, and a
  * name such as "e/x", which is the column "x" of the particles "e". It may have `every` and `units`. */

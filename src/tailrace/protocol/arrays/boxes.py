@@ -2,7 +2,7 @@
 
 from bisect import bisect_left, bisect_right
 from collections.abc import Collection, Iterable, Iterator
-from itertools import accumulate
+from itertools import accumulate, starmap
 from math import gcd, prod
 from operator import or_
 from typing import TypeAlias
@@ -30,7 +30,7 @@ def shape(box: Box) -> tuple[int, ...]:
 
 
 def size(box: Box) -> int:
-    return prod(shape(box))
+    return prod(map(len, starmap(range, box)))
 
 
 def common(a: range, b: range) -> range:

@@ -32,6 +32,7 @@ LISTED_PER_S = 40e6
 
 A rank works at over twice these rates, so that its bytes and its boxes fit in the timeout together.
 """
+FEW_BLOCKS = 64
 
 
 class EarlierLegs(NamedTuple):
@@ -163,8 +164,10 @@ def sent_bytes(read: Read, dtype: str) -> int:
 def most_elements(found: Collection[boxes.Box], blocks: Sequence[boxes.Box]) -> int:
     """A quick bound on how many elements some reads take from one rank's blocks.
 
-    It is exact for reads that are apart, or inside one of them.
+    It is exact for reads that are apart. On a few blocks, it is also exact for reads inside one of them.
     """
+    if len(blocks) > FEW_BLOCKS:  # Workers and the scheduler call this, and must not fall silent for seconds.
+        return min(sum(map(boxes.size, found)), sum(map(boxes.size, blocks)))
     if len(blocks) > 1:  # The hull of all the reads would span other ranks' blocks.
         return sum(most_elements(inside, ()) for inside in boxes.within_each(found, blocks))
     apart = sum(map(boxes.size, found))

@@ -377,6 +377,10 @@ class Ranks:
         view = self._view
         if view.run is None or view.run.size > SMALL_RANKS:
             return False
+        if any(
+            len(layout.blocks) > SMALL_RANKS * documents.FEW_BLOCKS for layout in view.run.layouts.values()
+        ):
+            return False
         specs, ranks = [analysis.spec for analysis in view.fed], range(view.run.size)
         if any(spec.reads_particles for spec in specs):
             return False
