@@ -147,8 +147,9 @@ class Redistributions(Campaign):
         (campaign,) = self.placement.campaigns
         assert len({legs.whole_run(attempt.run) for attempt in campaign.attempts}) == 1
         assert not any(attempt.error for attempt in campaign.attempts), campaign.attempts
+        listed = {job.id: job for job in self.placement.jobs}
         for name in self.names:
-            results = self._results(name, campaign)
+            results = self._results(name, [listed[attempt.job] for attempt in campaign.attempts])
             steps = [got.step for got in results]
             stride = 3 if name == "rare" else 1
             assert steps == [*range(0, last_step + 1, stride)], (name, steps)
@@ -161,9 +162,8 @@ class Redistributions(Campaign):
                 else:
                     assert got.status == "skipped", (name, got)
 
-    def _results(self, name, campaign):
-        jobs = {job.id: job for job in self.placement.jobs}
-        pipelines = [jobs[attempt.job].by_name()[name].id for attempt in campaign.attempts]
+    def _results(self, name, jobs):
+        pipelines = [job.by_name()[name].id for job in jobs]
         readers = [HeadReader(self.world, pipeline, name) for pipeline in pipelines]
         for reader in readers:
             self.world.start(f"reader{reader.pipeline}", reader)

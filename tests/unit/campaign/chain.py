@@ -12,6 +12,7 @@ from tailrace.campaign.file_formats import Parts, encode_history
 from tailrace.campaign.helper_tasks import HelperTask
 from tailrace.executor import packing
 from tailrace.protocol.control.jobs import JobSpec, Steps
+from tailrace.protocol.control.placement import recipe_document
 from tailrace.protocol.state.snapshots import History, Segment, Snapshot
 from tailrace.protocol.wire import campaign_messages, documents
 from tailrace.protocol.wire.documents import Run
@@ -94,7 +95,7 @@ class Chain:
     def _compiled(self, analysis, run):
         order = campaign_messages.Compile(1, "job", run.id, None, str(self.directory), 1 << 30, 1)
         recipe = recipes.pack(lambda arrays: {"x": analysis(arrays["u"])})
-        *_, (compiled, job) = _answered(order, {"1": recipe, run.id: documents.pack(run)})
+        *_, (compiled, job) = _answered(order, {recipe_document(1): recipe, run.id: documents.pack(run)})
         assert not compiled.error, compiled.error
         return documents.unpack(job, JobSpec), compiled.saved
 
