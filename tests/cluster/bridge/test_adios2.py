@@ -32,7 +32,7 @@ def launch(environment, cluster, tmp_path_factory):
     folder = tmp_path_factory.mktemp("programs")
 
     def launch(program, arguments, ranks=2, **parameters):
-        parameters |= {"address": cluster.address}
+        parameters = {"address": cluster.address} | parameters
         run(*launch_command(program, folder, ranks, parameters), *arguments, env=environment, cwd=folder)
 
     return launch
@@ -85,9 +85,9 @@ def store(component, data, edges):
             component[start:stop] = data[start:stop].copy()
 
 
-def write_series(path, steps=range(6), speed=0, edges=lambda step: [3, 4]):
+def write_series(path, steps=range(6), speed=0, edges=lambda step: [3, 4], encoding="variable_based"):
     """Iteration 10 n has FIELD[n] and COUNTS[n] particles. Returns the files."""
-    options = {} if "%" in path.name else {"iteration_encoding": "variable_based"}
+    options = {} if "%" in path.name else {"iteration_encoding": encoding}
     series = openpmd_api.Series(str(path), openpmd_api.Access.create, json.dumps(options))
     for step in steps:
         iteration = series.write_iterations()[10 * step]
@@ -178,6 +178,23 @@ def test_blocks_move_between_ranks_at_the_given_interval(launch, client, tmp_pat
     np.testing.assert_allclose(results[-1].value, np.trapezoid(FIELD, axis=0) / 5)
 
 
+@pytest.mark.parametrize(
+    ("series", "parameters", "words"),
+    [
+        ({"steps": range(3, 6)}, {}, "begins at iteration 30"),
+        ({}, {"Interval": 5}, "Interval is 5, but iteration 10 follows 0"),
+        ({"speed": 1e13}, {}, "changed their spacing"),
+        ({"edges": lambda step: [1 + step]}, {}, "set RedistributeInterval"),
+        ({"encoding": "group_based"}, {}, "in a step of its own"),
+        ({}, {"Moving": "y"}, "is no axis"),
+    ],
+)
+def test_a_series_that_cannot_be_carried_is_refused(series, parameters, words, launch, tmp_path):
+    files = write_series(tmp_path / "data.bp5", **series)
+    with pytest.raises(AssertionError, match=words):
+        launch("copier", files, 1, address=tmp_path / "none.json", FirstWait=0, StepWait=0, **parameters)
+
+
 SCRIPT = """
 import json, sys, adios2, numpy as np
 adios = adios2.Adios()
@@ -255,6 +272,27 @@ def test_values_that_are_read_only_on_some_steps_arrive_on_those(environment, cl
     with submitted(client, recipe, "rare") as job:
         run(sys.executable, "-c", SCRIPT, parameters, statement, env=environment)
         assert [values(results) for results in published(job.latest()).values()] == [[4] * 3, [4] * 2]
+
+
+FILE_FOR_EACH_STEP = """
+import json, sys, adios2, numpy as np
+adios = adios2.Adios()
+io = adios.declare_io("output")
+io.set_engine("plugin")
+io.set_parameters(json.loads(sys.argv[1]))
+column = io.define_variable("e/x", np.ones(3), [], [], [3])
+for step in range(3):
+    with io.open(f"step{step}.bp", adios2.bindings.Mode.Write) as engine:
+        if step != 1:
+            engine.put(column, np.ones(3))
+"""
+
+
+def test_a_file_is_a_step_even_if_the_rank_puts_nothing_in_it(environment, cluster, client):
+    parameters = json.dumps(PLUGIN | {"Address": str(cluster.address), "Particles": "e"})
+    with submitted(client, lambda arrays: {"count": arrays["e"].count()}, "files") as job:
+        run(sys.executable, "-c", FILE_FOR_EACH_STEP, parameters, env=environment)
+        assert values(published(job.latest())["count"]) == [3, 0, 3]
 
 
 def test_a_program_with_its_own_copy_of_adios2_is_refused(environment, tmp_path):

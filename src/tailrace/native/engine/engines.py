@@ -42,6 +42,7 @@ class Staging:
 @dataclass
 class Engine:
     settings: Settings
+    staging: Staging
     staged: list[tuple[m.Put, NDArray[Any]]] = field(default_factory=list)
     """This step's puts in the program's order, with their values."""
     borrowed: list[int] = field(default_factory=list)
@@ -62,13 +63,15 @@ class Engines:
         """By the address of their cluster."""
         self._next_numbers: dict[str, int] = {}
         """By address: the step at which a run of this process has ended, and the next one begins."""
-        self._staging = Staging()
+        self._spare: list[Staging] = []
+        """The memory of closed engines. With a file for each step, the next engine takes it over."""
 
     def handle(self, message: bytes) -> None:
         """An error aborts the run, so that the analyst sees it too."""
         call = self._decoder.decode(message.decode(errors="replace"))
         if isinstance(call, m.Open):
-            self._open[call.engine] = Engine(read_settings(call.parameters))
+            staging = self._spare.pop() if self._spare else Staging()
+            self._open[call.engine] = Engine(read_settings(call.parameters), staging)
         if (engine := self._open.get(call.engine)) is None:
             return  # It has failed. A second error, from one of the program's destructors, would hide why.
         try:
@@ -83,6 +86,8 @@ class Engines:
                     del self._open[call.engine]
                     if engine.steps > 1:
                         self._end_run(engine.settings.address)
+                    else:
+                        self._spare.append(engine.staging)
         except BaseException as error:
             self._open.pop(call.engine, None)
             self._end_run(engine.settings.address, str(error) or type(error).__name__)
@@ -101,13 +106,13 @@ class Engines:
         elif call.is_deferred and values.nbytes >= LEAST_DEFERRED_BYTES:
             engine.borrowed.append(len(engine.staged))
         else:
-            values = self._staging.copy(values, call.order)
+            values = engine.staging.copy(values, call.order)
         engine.staged.append((call, values))
 
     def _copy_borrowed(self, engine: Engine) -> None:
         for place in engine.borrowed:
             call, values = engine.staged[place]
-            engine.staged[place] = call, self._staging.copy(values, call.order)
+            engine.staged[place] = call, engine.staging.copy(values, call.order)
         engine.borrowed.clear()
 
     def _end_step(self, engine: Engine, call: m.EndStep) -> None:
@@ -126,8 +131,7 @@ class Engines:
                 feed = self._feeds[address] = Feed(settings, step, number)
             feed.put(step)
             engine.steps += 1
-        if not any(other.staged for other in self._open.values()):
-            self._staging.clear()
+        engine.staging.clear()
 
     def _end_run(self, address: str, failure: str = "") -> None:
         if feed := self._feeds.pop(address, None):

@@ -125,7 +125,8 @@ class Engine : public adios2::plugin::PluginEngineInterface {
     }
 
     void DoClose(int) override {
-        if (is_step_open) EndStep(); // A file of one step needs neither BeginStep nor EndStep.
+        // A file of one step needs neither BeginStep nor EndStep, and counts even if this rank put nothing.
+        if (is_step_open || (steps == 0 && !m_IO.AvailableVariables(true).empty())) EndStep();
         send("Close", {});
     }
 
