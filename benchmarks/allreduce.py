@@ -16,7 +16,7 @@ The figures in percent are means over the rounds, with their standard errors.
   with_workers  own against bare
   taken         The slowest put, and for each sweep the longest that any rank was off its core, less the
                 same for away. It misses the harm to caches, but also most of the noise.
-  taken_widely  The same if all rounds were different ranks of one step, whose workers are not in phase.
+  disturbed     The sweeps in which some rank was off its core, less the same for away.
 """
 
 import argparse
@@ -45,6 +45,8 @@ OWN, AWAY, BARE = KINDS = range(3)
 ORDERS = list(permutations(KINDS))
 POST_BYTES = 64
 TRIAL_SWEEPS = 20
+LEAST_DELAY_S = 50e-6
+"""Any waking of a Python thread takes longer."""
 
 
 class SolvingRanks(Ranks):
@@ -110,7 +112,7 @@ def parse() -> argparse.Namespace:
     parser = rig.parser(__doc__)
     add = parser.add_argument
     add("--ranks", type=int, default=12, help="each takes a core, and the other cores are spare")
-    add("--workers", type=int, default=2)
+    add("--workers", type=int, default=6, help="more than the load needs, since each disturbs all ranks")
     add(
         "--chunk", type=int, nargs=3, default=(150, 125, 64), metavar="N", help="the float32 that a rank puts"
     )
@@ -161,13 +163,13 @@ def _losses(measured: np.ndarray) -> dict[str, Any]:
     """Takes the `rounds` of every rank."""
     step_s, threads_s = measured[..., 0].mean(axis=0), measured[..., 2]
     delays_s = np.delete(measured, [0, 2], axis=-1).max(axis=0)
-    taken_s, widely_s = delays_s.sum(axis=-1), delays_s.max(axis=0).sum(axis=-1)
+    taken_s, disturbed = delays_s.sum(axis=-1), (delays_s[..., 1:] > LEAST_DELAY_S).mean(axis=-1)
     return {
         "step_ms": rig.milliseconds(step_s[:, BARE]),
         "loss_percent": _percent(step_s[:, OWN] / step_s[:, AWAY] - 1),
         "with_workers_percent": _percent(step_s[:, OWN] / step_s[:, BARE] - 1),
         "taken_percent": _percent((taken_s[:, OWN] - taken_s[:, AWAY]) / step_s[:, AWAY]),
-        "taken_widely_percent": round(100 * (widely_s[OWN] - widely_s[AWAY]) / step_s[:, AWAY].mean(), 2),
+        "disturbed_percent": _percent(disturbed[:, OWN] - disturbed[:, AWAY]),
         "stall_ms": rig.milliseconds(delays_s[:, OWN, 0]),
         "threads_cpu_ms": rig.milliseconds(threads_s[..., OWN].ravel()),
         "idle_threads_cpu_ms": rig.milliseconds(threads_s[..., BARE].ravel()),
