@@ -230,7 +230,10 @@ class Shell(Generic[M]):
             self._report_unanswered()
 
     def schedule_tick(self) -> None:
-        self._timer = self._loop.call_later(TICK_S, self._tick)
+        self._timer = self._loop.call_later(self.tick_delay_s(), self._tick)
+
+    def tick_delay_s(self) -> float:
+        return TICK_S
 
     def _close(self, link: Link) -> None:
         if closing := self.connections.pop(link, None):

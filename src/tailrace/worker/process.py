@@ -388,7 +388,13 @@ class _StoreShell(Shell[Store]):
         else:
             super().lost(link, reason, ending)
 
+    def tick_delay_s(self) -> float:
+        """Keeps the ticks in phase with the wall clock, by moving the next by up to half a tick."""
+        now = time.time()
+        return (round(now / TICK_S) + 1) * TICK_S - now
+
     def tick(self) -> None:
+        self.machine.phase_ticks = round(time.time() / TICK_S) - self.machine.ticks
         self._intake.tick(self._link_timer.bytes_per_s)
         self._step_timer.tick(time.monotonic(), self.machine.view)
         self._meter.tick()

@@ -62,6 +62,8 @@ class Store(Machine):
         self.stand_in = StandInLink(self, member)
         self.timings = TimingSummary()
         """How long this worker takes over a step. The shell measures and sets it."""
+        self.phase_ticks = 0
+        """Added to `ticks`, it gives a count that all workers share. The shell sets it by the wall clock."""
         self.refusal = ""
         """Why the scheduler will not have this worker."""
         self._sealed = 0
@@ -224,7 +226,7 @@ class Store(Machine):
             self.hangup(link)
             self.closed(link, Ending.UNKNOWN)
         self._scheduler_link.tell_reach(self._reachability.measured(has_able_stand_in=self.stand_in.is_able))
-        self._ranks.watch(heard, self._stale)
+        self._ranks.watch(heard, self._stale, self.ticks + self.phase_ticks)
         self._replicas.watch()
         self._helpers.watch()
         self._surveys.watch()

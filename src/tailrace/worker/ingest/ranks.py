@@ -58,6 +58,7 @@ class Ranks:
         """By worker, the control links that it has reported in this epoch."""
         self._heard: set[int] = set()
         """The ranks that were heard since the last heartbeat."""
+        self._beat_number = 0
         self._delivered = frozenset[int]()
         """The `delivered_steps` when the epoch began."""
 
@@ -209,7 +210,11 @@ class Ranks:
                 self._send_schedule_if_due(rank, session)
                 self._replicate(session)
 
-    def watch(self, heard: Set[Link], stale: bool) -> None:
+    def watch(self, heard: Set[Link], stale: bool, common_ticks: int) -> None:
+        """All workers send their heartbeats together, by `common_ticks`.
+
+        Waking a rank delays every other at its next allreduce, so the simulation should pay for that once.
+        """
         for link, attach in self._bulk.items():
             if session := self._sessions.get(attach.rank):
                 unmatched = session.unmatched_beats
@@ -220,7 +225,8 @@ class Ranks:
         self._heard |= heard_now
         for rank, session in self._sessions.items():
             session.silent_ticks = 0 if rank in heard_now else session.silent_ticks + 1
-        if self._machine.ticks % TIMEOUTS.beat == 0:
+        if (beat_number := common_ticks // TIMEOUTS.beat) != self._beat_number:
+            self._beat_number = beat_number
             self._beat(stale)
         if not self._view.is_sealed:
             self._control_links.report_links()
