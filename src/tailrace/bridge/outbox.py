@@ -236,15 +236,20 @@ class Outbox:
         copy = entry.copies[key][0] if entry and entry.copies else None
         return copy if isinstance(copy, TileCopy) else None
 
-    def offer_again(self) -> list[Key]:
-        """Returns the keys of the copies that were sent, so that the primary can ask for those that it lacks.
+    def offer_again(self, *, is_new_primary: bool) -> None:
+        """Offers the copies that were sent, so that the primary can ask for those that it lacks.
 
-        Call it in a new epoch, and on a new bulk link.
+        Call it in a new epoch, and on a new bulk link. A new primary is simply sent the due steps, since it
+        lacks them, and the rank might read its answer a step late.
         """
         for entry in self.entries.values():
             entry.replicating = False
         sent = (entry for entry in self.entries.values() if entry.sent)
-        return [key for entry in sent for key in entry.copies or () if key not in entry.unsent]
+        have = self.have([key for entry in sent for key in entry.copies or () if key not in entry.unsent])
+        due = range(self.due_before if is_new_primary else 0)
+        if (offered := [key for key in have.keys if key.step not in due]) or have.excess:
+            self._ship(Have(offered, excess=have.excess), b"")
+        self.supply([key for key in have.keys if key.step in due])
 
     def confirm(self, keys: list[Key]) -> None:
         """Notes what the primary holds. The payloads of static arrays go, since they can be cut again."""

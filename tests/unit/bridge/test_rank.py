@@ -727,3 +727,19 @@ def test_a_rank_votes_for_an_alerts_steps_before_it_works_out_the_cut_of_a_job_t
     later = replace(WHOLE, steps=Steps(10))
     driven.hear("old", m.Assignment(1, 2, [PEAK, later]), Schedule(offers=[0, 1]))
     assert any(1 in sent.message.yes for sent in driven.flush(m.RankStatus, deferred_tasks=False))
+
+
+@pytest.mark.parametrize("is_new_primary", [False, True])
+def test_a_rank_that_runs_only_inside_put_sends_a_new_primary_its_pieces_without_asking(
+    driven, is_new_primary
+):
+    driven.hear("old", admitted(0))
+    driven.put()
+    driven.rank.prepare_for_pause()
+    driven.flush()
+    if is_new_primary:
+        driven.fail_over()
+    else:
+        driven.hear("old", m.Route(2, ["old", "standby"]), m.Assignment(2, 1, [WHOLE]))
+    (sent,) = driven.sent(m.Copy | m.Have)
+    assert sent.key == piece(0) if is_new_primary else sent == m.Have([piece(0)])

@@ -66,6 +66,8 @@ class RunSession:
         """The static steps of the jobs that have been offered a step, so that the workers have room."""
         self._offered_on: tuple[int, Link | None] = (0, None)
         """The epoch and the bulk link for which the primary knows what the outbox holds."""
+        self._offered_to = ""
+        """That primary's address."""
         self._told: m.RankStatus | None = None
         self._told_at = 0.0
         self.owes_report = False
@@ -152,9 +154,8 @@ class RunSession:
         if self.links.bulk is None:
             return
         if self._offered_on != (offered_on := (self.assignment.epoch, self.links.bulk)):
-            self._offered_on = offered_on
-            if keys := outbox.offer_again():
-                self.links.ship(outbox.have(keys))
+            outbox.offer_again(is_new_primary=self._offered_to != self.links.holders[0])
+            self._offered_on, self._offered_to = offered_on, self.links.holders[0]
         outbox.push()
         if leaving:
             # No commit will come for a suspended analysis' steps.
