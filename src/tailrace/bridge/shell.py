@@ -22,7 +22,7 @@ from tailrace.net.connection import REJECTED, Connection
 from tailrace.net.shell import Shell
 from tailrace.net.waiting import Waiting, logger
 from tailrace.protocol.arrays.shifts import Shift
-from tailrace.protocol.state_machine import TICK_S, Ending, Link, Message, Payload
+from tailrace.protocol.state_machine import TICK_S, DeferredTask, Ending, Link, Message, Payload
 from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire.messages import Beat, Directions, Route, TileCopy, Wait
 
@@ -74,6 +74,7 @@ class RankShell(Shell[Rank]):
         self._last_put = (0, -inf)
         """The latest step that had something to send, and when its put began."""
         self._catch_ups_asked = self._catch_ups_done = 0
+        self._has_long_task = False
         self._turn_ended_at = -inf
         self._earlier_links = NO_LINKS
         """When `finish_failover` last returned, and the links that the rank then had."""
@@ -129,10 +130,7 @@ class RankShell(Shell[Rank]):
         self._catch_ups_asked += 1
         self._alarm_set = False
         self._loop.call_soon_threadsafe(self._finish_catch_up, self._catch_ups_asked)
-        self.wait(
-            lambda: self._catch_ups_done == self._catch_ups_asked and not self.machine.is_connecting,
-            timeout_s,
-        )
+        self.wait(self._has_caught_up, timeout_s)
 
     def finish_failover(self, timeout_s: float) -> None:
         """Prolongs `catch_up` while the rank is connecting to new holders, which would take another step.
@@ -209,12 +207,17 @@ class RankShell(Shell[Rank]):
             self._finish_postponed()
             super().flush()
         except Exception as error:  # The next tick tries again, and `close` must not wait for one that works.
-            if repr(error) != self._last_error:
-                self._last_error = repr(error)
-                self._log.exception("Tailrace's bridge has failed, and skips steps until that passes")
+            self._log_failure(error)
         with self._lock:
             self.after_flush()
             self._wake_waiters()
+
+    def run_deferred(self, task: DeferredTask) -> None:
+        if not task.is_long:
+            super().run_deferred(task)
+        elif not self._has_long_task:
+            self._has_long_task = True
+            self.spawn(self._run_in_thread(task))
 
     def tick(self) -> None:
         super().tick()
@@ -236,6 +239,23 @@ class RankShell(Shell[Rank]):
     def _due(self) -> float:
         """When the background thread should next have run."""
         return min(self._tick_due, self._alarm_due) if self._alarm_set else self._tick_due
+
+    def _has_caught_up(self) -> bool:
+        is_busy = self.machine.is_connecting or self._has_long_task
+        return self._catch_ups_done == self._catch_ups_asked and not is_busy
+
+    async def _run_in_thread(self, task: DeferredTask) -> None:
+        try:
+            await loops.in_daemon_thread(task.work)
+            self.flush_soon()
+        except Exception as error:
+            self._log_failure(error)
+        self._has_long_task = False
+
+    def _log_failure(self, error: Exception) -> None:
+        if repr(error) != self._last_error:
+            self._last_error = repr(error)
+            self._log.error("Tailrace's bridge has failed, and skips steps until that passes", exc_info=error)
 
     def _work_and_flush(self, work: Callable[[], None]) -> None:
         with self._lock:

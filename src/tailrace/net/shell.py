@@ -217,8 +217,11 @@ class Shell(Generic[M]):
             to.drain()
         for action in actions:
             if type(action) is DeferredTask:
-                action.work()
-                self.flush_soon()
+                self.run_deferred(action)
+
+    def run_deferred(self, task: DeferredTask) -> None:
+        task.work()
+        self.flush_soon()
 
     def tick(self) -> None:
         heard = {link for link, each in self.connections.items() if each.heard}

@@ -77,6 +77,8 @@ class DeferredTask(NamedTuple):
     """Slow work, to be done once the other actions are, and without any lock. A flush follows it."""
 
     work: Callable[[], object]
+    is_long: bool = False
+    """The machine can run meanwhile. It asks for the task on each flush until that is done."""
 
 
 Action: TypeAlias = Dial | Send | Hangup | DeferredTask
@@ -137,8 +139,8 @@ class Machine(ABC):
     def send(self, link: Link, message: Message, payload: Payload = b"") -> None:
         self._actions.append(Send(link, message, payload))
 
-    def delegate(self, work: Callable[[], object]) -> None:
-        self._actions.append(DeferredTask(work))
+    def delegate(self, work: Callable[[], object], *, is_long: bool = False) -> None:
+        self._actions.append(DeferredTask(work, is_long))
 
     def hangup(self, link: Link) -> None:
         self._hung_up.add(link)

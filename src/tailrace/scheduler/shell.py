@@ -21,7 +21,6 @@ from tailrace.protocol import paths
 from tailrace.protocol.state_machine import (
     SCHEDULER,
     TICK_S,
-    Action,
     DeferredTask,
     Ending,
     Link,
@@ -145,12 +144,9 @@ class SchedulerShell(_LogShell[Scheduler]):
                 except ClusterError:
                     await asyncio.sleep(WATCH_S)
 
-    def carry_out(self, actions: list[Action]) -> None:
+    def run_deferred(self, task: DeferredTask) -> None:
         """Slow work runs in a thread, so that the workers are still answered."""
-        super().carry_out([action for action in actions if type(action) is not DeferredTask])
-        for action in actions:
-            if type(action) is DeferredTask:
-                self.spawn(loops.in_daemon_thread(action.work))
+        self.spawn(loops.in_daemon_thread(task.work))
 
     def connect(self, link: Link, token: str | None, *, dialled: bool) -> Connection:
         made = super().connect(link, token, dialled=dialled)

@@ -1,5 +1,6 @@
 """A rank's state machine: events in and actions out, in orders that real processes meet only now and then."""
 
+import asyncio
 import os
 import threading
 import weakref
@@ -720,6 +721,30 @@ def test_a_rank_holds_no_fifth_buffer_while_its_piece_grows(monkeypatch):
     read(LONG // 2)
     read(LONG)
     assert max(counts) == 4
+
+
+def test_a_rank_goes_on_voting_while_another_thread_works_out_thousands_of_probes(monkeypatch):
+    driven, may_finish = Driven([PEAK]), threading.Event()
+    rank, work_out = driven.rank, Buffers._work_out
+    shell = RankShell(rank, "absent.json", threading.RLock())
+    monkeypatch.setattr("tailrace.bridge.arrays.buffers.MANY_READS", 1)
+    monkeypatch.setattr(Buffers, "_work_out", lambda buffers: (may_finish.wait(10), work_out(buffers)))
+
+    async def story():
+        shell.start()
+        try:
+            driven.hear("old", m.Assignment(1, 2, [PEAK, replace(WHOLE, steps=Steps(10))]))
+            shell.flush()
+            driven.hear("old", Schedule(offers=[0, 1, Offer(10, 10, (1, 3), revision=2)]))
+            shell.flush()
+            assert rank.session.voter.has_promised(1) and not rank.session.buffers.is_current
+            may_finish.set()
+            await asyncio.to_thread(shell.wait, lambda: rank.session.voter.has_promised(10), 30)
+            assert rank.session.voter.has_promised(10)
+        finally:
+            shell.stop()
+
+    loops.call(story())
 
 
 def test_a_rank_votes_for_an_alerts_steps_before_it_works_out_the_cut_of_a_job_that_starts_later():

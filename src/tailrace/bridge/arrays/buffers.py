@@ -35,6 +35,8 @@ SMALL_SHARE, SMALL_STEPS = 1 / 16, 3
 
 So a higher priority that reads little goes on while a slow link drains the large pieces of a lower one.
 """
+MANY_READS = 500
+"""Working out a contract with this many reads takes some 20 ms, in which a quick run could miss votes."""
 
 
 @dataclass(slots=True)
@@ -95,7 +97,10 @@ class Buffers:
         """The arrays that the simulation has asked for a buffer for, and so is likely to again."""
         self.deferred_task: Callable[[], object] | None = None
         """The slow work that has to be done before a reservation which has just failed can succeed."""
+        self.is_task_long = False
         self._blocks, self._budget_bytes, self._handoff = blocks, budget_bytes, handoff
+        self._next_contract = self.contract
+        """The latest that has been worked out, perhaps by another thread."""
         self._outdated: list[int] = []
         """The steps whose reservations were made under an earlier contract."""
 
@@ -129,7 +134,8 @@ class Buffers:
         """
         held = self.reserved.get(step)
         if (cut := self.contract.known(readers, self.lent)) is None:
-            self.deferred_task = self.deferred_task or partial(self.contract.cut_for, readers, self.lent)
+            clauses = [clause for clause in self.contract.clauses if clause.pipeline in readers]
+            self._defer_layout(partial(self.contract.cut_for, readers, self.lent), clauses)
             return False
         if promise and not promise.allows(cut):
             return False
@@ -180,13 +186,31 @@ class Buffers:
         cut = self.contract.known(readers, self.lent)
         return cut is None or cut.takes_slot
 
+    def adopt_contract(self) -> None:
+        """Takes up the contract of the latest clauses, if that has just been worked out."""
+        if self.is_current or self._next_contract.clauses is not self.clauses:
+            return
+        self.contract = self._next_contract
+        self._outdated = list(self.reserved)
+        largest = self.contract.largest
+        if not largest.particles:
+            self.particles.forget_steps()
+        needed_bytes = largest.size_bytes if largest.bulk_bytes else 0
+        most_bytes = (1 + SLACK_SHARE) * needed_bytes
+        if self._budget_bytes is not None:
+            most_bytes = min(most_bytes, max(needed_bytes, self._budget_bytes // self.slots))
+        if not needed_bytes <= self.pool.size_bytes <= most_bytes:
+            spare_bytes = min(SPARE_SHARE * needed_bytes, MOST_SPARE_BYTES)
+            self.pool.resize(int(min(needed_bytes + spare_bytes, most_bytes)))
+
     def renew(self, position: int, promise: Promise) -> int | None:
         """Brings the reservations up to the latest clauses, so that nothing is cut for a job that has gone.
 
         Returns the first step that can follow the new clauses, or None while a deferred task is still needed.
         """
+        self.adopt_contract()
         if not self.is_current:
-            self.deferred_task = self._work_out
+            self._defer_layout(self._work_out, self.clauses)
             return None
         self._outdated = [
             step
@@ -226,16 +250,11 @@ class Buffers:
                 pages.pass_to_children(buffer, False)
                 self.pool.add(buffer)
 
+    def _defer_layout(self, task: Callable[[], object], clauses: list[Clause]) -> None:
+        if self.deferred_task is None:
+            self.deferred_task = task
+            self.is_task_long = sum(len(clause.reads) for clause in clauses) > MANY_READS
+
     def _work_out(self) -> None:
-        self.contract = RankContract(self.clauses, self._blocks)
-        self._outdated = list(self.reserved)
-        largest = self.contract.largest
-        if not largest.particles:
-            self.particles.forget_steps()
-        needed_bytes = largest.size_bytes if largest.bulk_bytes else 0
-        most_bytes = (1 + SLACK_SHARE) * needed_bytes
-        if self._budget_bytes is not None:
-            most_bytes = min(most_bytes, max(needed_bytes, self._budget_bytes // self.slots))
-        if not needed_bytes <= self.pool.size_bytes <= most_bytes:
-            spare_bytes = min(SPARE_SHARE * needed_bytes, MOST_SPARE_BYTES)
-            self.pool.resize(int(min(needed_bytes + spare_bytes, most_bytes)))
+        """It changes nothing that is in use, so the rank can vote under the old contract meanwhile."""
+        self._next_contract = RankContract(self.clauses, self._blocks)

@@ -132,6 +132,7 @@ class RunSession:
             solver = solver._replace(position=self.leg_end)
         if buffers.clauses and self.is_leg_over:
             self.assign(self.assignment)
+        buffers.adopt_contract()
         if self._add_static():  # No step may be accepted without them.
             outbox.accept_replicated()
         if is_ending and not self.sent_end_marker and not outbox.pending():
@@ -148,8 +149,9 @@ class RunSession:
         if not leaving:
             buffers.stock()
         if deferred_task := buffers.deferred_task:
-            buffers.deferred_task = None
-            self._machine.delegate(deferred_task)
+            # A rank that leaves has no votes to miss, and at its exit could not start a thread.
+            self._machine.delegate(deferred_task, is_long=buffers.is_task_long and not leaving)
+            buffers.deferred_task, buffers.is_task_long = None, False
         self._report(solver, clock_s)
         if self.links.bulk is None:
             return
