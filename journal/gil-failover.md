@@ -19,7 +19,7 @@ The simulator had missed the first because it never judged how soon results came
 | Option | Outcome |
 |---|---|
 | A longer limit on handshakes | It would cure only part of the third cause. |
-| Send the lost pieces without offering them first | Not built. Every epoch would resend every pending piece, even to a primary that has it. |
+| Send the lost pieces without offering them first | Not built at first, since every epoch would resend every pending piece. It is [now done](bugs/128-gil-failover-late.md) for a new primary alone. |
 | Do the failover in the native sender | Not built. It would need the handshake and the routes in C. |
 | **Prolong the one turn that finds a new route** | That `put` may take three quarters of `put_timeout`. The others are unchanged. |
 

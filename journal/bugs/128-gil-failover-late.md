@@ -24,6 +24,9 @@ A put also waits for a handshake that has moved on since the last put, and for t
 | 1 s | 4, 5, 5, 5, 5 | 3 in five runs of five |
 | 22 s | 3, 3, 4 | 3 in six runs of six |
 
+Such a rank also sends a new primary its pending pieces without first asking, which saves the last round trip.
+In the simulator, whose puts wait only 20 ms, results came a step late for 4 of 120 seeds, against 7 before. With the 150 ms of a real put, none was late.
+
 What remains: each put in which the workers are too slow to answer costs a step. The thread runs only inside `put`, which may wait for three quarters of `put_timeout`.
 If every answer takes longer than that and steps take over 20 s, no handshake ends. With answers 200 ms late, results had not come back after eight puts.
 Curing that would take the handshake and the routes in C.

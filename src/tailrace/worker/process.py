@@ -393,8 +393,11 @@ class _StoreShell(Shell[Store]):
         now = time.time()
         return (round(now / TICK_S) + 1) * TICK_S - now
 
-    def tick(self) -> None:
+    def set_phase(self) -> None:
         self.machine.phase_ticks = round(time.time() / TICK_S) - self.machine.ticks
+
+    def tick(self) -> None:
+        self.set_phase()
         self._intake.tick(self._link_timer.bytes_per_s)
         self._step_timer.tick(time.monotonic(), self.machine.view)
         self._meter.tick()
