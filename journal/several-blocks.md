@@ -17,8 +17,26 @@ The scheduler's estimate of a piece used the hull of a rank's reads. For blocks 
 ranks' data, so the estimate now takes one hull for each block.
 
 `wants` gives one answer for the whole list, because a list of answers would be true in `if bridge.wants("phi")`.
-Working out a contract compares every read with every block, hence the limit of 64 blocks. That limit is a cautious
-guess, not a measurement.
+
+## Thousands of blocks
+
+The first limit was 64, because working out a contract compared every read with every block. A small case of WarpX already reached it.
+We guessed that the rank was the only place to mend. Profiles showed the same pattern in the scheduler's checks and its plan of memory, in the compiler's
+unions, and in the executor's search for a summary. They now go through `boxes.Index` or a dict.
+
+| Change, on a busy machine, one run each | Before, under a sampling profiler | After, without one |
+|---|---|---|
+| An index in `boxes.disjoint`: submitting a mean over 2,916 scattered blocks a rank | 10.0 s | 2.5 s |
+| Summaries by dict: an alert's step on the same | 1.1 s | 0.5 s |
+
+We then allowed 16,384 without trying that many. At that size a store spent seconds on each install, adding up the bytes block by block, and epoch followed epoch.
+Beyond 64 blocks that bound is now a plain sum, which overestimates only reads that overlap. A put still took over 0.2 s, and a redistribution three minutes, partly under the profiler, so the limit is 8,192.
+A put costs 4 µs for each block alone, and 15 µs while the background thread is still sending the step before.
+
+## Nodal axes
+
+The bridge drops a block's last face along a nodal axis, unless the array ends there. So the cluster sees an ordinary tiling, and a rank needs to know nothing of its neighbours.
+Letting the scheduler resolve overlaps would have allowed any overlap, but would have hidden the mistakes that it now refuses.
 
 ## C and Fortran
 

@@ -144,3 +144,7 @@ def test_the_checker_expects_only_a_lag_of_over_1_mib_to_warm_up_after_a_restart
     checker.restart()
     checker.check(1, True, {"growth": SimpleNamespace(status="warmup", reason="", time=time_of(1))})
     assert checker.errors == ([] if warms_up else ["growth[1] is warmup (), not ok"])
+
+
+def test_redistribution_checks_its_average():
+    assert "until ready" in benchmark("features.redistribution --processes 1 --legs 1")
