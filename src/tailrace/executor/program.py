@@ -21,14 +21,14 @@ from typing import Any, NamedTuple, TypeAlias
 
 import numpy as np
 from msgspec import msgpack
-from zstandard import compress, decompress
+from zstandard import ZstdCompressor, decompress
 
 from tailrace.executor import bytecode, own_modules, templates
 from tailrace.executor.copies.opened import Opened
 from tailrace.executor.copies.tables import Table, number_for
 from tailrace.executor.copies.taking import Copy, refusing
 from tailrace.executor.kernels import elementwise
-from tailrace.executor.templates import Several, Varying, unpack_varying
+from tailrace.executor.templates import IntegerTuples, Several, Varying, unpack_tuples, unpack_varying
 from tailrace.protocol.arrays.integers import Integers, pack_columns, unpack_columns
 from tailrace.protocol.control.jobs import MAX_RESULT_BYTES, Program
 from tailrace.protocol.state_machine import Payload
@@ -58,7 +58,7 @@ Record: TypeAlias = tuple[int, int, tuple[Any, ...], tuple[int, ...], tuple[int,
 
 DASK_VERSION = version("dask")
 _APART = Copy, Opened, Table
-_IN_PAGE = slice, range, Varying, Several
+_IN_PAGE = slice, range, Varying, Several, IntegerTuples
 """Objects of these classes are part of a page's pickle, as numbers, strings and built-in containers are."""
 
 REMARK = -1
@@ -192,7 +192,7 @@ def dump(pages: Mapping[int, Page], width: int, what: str = "the analysis") -> P
     """`width` is as in `Program`, and `what` names the analysis in an error."""
     shared = _SharedObjects(what)
     uses: dict[int, list[int]] = {number: [] for number in pages}
-    by_name = {*map(id, (_shared, unpack_varying, *_IN_PAGE))}
+    by_name = {*map(id, (_shared, unpack_varying, unpack_tuples, *_IN_PAGE))}
 
     class Pickler(pickle.Pickler):
         # Pickle asks this only about objects other than numbers, strings and built-in containers.
@@ -202,13 +202,13 @@ def dump(pages: Mapping[int, Page], width: int, what: str = "the analysis") -> P
             uses[number] += (numbers := shared.add(value))
             return _shared, (numbers[0],)
 
-    packed = {}
+    packed, compress = {}, ZstdCompressor(level=1).compress
     for number, page in pages.items():
         (file := io.BytesIO()).write(f"{DASK_VERSION}\n".encode())
         # The modules come before the tasks, so that they are in place when a function is looked up in one.
         contents = own_modules.to_send(), page.templates, pack_columns(page[1:], compress)
         Pickler(file, pickle.HIGHEST_PROTOCOL).dump(contents)
-        packed[number], uses[number] = compress(file.getvalue(), 1), list(dict.fromkeys(uses[number]))
+        packed[number], uses[number] = compress(file.getvalue()), list(dict.fromkeys(uses[number]))
     return Program(packed, uses, shared.pickles, shared.tables, width)
 
 

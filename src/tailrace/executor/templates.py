@@ -13,13 +13,34 @@ from typing import Any, Generic, TypeAlias, TypeVar
 import numpy as np
 from numpy.typing import NDArray
 
-from tailrace.protocol.arrays.integers import Integers, distinct, in_runs, starts_of
+from tailrace.protocol.arrays.integers import Integers, distinct, in_runs, number_rows, starts_of
 
 T = TypeVar("T", covariant=True)
 R = TypeVar("R")
 H = TypeVar("H", bound=Hashable)
 Rows: TypeAlias = NDArray[Any] | slice
 """Some of the tasks: their positions, a mask or a slice."""
+
+
+class IntegerTuples(Sequence[Any]):
+    """Tuples of integers, kept as the rows of an array, which is far quicker to divide and to pickle."""
+
+    def __init__(self, rows: Integers) -> None:
+        self.rows = rows
+
+    def __len__(self) -> int:
+        return len(self.rows)
+
+    def __getitem__(self, position: Any) -> Any:
+        return tuple(self.rows[position].tolist())
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        dtype = np.min_scalar_type(self.rows.max())
+        return unpack_tuples, (self.rows.astype(dtype).tobytes(), dtype.str, len(self.rows))
+
+
+def unpack_tuples(rows: bytes, dtype: str, count: int) -> IntegerTuples:
+    return IntegerTuples(np.frombuffer(rows, dtype).reshape(count, -1))
 
 
 class Varying(Generic[T]):
@@ -54,6 +75,12 @@ class Varying(Generic[T]):
         values, codes = distinct(numbers)
         return Varying(values.tolist(), codes)
 
+    @staticmethod
+    def of_rows(function: Callable[..., R], *columns: Integers) -> "Varying[R]":
+        """Each task has a row of numbers, none negative. The function gets each distinct row once."""
+        firsts, codes = number_rows(columns, len(columns[0]))
+        return Varying([*map(function, *(column[firsts].tolist() for column in columns))], codes)
+
     def __len__(self) -> int:
         return len(self.codes)
 
@@ -65,25 +92,27 @@ class Varying(Generic[T]):
         return unpack_varying, (self.values, self.codes.astype(dtype).tobytes(), dtype.str)
 
     def map(self, function: Callable[[T], R]) -> "Varying[R]":
-        return Varying([function(value) for value in self.values], self.codes)
+        return Varying([*map(function, self.values)], self.codes)
 
     def integers(self, function: Callable[[T], int]) -> Integers:
         """The function's result for each task."""
-        return np.array([function(value) for value in self.values], int)[self.codes]
+        return np.fromiter(map(function, self.values), int, len(self.values))[self.codes]
 
     def take(self, rows: Rows) -> "Varying[T]":
         """That of some of the tasks. It lists only the values that they have."""
         if len(self.values) == 1:
             return Varying(self.values, self.codes[rows])
         used, codes = distinct(self.codes[rows])
-        return Varying([self.values[code] for code in used.tolist()], codes)
+        if type(self.values) is IntegerTuples:
+            return Varying(IntegerTuples(self.values.rows.take(used, axis=0)), codes)
+        return Varying([*Varying(self.values, used)], codes)
 
     def beside(self, other: "Varying[R]") -> "Varying[tuple[T, R]]":
         """Each task's pair of values."""
         width = len(other.values)
         used, codes = distinct(self.codes * width + other.codes)
-        pairs = [(self.values[code // width], other.values[code % width]) for code in used.tolist()]
-        return Varying(pairs, codes)
+        pairs = zip(Varying(self.values, used // width), Varying(other.values, used % width), strict=True)
+        return Varying([*pairs], codes)
 
 
 def unpack_varying(values: Sequence[R], codes: bytes, dtype: str) -> Varying[R]:
@@ -107,6 +136,15 @@ class Several:
 
 def varies(details: Any) -> bool:
     return type(details) in (Varying, Several) or (type(details) is tuple and any(map(varies, details)))
+
+
+def simplified(details: Any) -> Any:
+    """The same details, with a plain value wherever all tasks have the same."""
+    if type(details) is Varying and len(details.values) == 1:
+        return details.values[0]
+    if type(details) is Several:
+        return Several(details.counts, simplified(details.items))
+    return tuple(map(simplified, details)) if type(details) is tuple else details
 
 
 def take(details: Any, rows: Rows) -> Any:

@@ -1,5 +1,7 @@
 """Divides a finished graph into the pages of its program. `executor.program` describes those."""
 
+from collections.abc import Iterator
+from itertools import pairwise
 from typing import Any
 
 import numpy as np
@@ -9,15 +11,8 @@ from tailrace.executor.program import CALL
 from tailrace.graph.compile.uses import Uses
 from tailrace.graph.templates.groups import Groups, Tasks
 from tailrace.graph.templates.homes import ANYWHERE
-from tailrace.graph.templates.tasks import Graph
-from tailrace.protocol.arrays.integers import (
-    Integers,
-    in_runs,
-    number_rows,
-    rows_by_number,
-    runs_of,
-    starts_of,
-)
+from tailrace.graph.templates.tasks import Graph, Template
+from tailrace.protocol.arrays.integers import Integers, runs_of
 from tailrace.protocol.control.jobs import COORDINATOR, Program
 
 MOST_PAGES = 64
@@ -33,37 +28,43 @@ def write_program(graph: Graph, is_needed: Integers, uses: Uses, is_shared: bool
     """In a pipeline that `is_shared`, a call that raises fails only the analyses that need its value."""
     tasks, partitions, targets = _instances(graph, is_needed, uses)
     width = max(0, int(partitions.max())) // MOST_PAGES + 1
+    order = (page_numbers := (partitions // width).astype(np.int8)).argsort(kind="stable")
+    tasks, partitions, targets = tasks[order], partitions[order], targets.take(order)
     inputs, nbytes = graph.all_inputs().take(tasks), graph.homes.nbytes[tasks]
     dropped_bits = np.maximum(np.frexp(nbytes)[1] - SIZE_BITS, 0) * (targets.sizes == 0)
     nbytes = nbytes >> dropped_bits << dropped_bits
-    numbers = np.searchsorted([template.rows.stop for template in graph.templates], tasks, side="right")
-    input_starts, target_starts = starts_of(inputs.sizes), starts_of(targets.sizes)
-    varies = [templates.varies(template.details) for template in graph.templates]
+    details = [_details_of(template, is_shared) for template in graph.templates]
+    varies = [*map(templates.varies, details)]
+    starts = [*(template.rows.start for template in graph.templates), len(graph)]
 
-    def excerpt(number: int, own: Tasks) -> tuple[int, Any, int]:
-        template = graph.templates[number]
-        details = (
-            templates.take(template.details, own - template.rows.start)
-            if varies[number]
-            else template.details
-        )
-        is_attempt = is_shared and template.kind == CALL
-        return template.kind, (outcomes.attempt, *details) if is_attempt else details, len(own)
+    def excerpts(own: Tasks) -> Iterator[tuple[int, Any, int]]:
+        for number, (start, stop) in enumerate(pairwise(own.searchsorted(starts).tolist())):
+            if start < stop:
+                excerpt = details[number]
+                if varies[number]:
+                    excerpt = templates.take(excerpt, own[start:stop] - starts[number])
+                yield graph.templates[number].kind, excerpt, stop - start
 
-    pages = {}
-    for page, rows in rows_by_number((partitions // width).astype(np.int8)):
-        own, input_counts, target_counts = tasks[rows], inputs.sizes[rows], targets.sizes[rows]
+    pages, by_page = {}, dict(runs_of(page_numbers[order]))
+    for (page, rows), own_inputs, own_targets in zip(
+        by_page.items(), inputs.split(by_page.values()), targets.split(by_page.values()), strict=True
+    ):
         pages[page] = program.Page(
-            [excerpt(number, own[run]) for number, run in runs_of(numbers[rows])],
-            own,
+            [*excerpts(tasks[rows])],
+            tasks[rows],
             partitions[rows],
             nbytes[rows],
-            input_counts,
-            inputs.tasks[in_runs(input_starts[rows], input_counts)],
-            target_counts,
-            targets.tasks[in_runs(target_starts[rows], target_counts)],
+            own_inputs.sizes,
+            own_inputs.tasks,
+            own_targets.sizes,
+            own_targets.tasks,
         )
     return program.dump(pages, width, f"analysis {name!r}")
+
+
+def _details_of(template: Template, is_shared: bool) -> Any:
+    details = templates.simplified(template.details)
+    return (outcomes.attempt, *details) if is_shared and template.kind == CALL else details
 
 
 def _instances(graph: Graph, is_needed: Integers, uses: Uses) -> tuple[Tasks, Integers, Groups]:
@@ -72,11 +73,11 @@ def _instances(graph: Graph, is_needed: Integers, uses: Uses) -> tuple[Tasks, In
     A task that can run ANYWHERE is listed once for each partition that uses it.
     """
     homes = graph.homes.partitions[: len(graph)]
-    crosses = homes[uses.sources] != homes[uses.users]
-    sources, places = uses.sources[crosses], homes[uses.users[crosses]]
-    firsts, _ = number_rows([sources, places - COORDINATOR], len(sources))
-    firsts = firsts[sources[firsts].argsort(kind="stable")]
-    sources, places = sources[firsts], places[firsts]
+    crosses, width = uses.origins != uses.places, homes.max() + 1 - COORDINATOR
+    pairs = np.sort(uses.sources[crosses] * width + uses.places[crosses] - COORDINATOR)
+    pairs = pairs[np.diff(pairs, prepend=-1) > 0]
+    sources = pairs // width
+    places = pairs - sources * width + COORDINATOR
     counts = np.bincount(sources, minlength=len(graph))
     tasks = np.arange(len(graph)).repeat(np.where(homes == ANYWHERE, counts, is_needed))
     partitions, is_repeated = homes[tasks], homes[sources] == ANYWHERE

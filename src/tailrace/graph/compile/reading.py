@@ -38,15 +38,15 @@ def _are_summaries(table: BoxTable[Read]) -> Integers:
 
 def _asked(graph: Graph, pieces: Sequence[Template], is_needed: Integers) -> BoxTable[Read]:
     """Each read once."""
-    tables = []
+    tables: list[BoxTable[Read]] = []
     for template in pieces:
         array, _, box, narrowed, summary, lists, column, _ = template.details
         ranks, unused = graph.homes.partitions[template.rows], (UNUSED_SPAN,) * len(box)
         lists, summary = lists or Varying.repeated((), len(ranks)), summary and SummarySpec(*summary)
         forms = [Read(array, unused, narrowed, summary, digests, column) for digests in lists.values]
-        tables.append(
-            BoxTable(forms, ranks, lists.codes, as_table(box, len(ranks))).take(is_needed[template.rows])
-        )
+        table = BoxTable(forms, ranks, lists.codes, as_table(box, len(ranks))).take(is_needed[template.rows])
+        if not (tables and table.equals(tables[-1])):  # A lag reads the same again.
+            tables.append(table)
     table = BoxTable.end_to_end(tables)
     if np.bincount(table.partitions).max() == 1:
         return table
@@ -61,18 +61,22 @@ def _filled_boxes(table: BoxTable[Read]) -> BoxTable[Read]:
     firsts, groups = number_rows([table.partitions, table.form_numbers], len(table.partitions))
     if len(firsts) == len(groups):
         return table
-    hulls = table.spans[..., firsts]
-    for (low, high, _), (starts, stops, _) in zip(hulls, table.spans, strict=True):
+    hulls, is_hull = table.spans.take(firsts, axis=2), np.ones(len(groups), bool)
+    is_alone = np.bincount(groups) == 1
+    for (low, high, stride), (starts, stops, strides) in zip(hulls, table.spans, strict=True):
         np.minimum.at(low, groups, starts)
         np.maximum.at(high, groups, stops)
-    is_alone = np.bincount(groups) == 1
-    hulls[:, 2, ~is_alone] = 1
-    has_hull = np.bincount(groups, (table.spans == hulls[..., groups]).all(axis=(0, 1))) > 0
-    is_dense = np.bincount(groups, (table.spans[:, 2] > 1).any(axis=0)) == 0
-    left_over = _weights(hulls)
-    np.subtract.at(left_over, groups, _weights(table.spans))
-    is_one = is_alone | ((has_hull | (is_dense & (left_over == 0))) & ~_are_summaries(table)[firsts])
-    table.spans[..., firsts[is_one]] = hulls[..., is_one]
+        stride[~is_alone] = 1
+        is_hull &= (starts == low[groups]) & (stops == high[groups]) & (strides == 1)
+    is_filled = is_alone | (np.bincount(groups, is_hull) > 0)
+    if not is_filled.all():
+        is_dense = np.bincount(groups, (table.spans[:, 2] > 1).any(axis=0)) == 0
+        left_over = _weights(hulls)
+        np.subtract.at(left_over, groups, _weights(table.spans))
+        is_filled |= is_dense & (left_over == 0)
+    is_one = is_filled & ~is_alone & ~_are_summaries(table)[firsts]
+    grown = (is_one & ~is_hull[firsts]).nonzero()[0]
+    table.spans[..., firsts[grown]] = hulls[..., grown]
     is_kept = ~is_one[groups]
     is_kept[firsts] = True
     return table.take(is_kept)

@@ -17,7 +17,6 @@ from tailrace.graph.ir.expressions import Expression
 from tailrace.graph.templates.groups import Groups, Tasks, side_by_side
 from tailrace.graph.templates.regions import as_table
 from tailrace.graph.templates.tasks import Graph
-from tailrace.protocol.arrays import boxes
 from tailrace.protocol.arrays.integers import Integers, distinct, number_rows, starts_of
 from tailrace.protocol.control.by_partition import NO_AMOUNTS, UNUSED_SPAN, Amounts, BoxTable
 from tailrace.protocol.control.jobs import COORDINATOR, NO_SLOTS, OBJECT, StateMap, StateSlot, StateSlots
@@ -140,7 +139,7 @@ def _named_slots(graph: Graph, names: Mapping[State, str]) -> StateSlots:
     chosen = [slots for state in names for slots in graph.slots if slots.field is state]
     tables = []
     for slots in chosen:
-        box, partitions = slots.regions.per_axis(boxes.span), graph.homes.partitions[slots.recalls]
+        box, partitions = slots.regions.spans(), graph.homes.partitions[slots.recalls]
         form = StateSlot(0, 0, names[slots.field], (UNUSED_SPAN,) * len(box))
         tables.append(BoxTable([form], partitions, np.zeros_like(partitions), as_table(box, len(partitions))))
     numbers = [slots.numbers for slots in chosen]

@@ -20,12 +20,16 @@ class Uses(NamedTuple):
 
     sources: Tasks
     users: Tasks
+    origins: Integers
+    places: Integers
+    """The partitions of the sources, and those of the users."""
 
 
 def uses_of(graph: Graph, is_needed: Integers) -> Uses:
     inputs = graph.all_inputs()
     counts = is_needed[users := inputs.owners]
-    return Uses(inputs.tasks[counts], users[counts])
+    sources, users, partitions = inputs.tasks[counts], users[counts], graph.homes.partitions
+    return Uses(sources, users, partitions[sources], partitions[users])
 
 
 def scratch_bytes(graph: Graph, is_needed: Integers, uses: Uses) -> Amounts:
@@ -35,21 +39,17 @@ def scratch_bytes(graph: Graph, is_needed: Integers, uses: Uses) -> Amounts:
     are used at once.
     A join is held beside the chunks that it is made of, so a large one needs room for twice its size.
     """
-    homes, (sources, users) = graph.homes, uses
+    homes, (sources, users, origins, places) = graph.homes, uses
     exchanges, owners, is_join = _count_exchanges(graph), np.arange(len(graph)), graph.mask()
     for template in graph.templates:
         is_join[template.rows] = template.calls(elementwise.join)
         if template.calls(elementwise.pick):  # Its value lies in the memory of its input.
             owners[template.rows] = owners[template.inputs.tasks]
-    origins, places = homes.partitions[sources], homes.partitions[users]
     is_remote = (origins != places) & (origins != ANYWHERE)
-    is_early = (
-        (origins == places) & (exchanges[sources] < exchanges[users]) & (homes.kinds[owners[sources]] == CALL)
-    )
-    values, places = (
-        np.where(is_remote, sources, owners[sources])[waits := is_remote | is_early],
-        places[waits],
-    )
+    early = ((origins == places) & (exchanges[sources] < exchanges[users])).nonzero()[0]
+    early = early[homes.kinds[owners[sources[early]]] == CALL]
+    values = np.concatenate([sources[is_remote], owners[sources[early]]])
+    places = np.concatenate([places[is_remote], places[early]])
     firsts, _ = number_rows([values, places - COORDINATOR], len(values))
     # The coordinator's entry is the last.
     scratch = np.zeros(max(0, homes.partitions[: len(graph)].max()) + 2, int)

@@ -9,18 +9,22 @@ from collections.abc import Iterable, Sequence
 from functools import cached_property, lru_cache, partial
 from math import prod
 from operator import attrgetter
+from typing import Any, TypeAlias
 
 import numpy as np
 
+from tailrace.executor.templates import Varying
 from tailrace.graph.templates.groups import Groups
 from tailrace.graph.templates.indices import IndexList, Indices, ascending
-from tailrace.graph.templates.regions import Edges, Parts, Regions, positions_between
+from tailrace.graph.templates.regions import Edges, Parts, Ranges, Regions, has_lists, positions_between
 from tailrace.protocol.arrays.decomposition import Decomposition
-from tailrace.protocol.arrays.integers import Integers, number_rows
+from tailrace.protocol.arrays.integers import Integers, in_runs, number_rows
 
 FEW_CELLS = 1024
 CELLS_A_BLOCK = 2
 """Blocks count as staggered if the grid of their edges has more than `FEW_CELLS`, and this many for each."""
+Bounds: TypeAlias = list[tuple[Integers, Integers]]
+"""For each axis: where each of some boxes starts, and where it stops."""
 
 
 class Blocks:
@@ -53,23 +57,37 @@ class Blocks:
         if len(regions) == len(self.regions) and not len(regions.differ_from(self.regions)):
             return Parts(regions, np.ones(len(regions), int)), np.arange(len(regions))
         rows, numbers = self._near(regions)
-        by_axis = zip(regions.take(rows).axes, self.regions.take(numbers).axes, strict=True)
-        shared = Regions([own.beside(block).map(_overlap) for own, block in by_axis], len(rows))
-        kept = shared.sizes().nonzero()[0]
-        return Parts(shared.take(kept), np.bincount(rows[kept])), numbers[kept]
+        by_axis = zip(regions.axes, self._bounds, strict=True)
+        axes = [_overlaps(axis, rows, lows[numbers], highs[numbers]) for axis, (lows, highs) in by_axis]
+        shared = Regions(axes, len(rows))
+        if len(kept := shared.sizes().nonzero()[0]) < len(rows):  # A thinned region can step over a block.
+            shared, rows, numbers = shared.take(kept), rows[kept], numbers[kept]
+        return Parts(shared, np.bincount(rows)), numbers
 
     def _near(self, regions: Regions) -> tuple[Integers, Integers]:
         """The pairs of a region and a block whose bounds overlap, by their positions."""
-        parts = regions.cut_at(self.edges)
-        numbers, sizes = self._by_cell.take(parts.regions.cell_numbers(self.edges))
-        rows = np.arange(len(regions)).repeat(parts.counts).repeat(sizes)
-        start, stop = attrgetter("start"), attrgetter("stop")
-        for own, block in zip(regions.axes, self.regions.axes, strict=True):
-            meets = own.integers(start)[rows] < block.integers(stop)[numbers]
-            meets &= block.integers(start)[numbers] < own.integers(stop)[rows]
+        rows, cells = self._cells_meeting(bounds := _bounds_of(regions))
+        numbers, sizes = self._by_cell.take(cells)
+        rows = rows.repeat(sizes)
+        for (starts, stops), (lows, highs) in zip(bounds, self._bounds, strict=True):
+            meets = ((starts[rows] < highs[numbers]) & (lows[numbers] < stops[rows])).nonzero()[0]
             rows, numbers = rows[meets], numbers[meets]
         firsts, _ = number_rows([rows, numbers], len(rows))
         return rows[firsts], numbers[firsts]
+
+    def _cells_meeting(self, bounds: Bounds) -> tuple[Integers, Integers]:
+        """The pairs of a box and a cell that overlap: the box's position, and the cell's number."""
+        rows = np.arange(len(bounds[0][0]) if bounds else 1)
+        cells = np.zeros_like(rows)
+        for (starts, stops), edges in zip(bounds, self.edges, strict=True):
+            firsts = np.searchsorted(edges, starts, side="right") - 1
+            counts = (np.searchsorted(edges[:-1], stops) - firsts)[rows]
+            rows, cells = rows.repeat(counts), in_runs(cells * (len(edges) - 1) + firsts[rows], counts)
+        return rows, cells
+
+    @cached_property
+    def _bounds(self) -> Bounds:
+        return _bounds_of(self.regions)
 
     @cached_property
     def _are_cells(self) -> bool:
@@ -79,16 +97,24 @@ class Blocks:
     @cached_property
     def _by_cell(self) -> Groups:
         """For each cell of the grid, the numbers of the blocks that meet it."""
-        parts = self.regions.cut_at(self.edges)
-        numbers = np.arange(len(self.regions)).repeat(parts.counts)
-        return Groups.by_number(numbers, parts.regions.cell_numbers(self.edges))
+        return Groups.by_number(*self._cells_meeting(self._bounds))
 
 
-def _overlap(pair: tuple[Indices, range]) -> Indices:
-    indices, positions = pair[0], positions_between(*pair)
-    if isinstance(indices, IndexList):
-        return ascending(indices.values[positions.start : positions.stop]) if positions else positions
-    return indices[positions.start : positions.stop]
+def _bounds_of(regions: Regions) -> Bounds:
+    return [(axis.integers(attrgetter("start")), axis.integers(attrgetter("stop"))) for axis in regions.axes]
+
+
+def _overlaps(axis: Varying[Any], rows: Integers, lows: Integers, highs: Integers) -> Varying[Indices]:
+    """For each of some rows: those of its indices that lie between two bounds."""
+    if not has_lists(axis):
+        return Ranges.of(axis).take(rows).between(lows, highs).as_axis()
+
+    def overlap(code: int, low: int, high: int) -> Indices:
+        positions = positions_between(indices := axis.values[code], range(low, high))
+        listed = indices.values if isinstance(indices, IndexList) else indices
+        return ascending(np.asarray(listed[positions.start : positions.stop])) if positions else positions
+
+    return Varying.of_rows(overlap, axis.codes[rows], lows, highs)
 
 
 def are_staggered(blocks: Decomposition) -> bool:

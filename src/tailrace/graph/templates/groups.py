@@ -1,6 +1,6 @@
 """Lists of tasks, one for each task of a template: its inputs."""
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from typing import NamedTuple, TypeAlias
 
 import numpy as np
@@ -43,10 +43,20 @@ class Groups(NamedTuple):
         sizes = self.sizes[rows]
         return Groups(self.tasks[in_runs(starts_of(self.sizes)[rows], sizes)], sizes)
 
+    def split(self, runs: Iterable[slice]) -> Iterator["Groups"]:
+        """Divides the groups into runs, which must lie end to end."""
+        stop = 0
+        for sizes in map(self.sizes.__getitem__, runs):
+            start, stop = stop, stop + sizes.sum()
+            yield Groups(self.tasks[start:stop], sizes)
+
     def reduce(self, ufunc: np.ufunc, values: Integers, initial: int = 0) -> Integers:
         """Reduces the values, one for each of the tasks, within each group."""
         totals = np.full(len(self.sizes), initial, values.dtype)
-        ufunc.at(totals, self.owners, values)
+        if len(values) == len(totals) and self.sizes.all():  # Each group has one task.
+            ufunc(totals, values, out=totals)
+        else:
+            ufunc.at(totals, self.owners, values)
         return totals
 
 

@@ -1,5 +1,6 @@
 """The tasks that put regions together from their parts."""
 
+from operator import attrgetter
 from typing import Any
 
 import numpy as np
@@ -11,7 +12,7 @@ from tailrace.executor.templates import Several, Varying
 from tailrace.graph.templates.groups import Groups, Tasks
 from tailrace.graph.templates.homes import NOWHERE
 from tailrace.graph.templates.indices import Indices
-from tailrace.graph.templates.regions import Parts, Regions, positions_between
+from tailrace.graph.templates.regions import Parts, Ranges, Regions, has_lists, positions_between
 from tailrace.graph.templates.tasks import Graph
 from tailrace.protocol.arrays.integers import Integers
 
@@ -41,9 +42,14 @@ def join(
 
 def places_in(wholes: Regions, parts: Regions) -> tuple[Varying[slice], ...]:
     """As details of a template: the index of each part in an array of the region that it was cut from."""
-    return tuple(
-        [whole.beside(part).map(_place) for whole, part in zip(wholes.axes, parts.axes, strict=True)]
-    )
+    return tuple(map(_places, wholes.axes, parts.axes))
+
+
+def _places(wholes: Varying[Any], parts: Varying[Any]) -> Varying[slice]:
+    if has_lists(wholes):
+        return wholes.beside(parts).map(_place)
+    firsts = Ranges.of(wholes).count_below(parts.integers(attrgetter("start")))
+    return Varying.of_rows(slice, firsts, firsts + parts.integers(len))
 
 
 def _place(pair: tuple[Indices, Indices]) -> slice:

@@ -5,12 +5,12 @@ from collections.abc import Callable, Container, Iterable, Iterator, Sequence
 from functools import partial
 from itertools import chain, pairwise, repeat
 from math import prod
-from operator import attrgetter
-from typing import Any, NamedTuple, TypeAlias, TypeVar
+from operator import attrgetter, itemgetter
+from typing import Any, NamedTuple, TypeAlias, TypeVar, cast
 
 import numpy as np
 
-from tailrace.executor.templates import Varying
+from tailrace.executor.templates import IntegerTuples, Varying
 from tailrace.graph.templates.indices import IndexList, Indices
 from tailrace.protocol.arrays import boxes
 from tailrace.protocol.arrays.integers import Integers, in_runs, number_rows, starts_of
@@ -41,6 +41,12 @@ def with_axis(items: Sequence[T], axis: int, item: T) -> tuple[T, ...]:
 def cell_number(edges: Sequence[int], indices: Indices) -> int:
     """That of the cell in which ascending indices start."""
     return bisect_right(edges, indices.start) - 1
+
+
+def cell_numbers(edges: Sequence[int], axis: Varying[Indices]) -> Integers:
+    """`cell_number` for each task."""
+    starts = np.fromiter(map(attrgetter("start"), axis.values), int)
+    return (np.searchsorted(edges, starts, side="right") - 1)[axis.codes]
 
 
 def cell_around(edges: Sequence[int], indices: Indices) -> range:
@@ -76,11 +82,54 @@ def positions_between(indices: Indices, bounds: Indices) -> range:
     return range(len(indices) - backwards.stop, len(indices) - backwards.start)
 
 
+class Ranges(NamedTuple):
+    """Many ascending ranges, as arrays. Staggered blocks have too many to go through in Python."""
+
+    starts: Integers
+    steps: Integers
+    lengths: Integers
+
+    @staticmethod
+    def of(axis: Varying[range]) -> "Ranges":
+        """Descending ranges are turned round."""
+        readers: list[Callable[[range], int]] = [attrgetter("start"), attrgetter("step"), len]
+        starts, steps, lengths = (np.fromiter(map(read, axis.values), int) for read in readers)
+        return Ranges(starts + (lengths - 1) * steps.clip(max=0), abs(steps), lengths).take(axis.codes)
+
+    def take(self, rows: Integers) -> "Ranges":
+        return Ranges(*(column[rows] for column in self))
+
+    def count_below(self, limits: Integers) -> Integers:
+        """How many indices of each range are less than its limit."""
+        counts: Integers = -((self.starts - limits) // self.steps)
+        return counts.clip(0, self.lengths)
+
+    def between(self, lows: Integers, highs: Integers) -> "Ranges":
+        """The indices from each low one up to the high one. A single index gets a step of 1."""
+        skipped = self.count_below(lows)
+        lengths = self.count_below(highs) - skipped
+        return Ranges(self.starts + skipped * self.steps, np.where(lengths > 1, self.steps, 1), lengths)
+
+    def as_axis(self) -> Varying[range]:
+        return Varying.of_rows(range, self.starts, self.starts + self.lengths * self.steps, self.steps)
+
+
+def has_lists(axis: Varying[Indices]) -> bool:
+    return IndexList in map(type, axis.values)
+
+
+def _spans(axis: Varying[Any]) -> Varying[boxes.Span]:
+    ranges = [range(x.start, x.start + len(x)) if type(x) is IndexList else x for x in axis.values]
+    starts, steps, lengths = Ranges.of(Varying.listed(ranges))
+    spans = starts, starts + (lengths - 1) * steps + 1, np.where(lengths > 1, steps, 1)
+    return Varying(IntegerTuples(np.array(spans).T), axis.codes)
+
+
 def as_table(box: Sequence[Varying[boxes.Span]], count: int) -> Integers:
-    """`BoxTable.spans` for a box among the details of a template."""
+    """Turns `Regions.spans` into `BoxTable.spans`."""
     spans = np.empty((len(box), 3, count), int)
     for own, axis in zip(spans, box, strict=True):
-        np.array(axis.values).T.take(axis.codes, axis=1, out=own, mode="clip")
+        cast(IntegerTuples, axis.values).rows.T.take(axis.codes, axis=1, out=own, mode="clip")
     return spans
 
 
@@ -117,8 +166,7 @@ class Regions:
     @staticmethod
     def between(starts: Integers, stops: Integers) -> "Regions":
         """The boxes with these corners, which have a row for each box."""
-        ends = zip(map(Varying.of_integers, starts.T), map(Varying.of_integers, stops.T), strict=True)
-        return Regions([low.beside(high).map(lambda pair: range(*pair)) for low, high in ends], len(starts))
+        return Regions(map(partial(Varying.of_rows, range), starts.T, stops.T), len(starts))
 
     def __len__(self) -> int:
         return self._count
@@ -152,16 +200,20 @@ class Regions:
     def starts(self) -> tuple[Varying[int], ...]:
         return self.per_axis(attrgetter("start"))
 
+    def spans(self) -> tuple[Varying[boxes.Span], ...]:
+        """As details of a template: each ascending region's box. A list's span is as in a `Read`."""
+        return tuple(map(_spans, self.axes))
+
     def sizes(self) -> Integers:
         """The number of elements in each."""
         return prod((axis.integers(len) for axis in self.axes), start=np.ones(self._count, int))
 
     def has_lists(self) -> bool:
-        return any(IndexList in map(type, axis.values) for axis in self.axes)
+        return any(map(has_lists, self.axes))
 
     def positions(self, edges: Edges) -> list[Integers]:
         """For each axis, the position on the grid of the cell in which each region starts."""
-        return [axis.integers(partial(cell_number, own)) for axis, own in zip(self.axes, edges, strict=True)]
+        return [*map(cell_numbers, edges, self.axes)]
 
     def cell_numbers(self, edges: Edges) -> Integers:
         """The number in C order of the cell in which each region starts."""
@@ -175,7 +227,8 @@ class Regions:
         differs = np.zeros(self._count, int)
         for own, other in zip(self.axes, others.axes, strict=True):
             if own is not other:
-                differs += own.beside(other).integers(lambda pair: pair[0] != pair[1])
+                numbers = Varying.of(chain(own.values, other.values)).codes
+                differs += numbers[own.codes] != numbers[len(own.values) :][other.codes]
         return differs.nonzero()[0]
 
     def distinct(self) -> tuple["Regions", Integers]:
@@ -189,7 +242,7 @@ class Regions:
         by_axis = [axis.map(cutter) for axis, cutter in zip(self.axes, cutters, strict=True)]
         counts = np.ones(self._count, int)
         if all(len(parts) == 1 for axis in by_axis for parts in axis.values):
-            return Parts(self.like([axis.map(lambda parts: parts[0]) for axis in by_axis]), counts, by_axis)
+            return Parts(self.like([axis.map(itemgetter(0)) for axis in by_axis]), counts, by_axis)
         counts = prod((axis.integers(len) for axis in by_axis), start=counts)
         # A part's number within its region has one digit for each axis, of which the last counts fastest.
         numbers, axes = in_runs(0, counts), []

@@ -2,6 +2,7 @@
 
 import zlib
 from collections.abc import Callable, Iterable, Iterator, Sequence
+from functools import partial
 from itertools import accumulate, pairwise
 from typing import Any, TypeAlias
 
@@ -42,9 +43,16 @@ def number_rows(columns: Iterable[Integers], count: int) -> tuple[Integers, Inte
         return np.arange(count), np.arange(count)
     keys, bound = np.zeros(count, int), 1
     for column in columns:
-        if bound * (width := int(column.max()) + 1) >= 1 << 62:
+        if (width := int(column.max()) + 1) == column.min() + 1:
+            continue
+        if bound * width >= 1 << 62:
             keys, column, bound, width = distinct(keys)[1], distinct(column)[1], count, count
-        keys, bound = keys * width + column, bound * width
+        keys *= width
+        keys += column
+        bound *= width
+    if (keys[1:] >= keys[:-1]).all():  # Tables are often in order already.
+        is_first = np.append(True, keys[1:] != keys[:-1])
+        return is_first.nonzero()[0], is_first.cumsum() - 1
     used, codes = distinct(keys)
     firsts = np.full(len(used), count)
     np.minimum.at(firsts, codes, np.arange(count))
@@ -54,11 +62,11 @@ def number_rows(columns: Iterable[Integers], count: int) -> tuple[Integers, Inte
 
 def hash_rows(columns: Iterable[Integers], count: int) -> Integers:
     """A 64-bit hash of each row of a table."""
-    hashes = np.ones(count, np.uint64)
+    hashes, high_bits = np.ones((2, count), np.uint64)
     for column in columns:
         hashes += column.view(np.uint64)
         hashes *= 0x9E3779B97F4A7C15
-        hashes ^= hashes >> 29
+        hashes ^= np.right_shift(hashes, 29, out=high_bits)
     return hashes
 
 
@@ -75,9 +83,10 @@ def runs_of(numbers: Integers) -> Iterator[tuple[int, slice]]:
     return zip(numbers[starts].tolist(), map(slice, starts, [*starts[1:], len(numbers)]), strict=True)
 
 
-def pack_columns(
-    columns: Sequence[Integers], compress: Callable[[bytes, int], bytes] = zlib.compress
-) -> bytes:
+_deflate = partial(zlib.compress, level=1)
+
+
+def pack_columns(columns: Sequence[Integers], compress: Callable[[bytes], bytes] = _deflate) -> bytes:
     """Compresses some arrays of integers. Those that count up or repeat take next to nothing.
 
     It keeps the step from each number to the next, in as few bytes as the largest step needs.
@@ -85,12 +94,23 @@ def pack_columns(
     numbers = np.concatenate([(0, len(columns), *map(len, columns)), *columns], dtype=int)
     steps = numbers[1:] - numbers[:-1]
     itemsize = np.min_scalar_type(min(steps.min(), ~steps.max())).itemsize
-    return bytes([itemsize]) + compress(steps.astype(f"<i{itemsize}").tobytes(), 1)
+    return bytes([itemsize]) + compress(steps.astype(f"<i{itemsize}").tobytes())
 
 
 def unpack_columns(packed: bytes, decompress: Callable[[bytes], bytes] = zlib.decompress) -> list[Integers]:
-    numbers = np.frombuffer(decompress(packed[1:]), f"<i{packed[0]}").cumsum(dtype=int)
+    numbers = _unpack_numbers(packed, decompress)
     first = 1 + int(numbers[0])
     return [
         numbers[start:stop] for start, stop in pairwise(accumulate(numbers[1:first].tolist(), initial=first))
     ]
+
+
+def unpack_table(packed: bytes) -> Integers:
+    """Unpacks equally long columns into one array, whose first axis runs over them."""
+    numbers = _unpack_numbers(packed, zlib.decompress)
+    return numbers[1 + numbers[0] :].reshape(numbers[0], numbers[1])
+
+
+def _unpack_numbers(packed: bytes, decompress: Callable[[bytes], bytes]) -> Integers:
+    steps = np.frombuffer(decompress(packed[1:]), f"<i{packed[0]}").astype(int)
+    return steps.cumsum(out=steps)

@@ -16,12 +16,14 @@ import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from tailrace.protocol.arrays.integers import Integers, distinct, pack_columns, rows_by_number, unpack_columns
+from tailrace.protocol.arrays.integers import Integers, distinct, pack_columns, runs_of, unpack_table
 
 T = TypeVar("T")
 Boxed = TypeVar("Boxed", bound=Any)
 """A struct that has a `box`."""
 PAGE_PARTITIONS = 1024
+NEIGHBOURS = 8
+"""A look-up reads the entries of this many partitions, since a worker's ranks mostly lie side by side."""
 UNUSED_SPAN = (0, 1, 1)
 """A box has this span in a table, on the axes that it lacks."""
 
@@ -53,8 +55,10 @@ def paged(partitions: Integers, *columns: Integers) -> Pages:
     """Packs a table that has a row for each of the partitions, which may repeat."""
     numbers = partitions // PAGE_PARTITIONS + 1
     pages = [b""] * (int(numbers.max(initial=-1)) + 1)
-    for number, rows in rows_by_number(numbers):
-        pages[number] = pack_columns([column[rows] for column in (partitions, *columns)])
+    order = numbers.argsort(kind="stable") if (numbers[1:] < numbers[:-1]).any() else slice(None)
+    ordered = [column[order] for column in (partitions, *columns)]
+    for number, rows in runs_of(numbers[order]):
+        pages[number] = pack_columns([column[rows] for column in ordered])
     return tuple(pages)
 
 
@@ -67,27 +71,32 @@ class ByPartition(Packed, Mapping[int, T]):
         self._looked_up: dict[int, T | None] = {}
 
     @abstractmethod
-    def _entries(self, *columns: Integers) -> dict[int, T]:
+    def _entries(self, columns: Integers) -> dict[int, T]:
         """What some rows of the table stand for."""
 
-    def columns(self) -> list[Integers]:
+    def columns(self) -> Integers:
         """All of the table, the partitions first. Raises ValueError if a row is on the wrong page."""
-        pages = {number: unpack_columns(page) for number, page in enumerate(self._pages) if page}
-        if any((page[0] // PAGE_PARTITIONS + 1 != number).any() for number, page in pages.items()):
+        if not (pages := {number: unpack_table(page) for number, page in enumerate(self._pages) if page}):
+            return np.zeros((2, 0), int)
+        columns = np.concatenate([*pages.values()], axis=1)
+        numbers = np.repeat([*pages], [page.shape[1] for page in pages.values()])
+        if (columns[0] // PAGE_PARTITIONS + 1 != numbers).any():
             raise ValueError("a table's pages are mixed up")
-        return [*np.concatenate([*pages.values()], axis=1)] if pages else [np.zeros(0, int)] * 2
+        return columns
 
     def unpacked(self) -> dict[int, T]:
         """All entries, in the order of their partitions. This takes Python's time for each."""
         order = (columns := self.columns())[0].argsort(kind="stable")
-        return self._entries(*(column[order] for column in columns))
+        return self._entries(columns[:, order])
 
     def __getitem__(self, partition: int) -> T:
         if partition not in self._looked_up:
-            self._looked_up[partition] = None
+            first = partition - partition % NEIGHBOURS
+            entries: dict[int, T | None] = dict.fromkeys(range(first, first + NEIGHBOURS))
             for page in filter(None, self._pages[partition // PAGE_PARTITIONS + 1 :][:1]):
-                rows = ((columns := _opened(page))[0] == partition).nonzero()[0]
-                self._looked_up |= self._entries(*(column[rows] for column in columns))
+                columns = _opened(page)
+                entries |= self._entries(columns[:, columns[0] // NEIGHBOURS == first // NEIGHBOURS])
+            self._looked_up |= entries
         if (entry := self._looked_up[partition]) is None:
             raise KeyError(partition)
         return entry
@@ -111,7 +120,7 @@ class ByPartition(Packed, Mapping[int, T]):
         return self.unpacked().values()
 
 
-_opened = lru_cache(4)(unpack_columns)
+_opened = lru_cache(4)(unpack_table)
 
 
 class Amounts(ByPartition[int]):
@@ -131,7 +140,7 @@ class Amounts(ByPartition[int]):
         np.add.at(sums, positions, amounts)
         return Amounts(paged(found - 1, sums))
 
-    def _entries(self, *columns: Integers) -> dict[int, int]:
+    def _entries(self, columns: Integers) -> dict[int, int]:
         return dict(zip(columns[0].tolist(), columns[1].tolist(), strict=True))
 
     def by_rank(self, ranks: int) -> NDArray[np.float64]:
@@ -172,18 +181,19 @@ class BoxTable(Generic[Boxed]):
             form = replace(struct, box=(UNUSED_SPAN,) * len(struct.box))
             spans = chain(*struct.box, UNUSED_SPAN * (ndim - len(struct.box)))
             rows.append([partition, forms.setdefault(form, len(forms)), *spans])
-        return BoxTable.of_columns(tuple(forms), *np.array(rows, int).reshape(len(rows), 2 + 3 * ndim).T)
+        return BoxTable.of_columns(tuple(forms), np.array(rows, int).reshape(len(rows), 2 + 3 * ndim).T)
 
     @staticmethod
-    def of_columns(forms: Sequence[Boxed], *columns: Integers) -> "BoxTable[Boxed]":
-        partitions, numbers, *spans = columns
-        return BoxTable(
-            forms, partitions, numbers, np.array(spans, int).reshape(len(spans) // 3, 3, len(numbers))
-        )
+    def of_columns(forms: Sequence[Boxed], columns: Integers) -> "BoxTable[Boxed]":
+        (partitions, numbers), spans = columns[:2], columns[2:]
+        return BoxTable(forms, partitions, numbers, spans.reshape(len(spans) // 3, 3, len(numbers)))
 
     @staticmethod
     def end_to_end(tables: Sequence["BoxTable[Boxed]"]) -> "BoxTable[Boxed]":
         """It has only the forms that occur."""
+        filled = [table for table in tables if len(table.partitions)]
+        if len(filled) == 1 and len(filled[0].forms) == 1:
+            return filled[0]
         forms: dict[Boxed, int] = {}
         ndim, count = max((len(x.spans) for x in tables), default=0), sum(len(x.partitions) for x in tables)
         (partitions, numbers), spans, rows = (
@@ -203,6 +213,9 @@ class BoxTable(Generic[Boxed]):
 
     def columns(self) -> list[Integers]:
         return [self.partitions, self.form_numbers, *chain(*self.spans)]
+
+    def equals(self, other: "BoxTable[Boxed]") -> bool:
+        return self.forms == other.forms and all(map(np.array_equal, self.columns(), other.columns()))
 
     def take(self, rows: Integers) -> "BoxTable[Boxed]":
         """Those at some positions, or under a mask."""

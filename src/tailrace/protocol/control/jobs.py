@@ -103,11 +103,11 @@ class Reads(ByPartition[list[Read]]):
         return tuple(self.contents[1])
 
     def table(self) -> BoxTable[Read]:
-        return BoxTable.of_columns(self.forms, *self.columns())
+        return BoxTable.of_columns(self.forms, self.columns())
 
-    def _entries(self, *columns: Integers) -> dict[int, list[Read]]:
+    def _entries(self, columns: Integers) -> dict[int, list[Read]]:
         reads: dict[int, list[Read]] = {}
-        for rank, read in BoxTable.of_columns(self.forms, *columns).placed():
+        for rank, read in BoxTable.of_columns(self.forms, columns).placed():
             reads.setdefault(rank, []).append(read)
         return reads
 
@@ -238,7 +238,7 @@ class StateSlots(Packed, Sequence[StateSlot]):
 
     @cached_property
     def table(self) -> BoxTable[StateSlot]:
-        return BoxTable.of_columns(self.contents[1], *self._columns[1:])
+        return BoxTable.of_columns(self.contents[1], np.array(self._columns[1:]))
 
     def take(self, rows: Integers) -> "StateSlots":
         """Those at some positions, or under a mask."""

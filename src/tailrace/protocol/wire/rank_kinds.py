@@ -104,18 +104,18 @@ def _outline(reads: Reads, layouts: Mapping[str, Layout], ranks: int) -> _Outlin
     for array in {form.array for form in table.forms}:
         rows = table.by_form(lambda form: form.array == array)  # noqa: B023 (It is called at once.)
         own, (low, high, shapes) = table.take(rows), _hulls(layouts[array].blocks)
-        low, high = low.take(own.partitions, axis=1), high.take(own.partitions, axis=1)
-        starts, stops, strides = own.spans[: len(low)].transpose(1, 0, 2)
-        before, after, lengths = starts - low, high - stops, high - low
-        names = [positions[rows], own.form_numbers, shapes[own.partitions]]
-        np.add.at(
-            shifted, own.partitions, hash_rows([*names, *before, *after, *lengths, *strides], rows.sum())
-        )
+        names = hash_rows([positions[rows], own.form_numbers, shapes[own.partitions]], rows.sum())
         # Neither the length of an axis that a read spans counts, nor anything of a very small read.
-        is_major = sizes[rows] > MINOR_SHARE * lengths.prod(axis=0)
-        is_cut = ((before >= strides) | (after >= strides)) & is_major
-        figures = [*names, *before * is_cut, *after * is_cut, *lengths * is_cut, *strides * is_major]
-        np.add.at(stretched, own.partitions, hash_rows(figures, rows.sum()))
+        is_major = sizes[rows] > MINOR_SHARE * (high - low).prod(axis=0)[own.partitions]
+        by_shift, by_stretch = [names], [names]
+        for (starts, stops, strides), lows, highs in zip(own.spans, low, high, strict=False):
+            before, after = starts - lows[own.partitions], highs[own.partitions] - stops
+            margins = hash_rows([before, after, stops - starts], len(names))
+            is_cut = ((before >= strides) | (after >= strides)) & is_major
+            by_shift += [margins, strides]
+            by_stretch += [margins * is_cut, strides * is_major]
+        np.add.at(shifted, own.partitions, hash_rows(by_shift, len(names)))
+        np.add.at(stretched, own.partitions, hash_rows(by_stretch, len(names)))
     return _Outline(shifted, stretched, starts_of(counts), sizes[order])
 
 
