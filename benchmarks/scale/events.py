@@ -28,15 +28,17 @@ def measure(ranks: int, options: argparse.Namespace) -> tuple[dict[str, Any], Sc
     cluster.start_scheduler()
     note("start")
     names = ["x", *(f"x{number}" for number in range(1, options.arrays))]
-    cluster.form_run([dict.fromkeys(names, block) for block in workload.blocks(ranks, options.layout)])
+    declarations = [dict.fromkeys(names, block) for block in workload.blocks(ranks, options.layout)]
+    cluster.form_run(declarations)
     note("forming")
     run = documents.unpack(cluster.document(cluster.placement.run), documents.Run)
-    idle_bytes = cluster.worker.held_bytes()
+    idle_bytes, specs = cluster.worker.held_bytes(), []
     for number in range(options.jobs):
         began = time.process_time()
         analyses = workload.JOBS[options.job](source(run.id, run.layouts["x"]))
         spec = compile_job(f"job{number}", analyses, None)
         compile_s = time.process_time() - began
+        specs.append(spec)
         cluster.submit(spec)
         note(f"submit {number}", compile_s=round(compile_s, 3))
         if number == 0:
@@ -50,4 +52,12 @@ def measure(ranks: int, options: argparse.Namespace) -> tuple[dict[str, Any], Sc
     note("new scheduler")
     cluster.lose_workers(len(cluster.members) // 8 or 1)
     note("loss of an eighth")
+
+    cluster = ScriptedCluster(ranks // workload.RANKS_PER_WORKER, options.profile)
+    cluster.start_scheduler()
+    cluster.propose([spec.name for spec in specs])
+    cluster.form_run(declarations)
+    note("forming with recipes")
+    cluster.start_recipes(specs)
+    note("all recipes at once")
     return figures, script

@@ -7,6 +7,8 @@ no executor runs.
 import secrets
 from collections.abc import Mapping, Sequence
 
+from msgspec.structs import replace
+
 import tailrace
 from benchmarks.scale.metered import Arrival, Metered, size_of
 from benchmarks.scale.workload import WORKERS_PER_MACHINE
@@ -21,9 +23,19 @@ from tailrace.protocol.control.progress_report import (
     Votes,
 )
 from tailrace.protocol.control.run_state import RunState
-from tailrace.protocol.state_machine import SCHEDULER, Dial, Ending, Link, Message, Payload, Send
+from tailrace.protocol.state_machine import (
+    SCHEDULER,
+    DeferredTask,
+    Dial,
+    Ending,
+    Link,
+    Message,
+    Payload,
+    Send,
+)
 from tailrace.protocol.wire import documents, fragments
 from tailrace.protocol.wire import messages as m
+from tailrace.protocol.wire.campaign_messages import Compiled, Propose
 from tailrace.scheduler.leadership.entries import Entry, Leader
 from tailrace.scheduler.membership.rendezvous import MOST_LOBBIES
 from tailrace.scheduler.state_machine import Running, Scheduler
@@ -105,6 +117,24 @@ class ScriptedCluster:
             self._report_progress()
         assert job in self.worker.machine.view.run_state.cursors
 
+    def propose(self, names: Sequence[str]) -> None:
+        for number, name in enumerate(names, 1):
+            self._play([(ANALYST_LINK, Propose(number, name), b"a recipe")])
+
+    def start_recipes(self, specs: Sequence[JobSpec]) -> None:
+        """All the recipes are compiled at the same moment, as they may be at a restart."""
+        self._report_progress()
+        compiled = [
+            (
+                number,
+                Compiled(number, self.placement.run),
+                documents.pack(replace(spec, run=self.placement.run)),
+            )
+            for number, spec in enumerate(specs, 1)
+        ]
+        self._play(compiled)
+        assert len(self.placement.fed()) == len(specs)
+
     def tick(self) -> None:
         self._exchange(heard=set(self.members))
 
@@ -159,7 +189,7 @@ class ScriptedCluster:
             arrivals += self._answers([s for s in actions if type(s) is Send and s.link not in refused])
             if operation := self.scheduler.machine.log.take_operation():
                 self.scheduler.machine.log.finish(operation.run(self._folder))
-            heard, is_due = None, operation is not None
+            heard, is_due = None, operation is not None or DeferredTask in map(type, actions)
 
     def _answers(self, sends: Sequence[Send]) -> list[Arrival]:
         for _, message, payload in sends:

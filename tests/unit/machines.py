@@ -283,7 +283,7 @@ class DrivenScheduler(Driver):
                 m.Report(
                     seal.epoch,
                     placement,
-                    run_state,
+                    m.PackedRunState.of(run_state),
                     {},
                     [],
                     m.Reach(name, 0, dict.fromkeys(suspects, TIMEOUTS.suspect)),
@@ -305,6 +305,7 @@ class DrivenScheduler(Driver):
         for action in self.actions[before:]:
             if isinstance(action, DeferredTask):
                 action.work()
+                self.flush()
             elif isinstance(action, Send) and isinstance(action.message, m.LobbyAnswers):
                 self.machine.deliver(action.link, m.LobbyReport([], roll_call=action.message.roll_call), b"")
 

@@ -142,6 +142,10 @@ class Machine(ABC):
     def delegate(self, work: Callable[[], object], *, is_long: bool = False) -> None:
         self._actions.append(DeferredTask(work, is_long))
 
+    def ask_for_turn(self) -> None:
+        """Has the shell run `advance` again, once it has seen to what else is waiting."""
+        self.delegate(lambda: None)
+
     def hangup(self, link: Link) -> None:
         self._hung_up.add(link)
         self._actions.append(Hangup(link))

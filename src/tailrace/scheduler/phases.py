@@ -24,6 +24,8 @@ class Running:
     """The tick at which newcomers get work. Workers come in groups, and one epoch serves them all."""
     stalled: set[Link] = field(default_factory=set)
     """The leaving workers whose handover has stalled. They may go once all copies are in their places."""
+    is_taking_on_jobs: bool = False
+    """Whether the last turn has ended with a new job, of which the workers have yet to be told."""
 
     def watch(self, heard: Set[Link], admission: Admission, *, is_lagging: bool) -> None:
         self.silent_ticks = 0 if self.root in heard else self.silent_ticks + 1

@@ -146,7 +146,11 @@ class SchedulerShell(_LogShell[Scheduler]):
 
     def run_deferred(self, task: DeferredTask) -> None:
         """Slow work runs in a thread, so that the workers are still answered."""
-        self.spawn(loops.in_daemon_thread(task.work))
+        self.spawn(self._work_aside(task))
+
+    async def _work_aside(self, task: DeferredTask) -> None:
+        await loops.in_daemon_thread(task.work)
+        self.flush_soon()
 
     def connect(self, link: Link, token: str | None, *, dialled: bool) -> Connection:
         made = super().connect(link, token, dialled=dialled)

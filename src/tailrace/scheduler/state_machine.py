@@ -360,7 +360,34 @@ class Scheduler(Machine):
         )
 
     def _run(self, phase: Running, now: float) -> None:
-        """Applies the progress reports and the analysts' requests, and sends a run state if one is due."""
+        """Applies the progress reports and the analysts' requests, and sends a run state if one is due.
+
+        Planning a job for many ranks takes a while. So a turn ends once it has taken one on, and the next
+        goes on from there. All those jobs still share one amendment.
+        """
+        registry, admission = self.registry, self.registry.admission
+        if not phase.is_taking_on_jobs:
+            self._follow_progress(phase, now)
+        known_jobs = set(registry.jobs)
+        if self.log.latest.crashes < CRASHES_BEFORE_REQUESTS_WAIT:
+            self._request_handler.serve(self.placement)
+        self._campaigns.serve(self.placement, self.ticks)
+        phase.is_taking_on_jobs = not known_jobs.issuperset(registry.jobs)
+        if phase.is_taking_on_jobs:
+            self.ask_for_turn()
+            return
+        if registry.table.revision != self.placement.revision:
+            if (amended := registry.amend(self.placement)) is None:
+                self.seal()
+                return
+            self.placement = amended
+            self._broadcast.amend(self.placement, registry.documents)
+        registry.follow_memory(self.placement)
+        if admission.progress and (run_state := admission.publish(now)):
+            self._run_state = run_state
+            self.send(phase.root, run_state)
+
+    def _follow_progress(self, phase: Running, now: float) -> None:
         registry, admission = self.registry, self.registry.admission
         awaited = self._awaited()
         admission.reasons.awaited = name_workers(awaited) if awaited else ""
@@ -386,19 +413,6 @@ class Scheduler(Machine):
         has_recovered = admission.run_state.complete or self.ticks > TIMEOUTS.rejoin
         if self.log.latest.crashes and has_recovered and not self.log.pending:
             self.log.append(replace(self.log.latest.next(), crashes=0))
-        if self.log.latest.crashes < CRASHES_BEFORE_REQUESTS_WAIT:
-            self._request_handler.serve(self.placement)
-        self._campaigns.serve(self.placement, self.ticks)
-        if registry.table.revision != self.placement.revision:
-            if (amended := registry.amend(self.placement)) is None:
-                self.seal()
-                return
-            self.placement = amended
-            self._broadcast.amend(self.placement, registry.documents)
-        registry.follow_memory(self.placement)
-        if admission.progress and (run_state := admission.publish(now)):
-            self._run_state = run_state
-            self.send(phase.root, run_state)
 
     def _gather(self, phase: Sealing) -> None:
         """Takes in the reports on a seal, and works out the next placement once that is safe."""
@@ -419,7 +433,7 @@ class Scheduler(Machine):
                 self.absences.pairs.clear()
         # Workers start in groups, and those that a new log does not name may yet bring jobs.
         is_early = self.ticks < TIMEOUTS.report and not self.placement.documents()
-        if takeover.is_fetching or is_early or not phase.has_expected_reports(self.placement):
+        if takeover.is_under_way or is_early or not phase.has_expected_reports(self.placement):
             return
         has_ranks = bool(self.placement.run) and not self._run_state.vacated
         phase.look_for_the_missing(self.placement, self._rendezvous.machines(), has_ranks)

@@ -340,7 +340,7 @@ class Store(Machine):
         return m.Report(
             seal.epoch,
             placement,
-            run_state,
+            m.PackedRunState.of(run_state),
             watermarks,
             names,
             reach,

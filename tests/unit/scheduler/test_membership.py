@@ -86,7 +86,12 @@ class Sealed(Membership):
         self.placement = placed("abc")
         for link, name in enumerate("abc"):
             self.add(
-                Worker(link, member(name), False, m.Report(1, Placement(), RunState(), {}, [], m.Reach()))
+                Worker(
+                    link,
+                    member(name),
+                    False,
+                    m.Report(1, Placement(), m.PackedRunState.of(RunState()), {}, [], m.Reach()),
+                )
             )
 
     def serving(self, ticks=0):

@@ -54,7 +54,7 @@ def test_a_successor_with_only_new_workers_takes_no_job_for_gone_until_the_old_o
     successor = Driver(new_scheduler(roster=Roster(99, [member("old")], standbys=[0])))
     successor.hear("worker", m.Register(member("new"), 0, False))
     successor.hear("new", m.Beat())
-    successor.hear("worker", m.Report(100, Placement(), RunState(), {}, [], m.Reach()))
+    successor.hear("worker", m.Report(100, Placement(), m.PackedRunState.of(RunState()), {}, [], m.Reach()))
     successor.tick(TIMEOUTS.firewall)
     successor.hear("analyst", m.Cancel(77))
     assert (successor.take("analyst", m.Answer), successor.hung_up("analyst")) == ([], True)
@@ -160,7 +160,10 @@ def test_a_new_scheduler_fetches_the_documents_and_goes_on_with_the_workers_jobs
     for name in "abc":
         epoch = successor.take(name, m.Seal)[-1].epoch
         successor.hear(
-            name, m.Report(epoch, placement.heading, registry.admission.run_state, {}, [], m.Reach())
+            name,
+            m.Report(
+                epoch, placement.heading, m.PackedRunState.of(registry.admission.run_state), {}, [], m.Reach()
+            ),
         )
     assert phase(successor) is Sealing
     encoded = differences.encode(m.Amend(placement))

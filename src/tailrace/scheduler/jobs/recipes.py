@@ -226,7 +226,7 @@ class Campaigns:
         self._held_until |= dict.fromkeys(pipelines, ticks + PIN_TICKS)
 
     def serve(self, placement: Placement, ticks: int) -> None:
-        """Turns compiled recipes into jobs, and lets go of what is no longer needed."""
+        """Turns a compiled recipe into a job, and lets go of what is no longer needed."""
         registry, admission = self._registry, self._registry.admission
         self._review()  # A job that has just ended may have the state that the next one needs.
         if not self._table.campaigns or registry.run is None or registry.run.id != placement.run:
@@ -238,14 +238,7 @@ class Campaigns:
         )
         self._wanted_since = {run: ticks if is_early else self._wanted_since.get(run, ticks)}
         may_wait = ticks - self._wanted_since[run] < COMPILE_WAIT_TICKS
-        for offer in list(self._offers.values()):
-            campaign = self._table.campaigns.get(offer.compiled.campaign)
-            if campaign and campaign.awaits(run) and registry.open_run and offer.is_for(run, placement.epoch):
-                if self._histories.first_step() is None or self._is_catching_up(campaign):
-                    continue
-                self._pin_states(campaign, ticks)
-                self._start(campaign, offer, placement)
-            del self._offers[offer.compiled.campaign]
+        self._start_next(run, placement, ticks)
         self._histories.note_run()
         unfinished = {job.id for job in registry.unfinished() if not job.is_peek}
         has_job_ended, self._unfinished = bool(self._unfinished - unfinished), unfinished
@@ -259,6 +252,20 @@ class Campaigns:
         compiling = [campaign.priority for campaign in due if campaign.awaits(run)]
         is_any_on_its_way = may_wait and any(self._is_on_its_way(campaign, run) for campaign in due)
         admission.newcomers.await_recipes(compiling, may_wait=may_wait, is_any_on_its_way=is_any_on_its_way)
+
+    def _start_next(self, run: str, placement: Placement, ticks: int) -> None:
+        """Goes through the compiled recipes until one has given a job."""
+        registry, job_count = self._registry, len(self._registry.jobs)
+        for offer in list(self._offers.values()):
+            campaign = self._table.campaigns.get(offer.compiled.campaign)
+            if campaign and campaign.awaits(run) and registry.open_run and offer.is_for(run, placement.epoch):
+                if self._histories.first_step() is None or self._is_catching_up(campaign):
+                    continue
+                self._pin_states(campaign, ticks)
+                self._start(campaign, offer, placement)
+            del self._offers[offer.compiled.campaign]
+            if len(registry.jobs) > job_count:
+                return
 
     def _is_on_its_way(self, campaign: Campaign, run: str) -> bool:
         """Whether the recipe waits only for the cluster, to compile it, load it or bring back its states.

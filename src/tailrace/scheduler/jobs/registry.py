@@ -86,16 +86,20 @@ class JobRegistry:
             and not self.admission.has_loaded(self.jobs[job_id])
         )
 
-    def restore(self, placement: Placement, run_state: RunState) -> None:
-        """Takes over from an earlier scheduler. The documents must be here already."""
-        self.run = documents.unpack(self.documents[placement.run], Run) if placement.run else None
+    def restore(self, placement: Placement, run_state: RunState, packed: Mapping[str, Payload]) -> None:
+        """Fills a new registry with an earlier scheduler's run and jobs, which takes long for many ranks."""
+        self.documents = dict(packed)
+        self.run = documents.unpack(packed[placement.run], Run) if placement.run else None
         self.table = JobTable(placement)
-        self.specs = {
-            job.id: documents.unpack(self.documents[job.document], JobSpec) for job in placement.fed()
-        }
+        self.specs = {job.id: documents.unpack(packed[job.document], JobSpec) for job in placement.fed()}
         self.admission = Admission(run_state)
         if self.run:  # The next placement has to know what the ledger holds.
             self._enter(placement, self._plan(placement))
+
+    def take_over(self, restored: "JobRegistry") -> None:
+        self.run, self.table, self.specs = restored.run, restored.table, restored.specs
+        self.admission, self._safer = restored.admission, restored._safer
+        self._latest_demand, self._quotas = restored._latest_demand, restored._quotas
 
     def may_make_way(self) -> bool:
         """Whether another run may take this one's place. That waits for no analysis' tasks."""

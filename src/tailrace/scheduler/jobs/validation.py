@@ -81,9 +81,12 @@ def why_too_many_listed(jobs: Iterable[JobSpec]) -> str:
     )
 
 
-def _all_fit(analyses: Iterable[AnalysisSpec], run: Run) -> bool:
+def _all_fit(analyses: list[AnalysisSpec], run: Run) -> bool:
     try:
-        return all(_fits(analysis, run) for analysis in analyses)
+        reading = {(analysis.reads, *analysis.index_lists): analysis for analysis in analyses}
+        return all(_fits(analysis, run) for analysis in analyses) and all(
+            _can_read(analysis.reads.table(), analysis.index_lists, run) for analysis in reading.values()
+        )
     except (zlib.error, ValueError, TypeError, IndexError):  # One of their packed tables is damaged.
         return False
 
@@ -118,7 +121,6 @@ def _fits(analysis: AnalysisSpec, run: Run) -> bool:
         and program.pages.keys() == program.uses.keys()
         and program.shared.keys() >= {number for numbers in program.uses.values() for number in numbers}
         and all(_is_index_list(digest, packed) for digest, packed in analysis.index_lists.items())
-        and _can_read(analysis.reads.table(), analysis.index_lists, run)
     )
 
 

@@ -160,6 +160,10 @@ class Membership:
         placement: Placement,
         ticks: int,
     ) -> dict[str, str]:
+        is_any_held = any(name in among and outage.holds(ticks) for name, outage in self._outages.items())
+        is_any_cut = any(one in among and other in among for one, other in cuts)
+        if not (is_any_cut or is_any_held or any(worker.leaving for worker in self.workers.values())):
+            return {}  # No rule can apply, and thousands of workers take their time.
         no_outage = Outage()
         candidates = {
             name: Candidate(worker.member, worker.leaving, worker.reach, self._outages.get(name, no_outage))

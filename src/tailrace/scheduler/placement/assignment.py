@@ -3,7 +3,8 @@
 from bisect import bisect_left, bisect_right
 from collections import Counter
 from collections.abc import Callable, Hashable, Iterator, Mapping, Sequence, Set
-from functools import cache
+from functools import cache, lru_cache
+from itertools import chain, starmap
 from statistics import median
 from typing import TypeAlias
 
@@ -35,27 +36,28 @@ UNPLACED = -1
 def with_limits(members: Sequence[Member]) -> list[Member]:
     """Workers with no limit of their own split what the others leave of their machine and their ceilings."""
 
-    def pools(member: Member) -> dict[tuple[str, str], int]:
-        sizes = {"machine": member.machine_bytes, **member.ceilings}
-        return {(member.machine, name): size_bytes for name, size_bytes in sizes.items()}
-
-    everybody, sharing, claimed = (Counter[tuple[str, str]]() for _ in range(3))
-    for member in members:
-        for pool in pools(member):
-            everybody[pool] += 1
-            sharing[pool] += not member.memory_limit_bytes
+    pools = [
+        {
+            (member.machine, name): size
+            for name, size in {"machine": member.machine_bytes, **member.ceilings}.items()
+        }
+        for member in members
+    ]
+    everybody, sharing, claimed = Counter(chain(*pools)), Counter(chain(*pools)), Counter[tuple[str, str]]()
+    for member, own in zip(members, pools, strict=True):
+        for pool in own if member.memory_limit_bytes else ():
+            sharing[pool] -= 1
             claimed[pool] += min(member.memory_limit_bytes or 0, member.most_bytes)
 
+    @cache
     def share_of(pool: tuple[str, str], size_bytes: int) -> int:
         usable_bytes = int(MACHINE_SHARE * size_bytes)
         least_bytes = int(LEAST_SHARE * usable_bytes / everybody[pool])
         return max(1, least_bytes, (usable_bytes - claimed[pool]) // sharing[pool])
 
-    def share(member: Member) -> int:
-        return min(share_of(pool, size_bytes) for pool, size_bytes in pools(member).items())
-
     return [
-        replace(member, memory_limit_bytes=member.memory_limit_bytes or share(member)) for member in members
+        replace(member, memory_limit_bytes=member.memory_limit_bytes or min(starmap(share_of, own.items())))
+        for member, own in zip(members, pools, strict=True)
     ]
 
 
@@ -232,8 +234,17 @@ def _spread(
     places = np.array([UNPLACED if place is None else place for place in moved], int)
     old = places[before.primaries] if before.run == run.id else np.full(run.size, UNPLACED)
     machines = enumerate(run.machines) if barred else ()
-    avoided = {rank: barred[machine] for rank, machine in machines if machine in barred}
-    return replace(placement, run=run.id, primaries=primaries(old, demand.loads(), weights, avoided))
+    avoided = tuple((rank, frozenset(barred[machine])) for rank, machine in machines if machine in barred)
+    chosen = _remembered_primaries(old.tobytes(), demand.loads().tobytes(), tuple(weights), avoided)
+    return replace(placement, run=run.id, primaries=list(chosen))
+
+
+@lru_cache(1)
+def _remembered_primaries(
+    before: bytes, loads: bytes, weights: tuple[float, ...], avoided: tuple[tuple[int, frozenset[int]], ...]
+) -> list[int]:
+    """A new job asks the same three times: to be judged, to see whether ranks move, and to move them."""
+    return primaries(np.frombuffer(before, int), np.frombuffer(loads), weights, dict(avoided))
 
 
 def primaries(
@@ -298,10 +309,12 @@ def _even_out(
         """The worker's own list of ranks. Most workers neither give nor take, and so never get one."""
         return [*by_owner[starts[worker] : starts[worker + 1]].tolist()]
 
-    while givers.item(heavy := int(givers.argmax())) - takers.item(takers.argmin()) > tolerance:
+    most_weight = float(weights.max())
+    while givers.item(heavy := int(givers.argmax())) - takers.item(light := int(takers.argmin())) > tolerance:
         by_size = sorted(held(heavy), key=size_of)
         # A slow worker without ranks has the least load but no room, so takers are compared with a rank more.
-        light = int((takers + size_of(by_size[0]) / weights).argmin())
+        if weights.item(light) < most_weight:
+            light = int((takers + size_of(by_size[0]) / weights).argmin())
         gap, weight = givers.item(heavy) - takers.item(light), weights.item(light)
         if size_of(by_size[0]) / weight >= gap:
             givers[heavy] = -np.inf

@@ -3,7 +3,7 @@
 from collections import defaultdict
 from collections.abc import Collection, Iterable, Mapping, Sequence
 from copy import copy
-from functools import cache, lru_cache
+from functools import cache, lru_cache, partial
 from itertools import chain, pairwise
 from typing import NamedTuple, Self, TypeAlias
 
@@ -11,6 +11,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from tailrace.protocol.arrays import boxes
+from tailrace.protocol.arrays.integers import rows_by_number
 from tailrace.protocol.control.by_partition import NO_AMOUNTS, Amounts
 from tailrace.protocol.control.jobs import COORDINATOR, MOST_STEPS, AnalysisSpec, Read, Steps
 from tailrace.protocol.control.placement import PEEK_PRIORITY
@@ -19,6 +20,8 @@ from tailrace.protocol.wire.documents import Run
 from tailrace.protocol.wire.rank_kinds import RankKinds
 
 Bytes: TypeAlias = NDArray[np.float64]
+Readers: TypeAlias = tuple[int, ...]
+"""A tile is named by the pipelines that read it."""
 
 RESERVED_STEPS = 3
 """A job reserves room for two offers and the step in work."""
@@ -85,6 +88,7 @@ class Demand:
             for readers in {readers for effort in efforts for readers in effort.tiles}
         }
         """By its readers: the size of a tile on each rank."""
+        self.tiles_of = lru_cache(1024)(partial(_tiles_of, list(self._tiles)))
         self._tile_totals = {readers: float(sizes.sum()) for readers, sizes in self._tiles.items()}
         self.whole = self.pinned_by(self.pipelines)
         """By rank, `piece` plus the separate copies that some pipelines get."""
@@ -149,8 +153,7 @@ class Demand:
 
     def pinned_by(self, pipelines: Collection[int]) -> Bytes:
         """The tiles of a step that stay alive while only these pipelines lease it."""
-        holders = set(pipelines)
-        pinned = (sizes for readers, sizes in self._tiles.items() if not holders.isdisjoint(readers))
+        pinned = map(self._tiles.__getitem__, self.tiles_of(frozenset(pipelines)))
         return sum(pinned, np.zeros(self.run.size))
 
     def total_bytes(self, needs: Iterable[Need]) -> float:
@@ -195,12 +198,14 @@ class Demand:
         return sum(chain(lagged, spread), np.zeros(ranks))
 
 
+def _tiles_of(every_tile: Iterable[Readers], pipelines: frozenset[int]) -> tuple[Readers, ...]:
+    return tuple(readers for readers in every_tile if not pipelines.isdisjoint(readers))
+
+
 def _ranks_by_buffer(run: Run) -> list[NDArray[np.intp]]:
     """The ranks, in groups that have the same `buffer_bytes`."""
-    groups: dict[int | None, list[int]] = {}
-    for rank, buffer_bytes in enumerate(run.buffer_bytes):
-        groups.setdefault(buffer_bytes, []).append(rank)
-    return [np.array(ranks) for ranks in groups.values()]
+    sizes = np.array([-1 if size_bytes is None else size_bytes for size_bytes in run.buffer_bytes])
+    return [ranks for _, ranks in rows_by_number(sizes)]
 
 
 def _stream_window(step_bytes: float) -> int:

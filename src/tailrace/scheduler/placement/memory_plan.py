@@ -27,6 +27,7 @@ from tailrace.scheduler.placement.demand import (
     Bytes,
     Demand,
     Need,
+    Readers,
     coordinated_bytes,
     document_bytes,
     lags_of,
@@ -52,7 +53,7 @@ class Reservations:
         self.placement, self.loads, self.demand = placement, spread(placement), demand
         loads = self.loads
         self.nothing = loads.everywhere(0)
-        self._prices: dict[tuple[Demand, frozenset[int]], Load] = {}
+        self._prices: dict[tuple[Demand, tuple[Readers, ...]], Load] = {}
         self._partition_loads: dict[tuple[Amounts, int], Load] = {}
         """Both remember what takes a pass over all ranks."""
         self.steps = {name: loads.of_ranks(sizes) for name, sizes in demand.kept_by_recipes.items()}
@@ -89,9 +90,9 @@ class Reservations:
 
     def price(self, pipelines: Collection[int], demand: Demand | None = None) -> Load:
         """What one step takes while these pipelines hold it. It may have been cut for an earlier `demand`."""
-        key = (demand or self.demand, frozenset(pipelines))
-        if key not in self._prices:
-            self._prices[key] = self.loads.of_ranks(key[0].pinned_by(pipelines))
+        demand = demand or self.demand
+        if (key := (demand, demand.tiles_of(frozenset(pipelines)))) not in self._prices:
+            self._prices[key] = self.loads.of_ranks(demand.pinned_by(pipelines))
         return self._prices[key]
 
     def total(self, needs: Iterable[Need]) -> Load:

@@ -153,6 +153,8 @@ class Sealing:
 
     def _ahead_of(self, placement: Placement) -> list[Member]:
         """The workers of a later epoch that may have begun, if the log has one that no report tells of."""
+        if self._log.latest.roster.epoch <= placement.epoch:
+            return []
         installed = installed_epochs(self._membership.reports())
         roster = self._log.latest.in_force(installed)
         return roster.members if roster.epoch > max([placement.epoch, *installed.values()]) else []

@@ -4,10 +4,11 @@ The log says which epoch to build on, and which workers served in it. Their repo
 """
 
 from collections.abc import Mapping, Set
+from concurrent.futures import Future
 
 from tailrace.protocol.control.placement import Placement
 from tailrace.protocol.control.run_state import RunState
-from tailrace.protocol.state_machine import Link, Machine
+from tailrace.protocol.state_machine import Link, Machine, Payload
 from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire.messages import Fetch, Report
 from tailrace.scheduler.broadcast import Broadcast
@@ -17,6 +18,23 @@ from tailrace.scheduler.leadership.entries import Entry
 from tailrace.scheduler.membership.workers import Membership
 from tailrace.scheduler.recovery import suspect_jobs
 from tailrace.scheduler.recovery.reports import age, newest_of
+
+
+class _Restoration:
+    """Opens an earlier scheduler's documents away from the event loop, into a registry of its own."""
+
+    def __init__(self, placement: Placement, run_state: RunState, packed: Mapping[str, Payload]) -> None:
+        self.version = placement.name, run_state.schedule.version
+        self.outcome = Future[JobRegistry]()
+        self._arguments = placement, run_state, dict(packed)
+
+    def run(self) -> None:
+        try:
+            (registry := JobRegistry()).restore(*self._arguments)
+        except Exception as error:  # It is raised again in the loop, where it counts as a crash.
+            self.outcome.set_exception(error)
+        else:
+            self.outcome.set_result(registry)
 
 
 class Takeover:
@@ -35,21 +53,23 @@ class Takeover:
         self._asked: dict[str, Link] = {}
         """The documents that are still missing, each with the worker that was asked for it."""
         self._silent_ticks = 0
+        self._restoration: _Restoration | None = None
 
     @property
-    def is_fetching(self) -> bool:
-        return bool(self._asked)
+    def is_under_way(self) -> bool:
+        return bool(self._asked or self._restoration)
 
     def catch_up(
         self, reports: Mapping[str, Report], placement: Placement, run_state: RunState, entry: Entry
     ) -> tuple[Placement, RunState] | None:
-        """Returns the workers' placement and run state if those are newer, once it has their documents."""
+        """Returns the workers' placement and run state if those are newer, once it has opened their jobs."""
         source, newest, its_run_state = newest_of(reports, entry.cluster)
         if newest.epoch == placement.epoch:  # What an earlier report has taught may be the newer half.
             newest = max(placement, newest, key=lambda each: each.revision)
             its_run_state = max(run_state, its_run_state, key=lambda each: each.schedule.version)
-        if age(newest, its_run_state, entry.cluster) <= age(placement, run_state, entry.cluster):
-            self._asked.clear()
+        own_age = age(placement, run_state.schedule.serial, entry.cluster)
+        if age(newest, its_run_state.schedule.serial, entry.cluster) <= own_age:
+            self._asked, self._restoration = {}, None
             return None
         if encoded := self._registry.documents.pop(newest.name, b""):
             self._broadcast.inherit(encoded)
@@ -64,15 +84,26 @@ class Takeover:
                 self._machine.send(worker.link, Fetch(name))
         if missing or not whole:
             return None
-        self._is_inherited, newest = True, whole
-        suspects = suspect_jobs.suspects(newest, entry.crashes)
-        self._registry.restore(suspect_jobs.without(newest, suspects), its_run_state)
+        suspects = suspect_jobs.suspects(whole, entry.crashes)
+        if not (restored := self._restored(suspect_jobs.without(whole, suspects), its_run_state)):
+            return None
+        self._is_inherited, self._restoration = True, None
+        self._registry.take_over(restored)
         for job in suspects:
             self._campaigns.cancel(job.id)
             self._membership.news.append(
                 f"job {job.name!r} is cancelled, since {entry.crashes} schedulers in turn have crashed"
             )
-        return newest, its_run_state
+        return whole, its_run_state
+
+    def _restored(self, placement: Placement, run_state: RunState) -> JobRegistry | None:
+        """None while that is being worked on."""
+        if not (
+            self._restoration and self._restoration.version == (placement.name, run_state.schedule.version)
+        ):
+            self._restoration = _Restoration(placement, run_state, self._registry.documents)
+            self._machine.delegate(self._restoration.run)
+        return self._restoration.outcome.result() if self._restoration.outcome.done() else None
 
     def watch(self, heard: Set[Link]) -> None:
         """Drops a silent source. Another worker has the documents too, or this one will come back."""

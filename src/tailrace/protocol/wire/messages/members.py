@@ -1,6 +1,8 @@
 """Between a worker and the scheduler."""
 
-from typing import TypeAlias
+from typing import NamedTuple, TypeAlias
+
+from msgspec import msgpack
 
 from tailrace.protocol.control.jobs import Timestamp
 from tailrace.protocol.control.placement import Member, Placement, Watermark
@@ -52,13 +54,27 @@ class Reach(Message):
     """Whether it keeps a stand-in that can write the leadership log."""
 
 
+class PackedRunState(NamedTuple):
+    """A new scheduler gets a run state from each of thousands of workers, and opens only the latest."""
+
+    serial: int
+    encoded: bytes
+
+    @staticmethod
+    def of(run_state: RunState) -> "PackedRunState":
+        return PackedRunState(run_state.schedule.serial, msgpack.encode(run_state))
+
+    def opened(self) -> RunState:
+        return msgpack.decode(self.encoded, type=RunState)
+
+
 class Report(Message):
     """Answers `Seal`. The worker does nothing more under its old placement."""
 
     epoch: int
     placement: Placement
     """Only its heading. A scheduler that lacks the rest sends one worker a `Fetch` with its name."""
-    run_state: RunState
+    run_state: PackedRunState
     """It is empty if the seal shows that the scheduler has as late a one."""
     watermarks: dict[int, Watermark]
     documents: list[str]
