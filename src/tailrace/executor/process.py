@@ -109,7 +109,6 @@ def main(store: socket.socket, arena_fd: int, activity_fd: int) -> None:
     outbox = Outbox(store, inbox, arena_fd)
     tables.host = tables.Host(arena_fd, arena, limit.allow_mappings)
     guards.around_apply = activity.applying
-    gc.freeze()  # A full collection would walk all of Dask, and copy the pages that it shares.
     with suppress(ConnectionError):  # The store has hung up.
         while True:
             _in_new_thread(lambda: _run_tasks(outbox, inbox, runner, activity, limit))
@@ -117,6 +116,7 @@ def main(store: socket.socket, arena_fd: int, activity_fd: int) -> None:
 
 def set_up_after_fork() -> None:
     """Prepares a process that a store has started, which is an executor or a helper process."""
+    gc.freeze()  # A full collection would walk all of Dask, and copy the pages that it shares.
     children.adopt()
     threading.stack_size(STACK_BYTES)
     os.nice(NICENESS)

@@ -176,7 +176,7 @@ class Store(Machine):
             self._from_stranger(link, message, payload)
 
     def closed(self, link: Link, ending: Ending) -> None:
-        self._needs_review = True
+        self._needs_review |= link not in self._lobby.links  # Each rank closes one as its run begins.
         if link == self._scheduler_link.link:
             self._scheduler_link.closed()
             self._downloads.abandon()

@@ -19,6 +19,8 @@ from tailrace.net.system.pool import Buffer, Pool
 IDLE_TICKS = 300
 RELEASE_BYTES = 64 << 20
 """About the most that one tick gives back. A gigabyte would hold the event loop up for half a second."""
+BATCH_BYTES = 256 << 10
+"""Small buffers are faulted in together, since the switch to a thread costs more than a few pages do."""
 RESERVE_STEPS = 6
 RESERVE_BYTES = 96 << 20
 """Bounds on the spare buffers that are faulted in ahead of need.
@@ -102,10 +104,13 @@ class Arena:
         self._wanted = Counter([*map(self._pool, sizes)] * steps)
         self._step_bytes = sum(self._pool(size_bytes).size_bytes for size_bytes in sizes)
         for pool in list(self._wanted):
-            while len(pool) < self._wanted[pool] and self._has_room(pool.size_bytes, budget_bytes):
-                buffer = self._make(pool.size_bytes)
-                await asyncio.to_thread(buffer.fill, 0)
-                pool.idle.appendleft(buffer)
+            while (missing := self._wanted[pool] - len(pool)) > 0:
+                count = min(missing, max(1, BATCH_BYTES // pool.size_bytes))
+                if not self._has_room(count * pool.size_bytes, budget_bytes):
+                    break
+                batch = self._make(count * pool.size_bytes)
+                await asyncio.to_thread(batch.fill, 0)
+                pool.idle.extendleft(np.split(batch, count))
 
     def offset(self, piece: memoryview) -> int:
         """Returns the piece's offset in the shared memory, or INLINE if it lies elsewhere."""
