@@ -56,6 +56,7 @@ def measure(ranks: int, options: argparse.Namespace) -> tuple[dict[str, Any], Sc
     cluster = ScriptedCluster(ranks // workload.RANKS_PER_WORKER, options.profile)
     cluster.start_scheduler()
     cluster.propose([spec.name for spec in specs])
+    note("start with recipes")
     cluster.form_run(declarations)
     note("forming with recipes")
     cluster.start_recipes(specs)

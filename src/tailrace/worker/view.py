@@ -126,7 +126,7 @@ class View:
 
     def ranks_of(self, pipeline: Pipeline) -> list[int]:
         """The ranks of the pipeline's own run whose primary this worker is."""
-        if pipeline.draining is None:
+        if pipeline.draining is None or pipeline.ranks == len(self.placement.primaries):
             return self.ranks
         in_turn, size = self.placement.primaries_in_turn(pipeline.ranks), self.run_of(pipeline).size
         turns = [turn for turn, primary in enumerate(in_turn) if primary == self.me]

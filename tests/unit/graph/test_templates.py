@@ -14,7 +14,10 @@ from tailrace.executor import program
 from tailrace.graph import Contract, compile_job, source
 from tailrace.graph.compile import reading
 from tailrace.graph.ir import fields
-from tailrace.graph.templates.blocks import are_staggered
+from tailrace.graph.templates.blocks import are_staggered, blocks_of
+from tailrace.graph.templates.indices import IndexList, ascending
+from tailrace.graph.templates.joining import places_in
+from tailrace.graph.templates.regions import Regions
 from tailrace.graph.templates.tasks import Graph
 from tailrace.protocol.arrays.declaration import Layout
 from tailrace.protocol.arrays.decomposition import Decomposition
@@ -212,3 +215,33 @@ def test_a_job_whose_packed_tables_do_not_fit_the_run_is_refused(damage):
     assert open_job(documents.pack(job), run) == job
     damaged = replace(job, analyses=[replace(job.analyses[0], **damage)])
     assert open_job(documents.pack(damaged), run) == "its document does not fit the run's arrays."
+
+
+@pytest.mark.parametrize("has_lists", [False, True])
+def test_regions_are_cut_into_their_elements_in_each_staggered_block(has_lists):
+    rng, blocks = np.random.default_rng(0), blocks_of(layout_on((4, 4, 4), True).blocks, True)
+
+    def draw_indices():
+        start, stop = sorted(rng.choice(161, 2, replace=False).tolist())
+        if has_lists and rng.random() < 0.5:
+            return ascending(np.unique(rng.integers(start, stop, 4)))
+        return range(start, stop, int(rng.choice([1, 3, 70])))
+
+    def listed(indices):
+        return indices.values.tolist() if isinstance(indices, IndexList) else list(indices)
+
+    regions = Regions.of(*(tuple(draw_indices() for _ in SPACE) for _ in range(40)))
+    expected = {}
+    for row, region in enumerate(regions):
+        for number, block in enumerate(blocks.regions):
+            axes = zip(region, block, strict=True)
+            if all(shared := [[n for n in listed(own) if n in held] for own, held in axes]):
+                expected[row, number] = shared
+    parts, numbers = blocks.cut(regions)
+    rows = np.arange(len(regions)).repeat(parts.counts)
+    found = zip(rows, numbers, parts.regions, strict=True)
+    assert len(rows) == len(expected)
+    assert {(row, number): [*map(listed, part)] for row, number, part in found} == expected
+    wholes = regions.take(rows)
+    for axis in zip(wholes.axes, parts.regions.axes, places_in(wholes, parts.regions), strict=True):
+        assert all(listed(whole)[place] == listed(part) for whole, part, place in zip(*axis, strict=True))

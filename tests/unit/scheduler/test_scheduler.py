@@ -4,10 +4,11 @@ import pytest
 
 from tailrace.protocol.control.placement import Ended, Placement, Watermark
 from tailrace.protocol.control.run_state import RunState
-from tailrace.protocol.state_machine import Ending
+from tailrace.protocol.state_machine import DeferredTask, Ending
 from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire import differences
 from tailrace.protocol.wire import messages as m
+from tailrace.protocol.wire.campaign_messages import Compiled, Propose
 from tailrace.scheduler.leadership.entries import Roster
 from tailrace.scheduler.state_machine import Running, Sealing
 from tests.unit.machines import (
@@ -42,6 +43,20 @@ def test_workers_that_start_together_get_one_epoch_and_a_whole_simulation_the_ne
     (directions,) = [answer for answer, ranks in answers if 1 in ranks]
     assert directions.holders == [cluster.placement.members[w].address for w in cluster.placement.holders(1)]
     assert cluster.machine.waiting_for == "a job"
+
+
+def test_recipes_that_are_compiled_together_take_a_turn_each_and_share_one_amendment(cluster):
+    scheduler, numbers = cluster.machine, [100, 200, 300]
+    for number in numbers:
+        cluster.hear(f"analyst{number}", Propose(number, f"recipe{number}"), payload=b"a recipe")
+    for number in numbers:
+        compiled, run = Compiled(number, cluster.placement.run), cluster.placement.run
+        scheduler.deliver(cluster.links["worker a"], compiled, job_document(f"recipe{number}", run=run))
+    taken_on_and_announced = []
+    for _ in range(4):
+        scheduler.flush(scheduler.ticks / 10)
+        taken_on_and_announced.append((len(scheduler.registry.jobs), len(cluster.placement.jobs)))
+    assert taken_on_and_announced == [(2, 1), (3, 1), (4, 1), (4, 4)]
 
 
 def test_a_new_scheduler_does_not_deny_a_document_before_the_workers_have_come_back():
@@ -172,6 +187,13 @@ def test_a_new_scheduler_fetches_the_documents_and_goes_on_with_the_workers_jobs
         for fetch in fetches:
             successor.hear("a", m.Fetched(fetch.name), payload=held.pop(fetch.name))
     assert (held, successor.take("b", m.Fetch), successor.take("c", m.Fetch)) == ({}, [], [])
+    (opening,) = [action for action in successor.actions if isinstance(action, DeferredTask)]
+    successor.actions.clear()
+    successor.tick(2 * TIMEOUTS.report)
+    successor.hear("analyst", m.Count())
+    assert (phase(successor), len(successor.take("analyst", m.Counted))) == (Sealing, 1)
+    opening.work()
+    successor.flush()
     (difference,) = {send.payload for send in successor.actions if isinstance(send.message, m.Difference)}
     install = differences.decode(differences.apply(encoded, difference))
     assert install.placement.epoch > placement.epoch

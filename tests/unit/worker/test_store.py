@@ -41,7 +41,7 @@ def test_a_seal_is_answered_with_what_the_store_knows_and_stops_its_work(store):
     store.take(SCHEDULER, m.Report)
     store.hear(SCHEDULER, m.Seal(2))
     (report,) = store.take(SCHEDULER, m.Report)
-    assert (report.epoch, report.placement, report.run_state.schedule.admitted) == (
+    assert (report.epoch, report.placement, report.run_state.opened().schedule.admitted) == (
         2,
         store.placement.heading,
         [0],
@@ -57,7 +57,7 @@ def test_a_report_has_the_run_state_only_if_the_scheduler_lacks_it(store):
     store.take(SCHEDULER, m.Report)
     name, serial = store.placement.name, store.serial
     store.hear(SCHEDULER, m.Seal(2, name, serial), m.Seal(2, name, serial - 1), m.Seal(2, "another", serial))
-    assert [report.run_state.schedule.admitted for report in store.take(SCHEDULER, m.Report)] == [
+    assert [report.run_state.opened().schedule.admitted for report in store.take(SCHEDULER, m.Report)] == [
         [],
         [0],
         [0],

@@ -9,6 +9,8 @@ its machines is a group.
 """
 
 from collections.abc import Iterable, Sequence
+from functools import lru_cache
+from operator import attrgetter
 from typing import Literal, NamedTuple
 
 from tailrace.protocol.control.placement import Member
@@ -21,15 +23,19 @@ class FailureGroup(NamedTuple):
 
 def failure_groups(members: Sequence[Member]) -> list[FailureGroup]:
     """The group of each worker, in a cluster of these workers."""
-    machines = {name: FailureGroup("machine", name) for name in {member.machine for member in members}}
+    return list(_groups(tuple(map(attrgetter("machine"), members)), tuple(map(attrgetter("rack"), members))))
+
+
+@lru_cache(4)
+def _groups(machine_names: tuple[str, ...], rack_names: tuple[str, ...]) -> list[FailureGroup]:
+    """One failover asks a dozen times about the same workers."""
+    places = list(zip(machine_names, rack_names, strict=True))
+    machines = {name: FailureGroup("machine", name) for name in set(machine_names)}
     if len(machines) == 1:  # Racks can divide a machine only if it is alone, as in a drill.
-        return [
-            FailureGroup("rack", member.rack) if member.rack else machines[member.machine]
-            for member in members
-        ]
-    with_racks = machines | _racks_by_machine(members)
+        return [FailureGroup("rack", rack) if rack else machines[machine] for machine, rack in places]
+    with_racks = machines | _racks_by_machine(places)
     by_machine = with_racks if len(set(with_racks.values())) > 1 else machines
-    return [by_machine[member.machine] for member in members]
+    return [by_machine[machine] for machine in machine_names]
 
 
 def groups_by_id(members: Sequence[Member]) -> dict[str, FailureGroup]:
@@ -48,7 +54,7 @@ def worst_loss(groups: Sequence[FailureGroup]) -> str:
     return "rack" if any(group.kind == "rack" for group in groups) else "machine"
 
 
-def _racks_by_machine(members: Iterable[Member]) -> dict[str, FailureGroup]:
+def _racks_by_machine(places: Iterable[tuple[str, str]]) -> dict[str, FailureGroup]:
     """A machine lies in the rack that any of its workers names. Racks that share a machine count as one."""
     racks: dict[str, str] = {}
     merged_into: dict[str, str] = {}
@@ -58,8 +64,8 @@ def _racks_by_machine(members: Iterable[Member]) -> dict[str, FailureGroup]:
             rack = merged_into[rack]
         return rack
 
-    for member in members:
-        if member.rack and (known := racks.setdefault(member.machine, member.rack)) != member.rack:
-            first, *others = sorted({merged(known), merged(member.rack)})
+    for machine, rack in places:
+        if rack and (known := racks.setdefault(machine, rack)) != rack:
+            first, *others = sorted({merged(known), merged(rack)})
             merged_into |= dict.fromkeys(others, first)
     return {machine: FailureGroup("rack", merged(rack)) for machine, rack in racks.items()}

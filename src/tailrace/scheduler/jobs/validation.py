@@ -129,8 +129,8 @@ def _can_read(table: BoxTable[Read], lists: index_lists.Table, run: Run) -> bool
     doubtful, by_form = [np.zeros(0, int)], dict(rows_by_number(table.form_numbers))
     if [*by_form] != [*range(len(table.forms))] or table.partitions.min(initial=0) < 0:
         return False
-    for form, rows in zip(table.forms, by_form.values(), strict=True):
-        layout, own = run.layouts.get(form.array), table.take(rows)
+    for form, (number, rows) in zip(table.forms, by_form.items(), strict=True):
+        layout, own = run.layouts.get(form.array), table.take(table.form_numbers == number)
         if layout is None or not len(layout.shape) == len(form.box) <= len(table.spans):
             return False
         blocks = layout.blocks

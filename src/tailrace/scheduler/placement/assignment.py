@@ -4,7 +4,7 @@ from bisect import bisect_left, bisect_right
 from collections import Counter
 from collections.abc import Callable, Hashable, Iterator, Mapping, Sequence, Set
 from functools import cache, lru_cache
-from itertools import chain, starmap
+from itertools import starmap
 from statistics import median
 from typing import TypeAlias
 
@@ -36,28 +36,34 @@ UNPLACED = -1
 def with_limits(members: Sequence[Member]) -> list[Member]:
     """Workers with no limit of their own split what the others leave of their machine and their ceilings."""
 
-    pools = [
-        {
-            (member.machine, name): size
-            for name, size in {"machine": member.machine_bytes, **member.ceilings}.items()
-        }
+    def pools(member: Member) -> dict[tuple[str, str], int]:
+        sizes = {"machine": member.machine_bytes, **member.ceilings}
+        return {(member.machine, name): size_bytes for name, size_bytes in sizes.items()}
+
+    # A machine's workers are mostly alike, so one of each kind stands for the others.
+    kinds = [
+        (member.machine, member.machine_bytes, member.memory_limit_bytes, *member.ceilings.items())
         for member in members
     ]
-    everybody, sharing, claimed = Counter(chain(*pools)), Counter(chain(*pools)), Counter[tuple[str, str]]()
-    for member, own in zip(members, pools, strict=True):
-        for pool in own if member.memory_limit_bytes else ():
-            sharing[pool] -= 1
-            claimed[pool] += min(member.memory_limit_bytes or 0, member.most_bytes)
+    samples = dict(zip(kinds, members, strict=True))
+    everybody, sharing, claimed = (Counter[tuple[str, str]]() for _ in range(3))
+    for kind, count in Counter(kinds).items():
+        for pool in pools(member := samples[kind]):
+            everybody[pool] += count
+            sharing[pool] += count * (not member.memory_limit_bytes)
+            claimed[pool] += count * min(member.memory_limit_bytes or 0, member.most_bytes)
 
-    @cache
     def share_of(pool: tuple[str, str], size_bytes: int) -> int:
         usable_bytes = int(MACHINE_SHARE * size_bytes)
         least_bytes = int(LEAST_SHARE * usable_bytes / everybody[pool])
         return max(1, least_bytes, (usable_bytes - claimed[pool]) // sharing[pool])
 
+    limits = {
+        kind: member.memory_limit_bytes or min(starmap(share_of, pools(member).items()))
+        for kind, member in samples.items()
+    }
     return [
-        replace(member, memory_limit_bytes=member.memory_limit_bytes or min(starmap(share_of, own.items())))
-        for member, own in zip(members, pools, strict=True)
+        replace(member, memory_limit_bytes=limits[kind]) for member, kind in zip(members, kinds, strict=True)
     ]
 
 

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from tailrace.protocol.control import memory
 from tailrace.protocol.control.jobs import FOREVER
-from tailrace.protocol.control.placement import RESUMED, Campaign, JobEntry
+from tailrace.protocol.control.placement import RESUMED, Campaign, JobEntry, Placement
 from tailrace.protocol.control.run_state import RunState
 from tailrace.protocol.restarts import changes
 from tailrace.protocol.state.snapshots import RestoreSource, Snapshot
@@ -79,6 +79,9 @@ class HelperManager:
         """By the analyst's name for the attempt."""
         self._askers: dict[Link, str] = {}
         """The analysts that wait for a `Written`, each with its attempt."""
+        self._own_recipes: list[tuple[Campaign, int]] = []
+        self._recipes_of: Placement | None = None
+        """`_recipes_to_compile`, and the placement for which that was worked out."""
 
     def install(self, view: View, documents: Mapping[str, Payload]) -> None:
         self._view, self._documents = view, documents
@@ -296,29 +299,23 @@ class HelperManager:
         placement, run_state = self._view.placement, self._view.run_state
         if not placement.run or run_state.has_ended:
             return
-        for campaign in (each for each in placement.campaigns if each.awaits(placement.run)):
-            limits = [member.memory_limit_bytes or 0 for member in placement.members]
-            roomy = [
-                each.id
-                for each, limit in zip(placement.members, limits, strict=True)
-                if 2 * limit >= max(limits)
-            ]
-            if self._view.serving and _compiler(campaign, roomy) == placement.members[self._view.me].id:
-                room_bytes = memory.checkpoint_room(limits)
-                details = (campaign.name, placement.run, campaign.deadline_s, campaign.saved, room_bytes)
-                jobs = [job for job in placement.jobs if job.name == campaign.name and job.holds_states]
-                live = [state for job in jobs for state in _live_states(job, run_state)]
-                earlier = [*campaign.history.snapshots, *live]
-                order = cm.Compile(
-                    campaign.id,
-                    *details,
-                    campaign.cluster,
-                    earlier,
-                    campaign.saved_run,
-                    campaign.adopt,
-                    campaign.is_dict,
-                )
-                yield (campaign.document, placement.run), order
+        if self._recipes_of is not placement:  # That goes through all workers, so it is done once.
+            self._recipes_of, self._own_recipes = placement, _recipes_to_compile(self._view)
+        for campaign, room_bytes in self._own_recipes:
+            details = (campaign.name, placement.run, campaign.deadline_s, campaign.saved, room_bytes)
+            jobs = [job for job in placement.jobs if job.name == campaign.name and job.holds_states]
+            live = [state for job in jobs for state in _live_states(job, run_state)]
+            earlier = [*campaign.history.snapshots, *live]
+            order = cm.Compile(
+                campaign.id,
+                *details,
+                campaign.cluster,
+                earlier,
+                campaign.saved_run,
+                campaign.adopt,
+                campaign.is_dict,
+            )
+            yield (campaign.document, placement.run), order
 
     def _resumptions(self) -> Iterator[tuple[Hashable, cm.Resume]]:
         """Yields an order for each pipeline that has to resume from an earlier state.
@@ -372,6 +369,22 @@ class HelperManager:
         self._replicas.add(
             m.StateCopy(m.Key(m.Kind.STATE, RESUMED, partition, pipeline)), state, shared=False
         )
+
+
+def _recipes_to_compile(view: View) -> list[tuple[Campaign, int]]:
+    """The recipes that this worker is to compile, each with the room for its checkpoints."""
+    placement = view.placement
+    awaiting = [campaign for campaign in placement.campaigns if campaign.awaits(placement.run)]
+    if not (awaiting and view.serving):
+        return []
+    limits = {member.id: member.memory_limit_bytes or 0 for member in placement.members}
+    most_bytes = max(limits.values())
+    roomy = [worker for worker, limit_bytes in limits.items() if 2 * limit_bytes >= most_bytes]
+    return [
+        (campaign, memory.checkpoint_room(limits.values()))
+        for campaign in awaiting
+        if _compiler(campaign, roomy) == placement.members[view.me].id
+    ]
 
 
 def _compiler(campaign: Campaign, workers: list[str]) -> str:

@@ -105,7 +105,8 @@ class Arena:
         self._step_bytes = sum(self._pool(size_bytes).size_bytes for size_bytes in sizes)
         for pool in list(self._wanted):
             while (missing := self._wanted[pool] - len(pool)) > 0:
-                count = min(missing, max(1, BATCH_BYTES // pool.size_bytes))
+                batch_bytes = min(BATCH_BYTES, budget_bytes - self.resident_bytes)
+                count = min(missing, max(1, batch_bytes // pool.size_bytes))
                 if not self._has_room(count * pool.size_bytes, budget_bytes):
                     break
                 batch = self._make(count * pool.size_bytes)
