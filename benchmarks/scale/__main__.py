@@ -1,10 +1,12 @@
 """Measures the costs that grow with the cluster, at 16 ranks a worker. Prints a table, and draws it.
 
 events    The production scheduler and ONE production worker, among scripted peers and ranks. A run forms,
-          jobs are compiled and submitted, workers crash, and the scheduler is replaced. Times are CPU seconds
-          of the state machines and their messages' encoding, without sockets or TLS. No step is put.
+          jobs are compiled and submitted, workers crash, and the scheduler is replaced. On another cluster
+          the jobs come as recipes, all at once. Times are CPU seconds of the state machines and their
+          messages' encoding, without sockets or TLS. What a thread does is no block. No step is put.
 status    The production client and dashboard on real sockets, against scripted workers. It needs `events`.
 resuming  One production helper finds its chunks in the index of a saved state. It reads no values.
+staggering  Three analyses are compiled for blocks that line up, and for blocks that do not.
 fan-in    A whole cluster of production state machines in the simulator, with one rank a worker.
 
 Each size runs in a process of its own, and its figures replace its earlier ones in the results file.
@@ -34,11 +36,18 @@ def longest_block_s(role: str) -> Callable[[dict[str, Any]], float]:
     return lambda events: max(costs[role]["block_s"] for costs in events.values())
 
 
+def staggering_factor(job: str) -> Callable[[dict[str, Any]], float]:
+    return lambda figures: figures[job]["staggered"] / figures[job]["uneven"]
+
+
 ROWS: dict[str, tuple[str, Callable[[dict[str, Any]], float]]] = {
     "Forming a run: the scheduler's CPU, s": ("events", lambda f: f["forming"]["scheduler"]["cpu_s"]),
     "Forming a run: its longest block, s": ("events", lambda f: f["forming"]["scheduler"]["block_s"]),
     "Compiling the first job, s": ("events", lambda f: f["submit 0"]["compile_s"]),
     "Compiling all jobs, s": ("events", lambda f: sum(costs["compile_s"] for costs in submits(f))),
+    "Staggered over aligned: an alert": ("staggering", staggering_factor("alert")),
+    "Staggered over aligned: a stencil": ("staggering", staggering_factor("stencil")),
+    "Staggered over aligned: a profile": ("staggering", staggering_factor("profile")),
     "What a worker keeps of a job, MB": ("events", lambda f: f["submit 0"]["kept_bytes"] / 1e6),
     "The last submit: the scheduler's CPU, s": ("events", lambda f: submits(f)[-1]["scheduler"]["cpu_s"]),
     "An idle tick: the scheduler's CPU, s": ("events", lambda f: f["idle tick"]["scheduler"]["cpu_s"]),

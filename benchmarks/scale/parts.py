@@ -6,11 +6,11 @@ from typing import Any
 
 from threadpoolctl import threadpool_limits
 
-from benchmarks.scale import events, fan_in, resuming, status
+from benchmarks.scale import events, fan_in, resuming, staggering, status
 from benchmarks.scale.workload import RANKS_PER_WORKER
 from tailrace.net import loops
 
-PARTS = ("events", "status", "resuming", "fan-in")
+PARTS = ("events", "status", "resuming", "staggering", "fan-in")
 
 
 def measure(ranks: int, options: argparse.Namespace) -> dict[str, Any]:
@@ -24,6 +24,8 @@ def measure(ranks: int, options: argparse.Namespace) -> dict[str, Any]:
         figures["status"] = status.measure(script, options.watch)
     if "resuming" in options.parts:
         figures["resuming"] = resuming.measure(ranks, options.layout)
+    if "staggering" in options.parts:
+        figures["staggering"] = staggering.measure(ranks)
     if "fan-in" in options.parts:
         figures["fan-in"] = fan_in.measure(ranks // RANKS_PER_WORKER)
     return figures

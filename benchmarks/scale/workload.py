@@ -69,4 +69,5 @@ JOBS = {
     "alert": lambda x: {"alert": tailrace.alert(x, above=3.0)},
     "average": lambda x: {"average": tailrace.time_average(x).max(axis=SPACE)},
     "stencil": stencil_job,
+    "profile": lambda x: {"profile": x.mean(axis=(1, 2, 4))},
 }
