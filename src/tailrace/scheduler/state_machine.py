@@ -348,7 +348,7 @@ class Scheduler(Machine):
             or self.registry.may_separate_copies()
             or (phase.regroup_at is not None and self.ticks >= phase.regroup_at)
             or self._may_recall_a_worker()
-            or self.membership.detours.has_ended(self.ticks)
+            or self.membership.detours.has_ended(self.placement, self.ticks)
         )
         at_boundary = self._boundaries.is_good_time(self.ticks)
         return planned and (at_boundary or bool(self._awaited()) or (moving and self.balance.is_behind))

@@ -25,8 +25,10 @@ class Detours:
     def has_begun(self, ticks: int) -> bool:
         return bool(self._avoided(ticks) - self._applied)
 
-    def has_ended(self, ticks: int) -> bool:
-        return bool(self._applied - self._avoided(ticks))
+    def has_ended(self, placement: Placement, ticks: int) -> bool:
+        """Whether some ranks may go back to a serving worker."""
+        workers = {worker for _, worker in self._applied - self._avoided(ticks)}
+        return bool(workers) and any(member.id in workers for member in placement.members)
 
     def apply(self, ticks: int) -> set[tuple[str, str]]:
         """The paths that the next epoch must avoid. Each is the ranks' machine and a worker's id."""
