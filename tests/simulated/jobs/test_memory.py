@@ -228,6 +228,21 @@ def test_a_new_job_is_refused_if_a_hung_one_has_borrowed_its_room(hung_for_s):
         assert not refusal_of(story, 300, "total")
 
 
+def test_a_job_that_never_gets_its_room_does_not_keep_the_next_run_out():
+    with tight_story(2 * JOB, buffers=8) as story:
+        world, registry = story.world, story.scheduler.registry
+        world.hung.add(100)
+        world.run(2)
+        story.cluster.submit(200, SIZE, ("total",), priority=1)
+        assert world.run(1, lambda: 200 in registry.admission.ledger.waiting)
+        world.kill(world.nodes["submitter200"])  # Nobody is left to be told of a refusal.
+        (reader,) = story.cluster.read(200, ("total",))
+        close_beside_a_hang(story)
+        open_next_run(story)
+        assert world.run(5, lambda: reader.done)
+        assert (registry.jobs[200].state, reader.reading.results) == ("finished", [])
+
+
 def test_a_healthy_job_goes_on_however_many_others_hang():
     jobs = range(200, 600, 100)
     with tight_story((1 + len(jobs)) * JOB) as story:

@@ -213,6 +213,8 @@ class JobRegistry:
                     self._end(job, "cancelled", watermarks)
                 elif stopped:  # A cursor may still be behind the step at which this epoch resumed.
                     self._end(job, "cancelled", [run_state.watermark_of(each) for each in job.pipelines])
+            elif self.ended and job.id in self.admission.ledger.waiting and not job.campaign:
+                self._end(job, "finished", watermarks)  # No step is left for it, so it needs no memory.
             elif all(cursors) and all(
                 watermark.step >= run_state.end_of(pipeline)
                 for watermark, pipeline in zip(watermarks, job.pipelines, strict=True)
