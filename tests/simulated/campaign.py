@@ -201,10 +201,11 @@ class Run:
         for rank, (start, stop) in enumerate(pairwise(self._edges)):
             blocks = {"x": tailrace.Block((LENGTH,), (start,), (stop - start,), dtype)}
             size, buffer_bytes = len(self._edges) - 1, slots * 8 * LENGTH
+            # A bridge keeps only the beginning of its instance from run to run, so that has to differ.
             join = m.Join(
-                f"{name}-{rank}", "", rank, size, assembly.pack(blocks), buffer_bytes, 0.2, "sim", first_step
+                f"{rank}-{name}", "", rank, size, assembly.pack(blocks), buffer_bytes, 0.2, "sim", first_step
             )
-            self.nodes.append(world.start(join.instance, Rank(join, blocks)))
+            self.nodes.append(world.start(f"{name}-{rank}", Rank(join, blocks)))
 
     def is_admitted(self):
         return all(node.machine.admitted for node in self.nodes)
