@@ -128,13 +128,13 @@ class AbsentWorkers:
             self.give_up(member_id)
 
     def watch(self) -> None:
+        """The second probe comes just after a living worker would have dialled again by itself."""
         ticks, limit = self._machine.ticks, self._leader.lost_timeout_ticks
+        probed = set(self._probes.values())
         for member, since in list(self._absent.values()):
             if limit is not None and ticks - since >= limit:
                 self.give_up(member.id)
-            elif (
-                ticks - since
-            ) % TIMEOUTS.uneasy == TIMEOUTS.retry and member.id not in self._probes.values():
+            elif (ticks - since) % TIMEOUTS.uneasy == TIMEOUTS.retry + 1 and member.id not in probed:
                 self._probe(member)
 
     def _probe(self, member: Member) -> None:
