@@ -66,13 +66,6 @@ Those are single runs on a machine with four times more work than cores, before 
 - The first variance took its deviations in the chain's own type, which lost half of the digits for float32. The comparison with NumPy caught it.
 - Prefetching in the histogram, and four sets of integer counters, showed no gain in one run on the busy machine.
 
-## What to try next
+## What came next
 
-1. **The moment.** `np.trapezoid` reads the field twice, shifted along its fastest axis, so it has strided rims and the piece is copied together. As one
-   sum with weights it would have neither. That changes the expression, so first check that the saved states of scans behind it still match.
-2. **Short rows.** Rows of 100 elements are copied into stretches. Stretches that end with the rows gained 16% in a trial of the moment's loop,
-   and would let a stencil read its operands in place.
-3. **Histograms.** The native loop works in float64, where float32 edges would double its lanes. Outside `map`, uneven edges should try the sort.
-4. **The gradient** still joins its chunk and stores its slopes. As an expression of shifted views it would fuse with the sum after it.
-5. **Several endings in one chain**, so that a skewness reads the field twice rather than three times. Comparisons and `where` would bring in masked and NaN-aware sums.
-6. Work out a stencil's boxes once, and not on each step, which would undo the cost for tiny blocks.
+[Chains that stay in registers](chains-in-registers.md) replaced this interpreter, and lists what is still slow.

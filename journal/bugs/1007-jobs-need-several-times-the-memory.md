@@ -20,8 +20,13 @@ or an alert reads that one alone. As a side effect, it now sees an underflow on 
 The twin of a window carries the float32 operands of its arithmetic if those are smaller than the float64 results, and does the
 arithmetic on all its steps when it is due (`graph/compile/narrow_windows.py`). So a window of one array's arithmetic has the state that it had in 0.5.0.
 
-**What remains:** a window of the arithmetic of two arrays, or of a derivative of a product, is float64 under a sum, an extreme or an alert.
-So is a recipe's window of up to 64 MiB, and any in an analysis whose scans are fed by a lag or window, since saved states hold its results.
+If a sum, a mean or an extreme of the window takes in spatial axes, each step is reduced before it enters the window. So
+`(n * phi).window(6).mean((1, 2, 3))` carries six numbers.
+
+**What remains:** a window of the arithmetic of two arrays, or of a derivative of a product, is float64 if it is reduced over its steps alone,
+or is under a variance or an alert, or is transposed or combined with another array first. The manual promises float64 for the terms of a sum, and a product of two
+float32 numbers has 48 significant bits, so four bytes for each element cannot hold a moving mean's terms.
+A recipe's window of up to 64 MiB is float64 too, and so is any in an analysis whose scans are fed by a lag or window, since saved states hold its results.
 
 The compiler notes for each simulation array how far back the scans need it (`Graph.scanned_lags`). Longer lags and other windows
 are leased again, and warm up after a restart while the state goes on.
@@ -32,12 +37,12 @@ are leased again, and warm up after a restart while the state goes on.
 `test_a_large_past_that_feeds_no_scan_is_leased_beside_one_that_does` in `test_earlier_lags.py`. The stencil's memory test no
 longer shields its stencil from the widening. It counts pieces in the type of the result, and runs in both types.
 
-`test_a_window_of_a_quotient_needs_no_more_memory_than_its_float32_steps` and the two tests after it in `test_precision.py`.
-The first of those two, with two arrays, is expected to fail.
+`test_a_window_of_a_quotient_needs_no_more_memory_than_its_float32_steps` and the four tests after it in `test_precision.py`.
+The one for a moving mean of two arrays is expected to fail.
 
 ## Cost
 
-For a field of 8 MB on two workers, the mean of `(x / 3).window(6)` has 101 MB of state, as in 0.5.0. It asks for a limit of 629 MB
+For a field of 8 MB on two workers, a window `(x / 3).window(6)` that carries its operand has 101 MB of state, as in 0.5.0. It asks for a limit of 629 MB
 (489 MB in 0.5.0), and takes 59 ms of CPU a step (23 ms). The figures below are from before windows carried their operands.
 
 The lag of 20 needs 325 MB again, and a window of 20 needs 315 MB, as in 0.5.0. The window of a quotient needed 1,524 MB, since it
