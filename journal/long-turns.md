@@ -51,7 +51,40 @@ The search for those partitions now stops at the first. Neither change has been 
 | Remember the arrangement from the submit until the new epoch. | It would have to be dropped on any change of jobs, workers or backlog. |
 | Speed up the compiler. | Its profile is flat: no line has more than 3.3%. |
 
+## A second pass
+
+We sampled each long turn by itself. These are single runs on an overloaded machine, in CPU seconds, so only large differences count.
+
+| Change | The part that it touches | Before | After |
+|---|---|---|---|
+| The ranks' places are remembered by the function's own arguments, so nothing has to be dropped. Evening out skips a pass when the least loaded worker has the full weight. | Placing ranks for the first job | 0.54, in two turns | 0.07 |
+| A turn ends once it has taken a job on, and the next makes the amendment. | A later submit's longest turn | All of the submit | Half of it |
+| The same for recipes, one in each turn. The amendment waits for the last, which answers the objection above. | Ten recipes at once | One turn, not measured | 0.24 in the longest, and 2.5 in all |
+| Equal reads within a job are checked once, and a table is unpacked into one array. | Checking a document | 0.09 | 0.055 |
+| A new scheduler opens the jobs and plans their memory in a thread. | That part of its longest turn | 0.49 | None |
+| A report carries its run state packed, and only the latest is opened. | A new scheduler's whole CPU time, together with the other changes | 2.2 | 0.6 |
+| Failure groups are remembered, and nobody is looked at for the bench if no rule can apply. | A failover's longest turn | 0.32 | 0.11 to 0.28 |
+
+The benchmark used to count a thread's work as a block of the loop, also for the check of the declarations. It now counts it only as CPU time.
+Such a thread still shares the GIL with the loop, so the scheduler's slowest answer on real sockets is the fairer figure.
+
+## Wrong guesses
+
+- **We thought that the scheduler had the longest turns.** The benchmark submitted no recipes. Once it did, every worker blocked for 2.5 to 3 s in each review while ten recipes waited among 4,096 workers:
+  choosing who compiles took the largest of all limits once for each worker. That is now done once for each placement, and the worker's longest turn there is 0.04 to 0.11 s.
+- **We read 0.23 s in a trivial function as noise.** It ran just after the reports' 4,096 run states were freed.
+- **We took the ten jobs of the benchmark for a worst case.** They are equal, so the scheduler works out which ranks are alike only once. Ten different jobs cost a new scheduler's thread more.
+
+The added turn shifted the simulator's random numbers, and three seeds then showed older faults: [3082](bugs/3082-blocked-job-keeps-the-next-run-out.md),
+an epoch for the end of a detour around a worker that no longer served, and a second probe of every worker that raced with its own retry.
+
+## The first step of 16,384 bridges
+
+With 4,096 bridges on a busy machine, a rank cost 13 ms until its first step, and its worker 11 ms. No part of that is large. A rank makes five or six connections, runs 20 to 35 ticks, and works out its cuts, which is a tenth.
+A fifth is the garbage collector, only because the benchmark keeps 256 bridges in a process. Two small things went: a worker reviewed all its ranks whenever one left the lobby,
+and it switched to a thread for each of 3,800 buffers of one page. Neither was timed by itself.
+
 ## What is left
 
-The first job moves about 4,300 ranks one at a time, and that is worked out three times. Moving many at once would place them differently.
-A later submit spends its time about evenly on checking the document, on two arrangements and on two plans. A new scheduler opens all jobs' reads in one turn.
+The first job still moves about 4,300 ranks one at a time. Moving many at once would place them differently.
+While a worker is cut off, `Membership.would_change` still runs on each tick.

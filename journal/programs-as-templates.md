@@ -94,3 +94,22 @@ Fourteen sent the same number of messages, and the full POD sent 282 in place of
 - Running the language's whole suite with every decomposition declared staggered found one more bug: a shortcut for blocks that line up cut by cells, and not by blocks.
 - A stencil on staggered blocks joins a copy of the block for each shift, where on a grid it joins one slab at a time. It compiles four times slower than on a grid.
 - A peek that borrows a state still compares the two programs task by task, and a capture's document still lists each partition's size.
+
+## Staggered blocks, again
+
+A `Varying` calls a function once for each distinct value. A grid has a few dozen ranges on an axis, but staggered blocks have tens of thousands, and their pairs more.
+These are CPU seconds for the Laplacian on 16,384 staggered blocks, on a busy machine, where aligned blocks took 0.5 to 0.7.
+
+| Step | Seconds |
+|---|---|
+| Before | 6.2 |
+| Overlaps, places in a join and the search for near blocks work on arrays of starts, steps and lengths (`Ranges`). Only an axis with index lists goes through Python. | 3.0 |
+| A read's spans stay an array in the template and in its pages (`IntegerTuples`). | 2.6 to 3.0 |
+| Pages are slices of arrays that are sorted once, and a value that all tasks share is no `Varying`. | 2.2 |
+
+Such a stencil has twice the tasks, so the factor cannot fall below two.
+
+The main job gained far less than we had reckoned. We expected a third from not weighing ranks whose reads include their hull, from numbering sorted rows without a sort, and from the sorted pages.
+Side by side on one core it gained about a tenth. `reads_of` fell from 22% of the samples to 12%, but the process now has three times the page faults, probably because its largest freed block is smaller and the allocator therefore trims sooner.
+The job's document grew from 0.50 to 0.67 MB, although its pages did not: they now compress worse together.
+Fewer pages would save about a seventh, and were rejected on paper, since every worker would then fetch a larger part of a large program.
