@@ -24,6 +24,7 @@ from tailrace.protocol.state_machine import (
     DeferredTask,
     Ending,
     Link,
+    Machine,
     Message,
     Payload,
 )
@@ -41,10 +42,34 @@ from tailrace.scheduler.state_machine import Scheduler
 logger = logging.getLogger("tailrace")
 
 
+AnyMachine = TypeVar("AnyMachine", bound=Machine)
 M = TypeVar("M", bound=Scheduler | StandIn)
 
 
-class _LogShell(Shell[M]):
+class _RestingShell(Shell[AnyMachine]):
+    """While its machine only has heartbeats to send, it wakes once for each, and runs the ticks together."""
+
+    _ticks_due = 1
+
+    @property
+    def may_rest(self) -> bool:
+        return True
+
+    def schedule_tick(self) -> None:
+        for _ in range(self._ticks_due - 1):
+            self.tick()
+        self._ticks_due = TIMEOUTS.beat if self.may_rest else 1
+        self._timer = self._loop.call_later(self._ticks_due * TICK_S, self._tick)
+
+    def flush(self) -> None:
+        super().flush()
+        if self._timer and self._ticks_due > 1 and not self.may_rest:
+            self._timer.cancel()
+            self._ticks_due = 1  # The ticks of the rest must not count against what begins now.
+            self.schedule_tick()
+
+
+class _LogShell(_RestingShell[M]):
     def __init__(self, machine: M, contact_file: Path, token: str) -> None:
         super().__init__(machine, scheduler=str(contact_file), token=token)
         self._folder = LogFolder(contact_file)
@@ -71,6 +96,10 @@ class StandInShell(_LogShell[StandIn]):
         """`ended` is set once the process should end."""
         super().__init__(machine, contact_file, token)
         self._ended = ended
+
+    @property
+    def may_rest(self) -> bool:
+        return not self.machine.wants_to_lead()
 
     def opened(self, link: Link) -> None:
         """A stand-in leads only with a token that a worker has accepted."""
@@ -109,10 +138,14 @@ class SchedulerShell(_LogShell[Scheduler]):
         # Those who have no contact file cannot know its name.
         self.names = [own.name, own.address, SCHEDULER]
 
+    @property
+    def may_rest(self) -> bool:
+        return False
+
     async def lead(self, listener: socket.socket) -> None:
         """Returns once the process should end, or another scheduler has claimed the cluster."""
         machine = self.machine
-        heartbeats = Shell(Heartbeats(machine, machine.log, self._own.path), token=self.token)
+        heartbeats = _RestingShell(Heartbeats(machine, machine.log, self._own.path), token=self.token)
         loops.background().call_soon_threadsafe(heartbeats.start)
         self.start()
         self.spawn(self._keep_contact_file())

@@ -77,7 +77,7 @@ class StandIn(Machine):
         """Whether the process should end."""
 
     @abstractmethod
-    def _wants_to_lead(self) -> bool: ...
+    def wants_to_lead(self) -> bool: ...
 
     @abstractmethod
     def _claim_after(self, canvass: Canvass) -> Entry | None:
@@ -92,7 +92,7 @@ class StandIn(Machine):
             self._canvass.closed(link, ending)
 
     def watch(self, heard: Set[Link]) -> None:
-        is_waiting = self._wants_to_lead() and not self.log.is_stalled
+        is_waiting = self.wants_to_lead() and not self.log.is_stalled
         self._waited_ticks = self._waited_ticks + 1 if is_waiting else 0
         if canvass := self._canvass:
             canvass.quiet_ticks += 1
@@ -103,7 +103,7 @@ class StandIn(Machine):
         entry = self.log.latest
         if entry.leader != self._leader:
             self._leader, self._waited_ticks = entry.leader, 0
-        is_standing = self._wants_to_lead() and not (self.won or self.log.pending)
+        is_standing = self.wants_to_lead() and not (self.won or self.log.pending)
         if self._canvass and not (is_standing and self._canvass.entry is entry):
             self._end_canvass()
         if not is_standing:
@@ -151,7 +151,7 @@ class WorkersStandIn(StandIn):
             self._vacancy = None
         super().watch(heard)
 
-    def _wants_to_lead(self) -> bool:
+    def wants_to_lead(self) -> bool:
         """A log that lacks the worker's own epoch may be a mere copy, in which a claim would stop nobody."""
         roster = self.log.latest.roster
         if self._vacancy is None or roster.epoch < self._vacancy.epoch:
@@ -195,7 +195,7 @@ class ReplacedScheduler(StandIn):
         is_awaited = entry.leader.is_stand_in and entry.cluster == self._own.cluster and entry.roster.members
         return not (self.won or is_awaited)
 
-    def _wants_to_lead(self) -> bool:
+    def wants_to_lead(self) -> bool:
         return not self.is_over
 
     def _claim_after(self, canvass: Canvass) -> Entry | None:
