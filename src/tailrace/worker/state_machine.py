@@ -41,10 +41,19 @@ from tailrace.worker.storage.programs import Programs
 from tailrace.worker.storage.replicas import Item, Replicas
 from tailrace.worker.view import View
 
-_FROM_RANKS = m.Join | m.Attach | m.RankStatus | m.AnyCopy | m.Beat
+_FROM_RANKS = m.Join | m.Attach | m.RankStatus | m.Replicate | m.AnyCopy | m.Beat
 _FROM_EXECUTORS = tasks.Value | tasks.Carried | blobs.Blob | tasks.Outcome | tasks.Finished
 _FROM_OTHERS = (
-    m.Routed | m.Got | m.Saved | m.NextState | Timestamp | ProgressReport | m.Poll | m.Take | m.Leading
+    m.Routed
+    | m.Want
+    | m.Got
+    | m.Saved
+    | m.NextState
+    | Timestamp
+    | ProgressReport
+    | m.Poll
+    | m.Take
+    | m.Leading
 )
 _ROUTINE = frozenset(get_args(_FROM_RANKS | _FROM_EXECUTORS | _FROM_OTHERS))
 """These messages come often, and do not by themselves call for a review."""

@@ -154,8 +154,9 @@ class Ranks:
             case m.Lack():
                 self._replicas.ask_elsewhere(link, message.keys)
             case m.Replicate():
-                session.to_replicate.update(key for key in message.keys if _may_send(attach.rank, key))
-                self._replicate(session)
+                keys = {key for key in message.keys if _may_send(attach.rank, key)}
+                session.to_replicate |= keys
+                self._replicate(session, keys)
 
     def closed(self, link: Link, ending: Ending) -> None:
         self._excess.closed(link)
@@ -199,7 +200,7 @@ class Ranks:
 
     def replicated(self, key: m.Key) -> None:
         if session := self._sessions.get(key.partition):
-            self._replicate(session)
+            self._replicate(session, {key})
 
     def announce(self, news_from: int) -> None:
         """Follows a new run state, whose schedule matters to the ranks from the step `news_from` on."""
@@ -208,7 +209,7 @@ class Ranks:
             if not session.gone:
                 session.unheard_from = min(session.unheard_from, news_from)
                 self._send_schedule_if_due(rank, session)
-                self._replicate(session)
+                self._replicate(session, session.to_replicate)
 
     def watch(self, heard: Set[Link], stale: bool, common_ticks: int) -> None:
         """All workers send their heartbeats together, by `common_ticks`.
@@ -396,7 +397,7 @@ class Ranks:
         self.received_bytes += len(payload)
         self._replicas.add(copy, payload, shared=False)
         session.received.append(copy.key)
-        self._replicate(session)
+        self._replicate(session, {copy.key})
 
     def _tell(self, session: RankSession, message: Message) -> None:
         if session.link is not None:
@@ -405,11 +406,11 @@ class Ranks:
                 session.received = []
             self._machine.send(session.link, message)
 
-    def _replicate(self, session: RankSession) -> None:
-        """Passes on to the standby what the rank is waiting for, as it comes, and says when it is there."""
+    def _replicate(self, session: RankSession, changed: set[m.Key]) -> None:
+        """Passes on to the standby those of these items that the rank waits for, and says which are there."""
         if self._view.is_sealed and len(self._view.placement.members) == 1:
             return  # One copy is enough for a lone worker, but the seal may be for another that has come.
-        if keys := sorted(session.to_replicate):
+        if keys := sorted(session.to_replicate & changed):
             for key in keys:
                 self._replicas.share(key)
             done = [key for key in keys if self._replicas.is_replicated(key) or self._view.is_obsolete(key)]

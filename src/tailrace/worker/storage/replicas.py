@@ -193,7 +193,10 @@ class Replicas:
             self._replicated(key)
         elif not self._view.is_sealed:
             link = self._link_for(item, next(iter(item.waiting)))
-            if fresh:
+            # Once every copy is in its place, the standby cannot have what was only its rank's.
+            is_of_step = key.kind in (Kind.PIECE, Kind.TIMESTAMP) and key.step >= 0
+            is_small = channel_for(item.payload) is Channel.CONTROL
+            if fresh or (is_of_step and is_small and self._view.run_state.complete):
                 self._send(link, item, first_saved=key.step)
             else:
                 self._machine.send(link, Have([key]))
