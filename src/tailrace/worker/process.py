@@ -61,6 +61,7 @@ from tailrace.worker.execution.executors import Executor
 from tailrace.worker.ingest.intake import LARGE_BYTES, Intake
 from tailrace.worker.ingest.link_test import PADDING, LinkTest
 from tailrace.worker.ingest.link_timer import LinkTimer
+from tailrace.worker.ingest.turns import Turns
 from tailrace.worker.meter import Meter
 from tailrace.worker.state_machine import Store
 from tailrace.worker.step_timer import StepTimer
@@ -172,6 +173,7 @@ class _StoreShell(Shell[Store]):
         self._link_timer = LinkTimer(self._intake, self._test_link, machine.view)
         self._fillers = Fillers()
         self._deposits = Deposits(self._arena, self._make_room_and_take)
+        self._reading_turns = Turns()
         self._executors: dict[Link, Executor] = {}
         self._step_timer = StepTimer(self._link_timer, machine.pipelines, self._executors)
         self._meter = Meter(machine, self._intake, self._executors)
@@ -243,6 +245,7 @@ class _StoreShell(Shell[Store]):
             self._intake.begin(link, message.key, size_bytes, self.machine.view.priority_of(message.key))
             if size_bytes < mmap.PAGESIZE and message.is_summary:  # Copying it costs less than sharing it.
                 return memoryview(bytearray(size_bytes))
+            self._reading_turns.begin(self.connections[link], size_bytes)
             return self._take_buffer(link, size_bytes)
         if isinstance(message, Blob):
             self.connections[link].fillers = self._fillers
