@@ -245,7 +245,9 @@ class _StoreShell(Shell[Store]):
             self._intake.begin(link, message.key, size_bytes, self.machine.view.priority_of(message.key))
             if size_bytes < mmap.PAGESIZE and message.is_summary:  # Copying it costs less than sharing it.
                 return memoryview(bytearray(size_bytes))
-            self._reading_turns.begin(self.connections[link], size_bytes)
+            uncommitted = self.machine.view.run_state.schedule.uncommitted
+            if not uncommitted or message.key.step <= uncommitted[0]:
+                self._reading_turns.begin(self.connections[link], size_bytes)
             return self._take_buffer(link, size_bytes)
         if isinstance(message, Blob):
             self.connections[link].fillers = self._fillers

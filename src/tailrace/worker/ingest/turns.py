@@ -2,6 +2,9 @@
 
 A step's pieces all come at once, and each lies whole in its socket. Left alone, the loop would read every one
 of them before it passed the first to an executor, or looked at an urgent result on another link.
+
+Short turns cost about a quarter of the highest rate. So a piece takes turns only if every earlier step has
+been committed.
 """
 
 import asyncio
