@@ -400,8 +400,8 @@ class Bridge:
         predictor, deadline = self._prompt_on_request, began + WAIT_SHARE * self.put_timeout
         if wait is None:
             predictor, deadline = self._prompt_by_default, min(deadline, now + DEFAULT_WAIT_S)
-        if wait is None and not predictor.is_trial(receipt.step):  # Nobody would wait for the copies.
-            return None
+            if not predictor.is_trial(receipt.step, 0 if starved else machine.outbox.backlog(receipt.step)):
+                return None  # Nobody would wait for the copies.
         machine.outbox.awaited = receipt.step
         predictor.time(receipt, deadline)
         # If the primary cannot receive all of its ranks' pieces in time, waiting only delays the step.

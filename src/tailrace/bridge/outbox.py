@@ -103,6 +103,13 @@ class Outbox:
     def pending(self) -> list[int]:
         return [step for step, entry in self.entries.items() if entry.is_pending]
 
+    def backlog(self, step: int) -> int:
+        """How many steps before this one are pending, in an unbroken row. It needs no lock."""
+        first = step
+        while (entry := self.entries.get(first - 1)) and entry.is_pending:
+            first -= 1
+        return step - first
+
     def undelivered(self) -> list[int]:
         parked = [step for step, entry in self.parked.items() if entry.is_pending]
         return sorted(self.abandoned + self.pending() + parked)

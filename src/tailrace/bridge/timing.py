@@ -38,12 +38,13 @@ class AcceptancePredictor:
         """Whether a starved thread should wait after a late step, since it sees a verdict only by waiting."""
         return self._step_s >= LONG_STEP_S and self.is_trial(step)
 
-    def is_trial(self, step: int) -> bool:
+    def is_trial(self, step: int, backlog: int = 0) -> bool:
         """Whether to find out if this step can be accepted in time, which takes second copies.
 
         All ranks try again in the same step, so that the others are not held up by one of them in each.
+        The `backlog` of earlier pending steps is copied too, so a longer one makes the trials rarer.
         """
-        return self._late_streak < TRIES or step % RETRY_STEPS == 0
+        return self._late_streak < TRIES or step % (RETRY_STEPS * 2 ** backlog.bit_length()) == 0
 
     def time(self, receipt: Receipt, deadline: float) -> None:
         (last_step, last_deadline), self._last_timed = self._last_timed, (receipt.step, deadline)

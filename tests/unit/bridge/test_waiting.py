@@ -42,6 +42,16 @@ def test_after_late_verdicts_only_some_steps_get_second_copies_until_one_is_prom
     assert predictor.is_prompt
 
 
+@pytest.mark.parametrize("backlog", [0, 1, 3, 20, 63])
+def test_trials_copy_one_step_in_sixteen_at_most_however_long_the_backlog_is(backlog):
+    predictor = AcceptancePredictor(4)
+    for step in range(3):
+        predictor.time(Receipt(step, "accepted"), deadline=-1)
+    predictor.review()
+    trials = sum(predictor.is_trial(step, backlog) for step in range(4096))
+    assert 0 < trials * (backlog + 1) <= 4096 / 16
+
+
 def test_a_worker_judges_by_the_sizes_until_it_has_timed_a_piece():
     clock = mock.Mock(return_value=5.0)
     intake = Intake({1: mock.Mock()}, clock)
