@@ -1,17 +1,20 @@
 """A store's epochs and amendments, and its side of the ranks: events in and actions out."""
 
+from unittest import mock
+
 import pytest
 from msgspec.structs import replace
 
 from tailrace.protocol.control.jobs import COORDINATOR
 from tailrace.protocol.control.placement import Watermark
-from tailrace.protocol.control.progress_report import NO_REVISION
+from tailrace.protocol.control.progress_report import NO_REVISION, ProgressReport
 from tailrace.protocol.control.run_state import GivenUp, RunState, Schedule
 from tailrace.protocol.state_machine import EXECUTOR, SCHEDULER, Ending
 from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire import messages as m
 from tailrace.protocol.wire import tasks
 from tailrace.worker.cluster.peers import BULK_BYTES
+from tailrace.worker.ingest.ranks import Ranks
 from tests.unit.machines import RANK_TIMEOUT_TICKS, RUN, DrivenStore, job, job_document, member, piece
 
 NOBODY = frozenset()
@@ -215,6 +218,41 @@ def test_a_piece_goes_to_the_standby_only_when_asked_for_and_is_replicated_once_
     assert store.take("rank1", m.Replicated) == []
     assert store.confirm() == [piece(0, 1)]
     assert store.take("rank1", m.Replicated) == [m.Replicated([piece(0, 1)])]
+
+
+@pytest.mark.parametrize(
+    ("complete", "size_bytes", "expected"),
+    [(True, 16, m.TileCopy), (True, BULK_BYTES, m.Have), (False, 16, m.Have)],
+)
+def test_only_a_small_piece_that_the_standby_cannot_have_is_sent_unasked(
+    store, complete, size_bytes, expected
+):
+    store.follow([0], reached=1, complete=complete)
+    store.hear("bulk1", m.TileCopy(piece(0, 1), [], 0, [1]), payload=bytes(size_bytes))
+    store.hear("bulk1", m.Replicate([piece(0, 1)]))
+    assert [type(sent) for sent in store.take("b", m.Copy | m.Have)] == [expected]
+
+
+def test_a_store_with_nothing_to_do_builds_a_report_only_for_each_heartbeat(store):
+    store.hear(EXECUTOR, tasks.Loaded(1))
+    store.follow([0], reached=0)
+    with mock.patch.object(Ranks, "progress", autospec=True, side_effect=Ranks.progress) as reports:
+        for _ in range(2 * TIMEOUTS.beat):
+            store.hear("rank1", m.Beat())
+            assert store.records() == []
+            store.tick(1)
+    assert reports.call_count == 2
+
+
+@pytest.mark.parametrize("idle_ticks", range(TIMEOUTS.beat))
+def test_a_piece_is_reported_with_the_next_tick(store, idle_ticks):
+    store.hear(EXECUTOR, tasks.Loaded(1))
+    store.follow([0], reached=0)
+    store.tick(idle_ticks)
+    store.take(SCHEDULER, ProgressReport)
+    store.hear("bulk1", m.TileCopy(piece(0, 1), [], 0, [1]), payload=bytes(16))
+    store.tick(1)
+    assert [report.reached for report in store.take(SCHEDULER, ProgressReport)] == [1]
 
 
 def test_a_rank_cannot_supply_another_ranks_piece(store):
