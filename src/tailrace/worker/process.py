@@ -79,6 +79,8 @@ MEMORY_CHECK_TICKS = 10
 REUSED_STATE_BYTES = 1 << 20
 MAPPED_BYTES = 8 << 20
 """A result or an intermediate value of this size gets its own mapping, since `malloc` keeps what is freed."""
+_MAY_BE_SHARED = tasks.Arrived | Blob | tasks.Table
+"""An executor reads the payloads of these in the shared memory, if they lie there."""
 
 
 def serve(
@@ -242,7 +244,8 @@ class _StoreShell(Shell[Store]):
     def allocate(self, link: Link, message: Message, size_bytes: int) -> memoryview:
         if isinstance(message, TileCopy):
             self.connections[link].fillers = self._fillers
-            self._intake.begin(link, message.key, size_bytes, self.machine.view.priority_of(message.key))
+            priority = self.machine.view.priority_of(message.key) if size_bytes >= LARGE_BYTES else 0
+            self._intake.begin(link, message.key, size_bytes, priority)
             if size_bytes < mmap.PAGESIZE and message.is_summary:  # Copying it costs less than sharing it.
                 return memoryview(bytearray(size_bytes))
             uncommitted = self.machine.view.run_state.schedule.uncommitted
@@ -354,25 +357,28 @@ class _StoreShell(Shell[Store]):
         self.spawn(executor.start())
 
     def send(self, link: Link, to: Connection, message: Message, payload: Payload) -> None:
-        if isinstance(message, Blob | Copy) and self._may_lend(payload):
-            to.may_lend = self._may_lend
-        if isinstance(message, Order):
-            self._priorities[link] = memory_shares.priority_of(message, self.machine.view.placement)
-        if isinstance(message, tasks.Load | tasks.Begin) and link in self._executors:
-            task_bytes = self._shares.task_bytes
-            self._executors[link].allow(task_bytes, task_bytes // len(self._executors))
         if (
-            isinstance(message, tasks.Arrived | Blob | tasks.Table)
-            and isinstance(payload, memoryview)
+            isinstance(message, _MAY_BE_SHARED)
             and link in self._executors
+            and isinstance(payload, memoryview)
         ):
             to.send(message, payload, self._arena.offset(payload))
-        elif isinstance(message, Register) and (known := self._locator.known):
-            to.send(replace(message, cluster_in_file=known.cluster))
         elif isinstance(message, Schedule):
             to.send_latest(message)
         elif isinstance(message, Beat):
             to.send_latest(replace(message, intake_s=self._intake.slowest_s))
+        elif isinstance(message, Blob | Copy) and self._may_lend(payload):
+            to.may_lend = self._may_lend
+            to.send(message, payload)
+        elif isinstance(message, Order):
+            self._priorities[link] = memory_shares.priority_of(message, self.machine.view.placement)
+            to.send(message, payload)
+        elif isinstance(message, tasks.Load | tasks.Begin) and link in self._executors:
+            task_bytes = self._shares.task_bytes
+            self._executors[link].allow(task_bytes, task_bytes // len(self._executors))
+            to.send(message, payload)
+        elif isinstance(message, Register) and (known := self._locator.known):
+            to.send(replace(message, cluster_in_file=known.cluster))
         elif isinstance(message, Assignment):
             to.send(replace(message, intake_s=self._intake.slowest_s))
         elif isinstance(message, WorkerStats):
@@ -505,9 +511,9 @@ class _StoreShell(Shell[Store]):
 
         A gigabyte of fresh pages can take seconds, which would block the event loop.
         """
-        is_fresh = not self._arena.has_idle(size_bytes)
+        needs_pages = size_bytes >= LARGE_BYTES and not self._arena.has_idle(size_bytes)
         buffer = self._make_room_and_take(size_bytes)
-        if is_fresh and size_bytes >= LARGE_BYTES:
+        if needs_pages:
             self._intake.hold_until(link, asyncio.ensure_future(fault_in(buffer)))
         return buffer
 

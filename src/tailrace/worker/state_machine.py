@@ -595,6 +595,8 @@ class Store(Machine):
         key = item.copy.key
         if key.kind in _MADE_BY_STEPS:
             self._stirred.add(key.pipeline)
+        elif key.kind is m.Kind.TIMESTAMP:  # The root tells the scheduler at once that a step has begun.
+            self._ranks.has_news |= self.view.me == self.view.placement.root
         elif key.kind is not m.Kind.PIECE:
             self._needs_review = True
         self._ranks.note(item.copy)

@@ -44,6 +44,8 @@ class Intake:
     def __init__(
         self, connections: Mapping[Link, Connection], clock: Callable[[], float] = monotonic
     ) -> None:
+        self.slowest_s = 0.0
+        """How long a large piece may take to come. Every heartbeat to a rank says so."""
         self._slowest = (0.0, 0)
         """The longest that a piece has taken lately, and its rank."""
         self._connections, self._clock = connections, clock
@@ -54,16 +56,11 @@ class Intake:
         self._bytes_per_s = BEST_BYTES_PER_S
         """The rate at which pieces have come lately. It only halves in a tick, so a pause costs little."""
         self._took_s: deque[float] = deque(maxlen=1)
-        self._least_s = 0.0
         self._ended_bytes = 0
         self._ended_s = self._busy_since = 0.0
         self._completed = False
         """Whether a large piece has been completed since the last tick."""
         self._at_last_tick = self.totals()
-
-    @property
-    def slowest_s(self) -> float:
-        return max(self._took_s, default=self._least_s)
 
     def totals(self) -> tuple[int, float]:
         """The bytes of pieces that have been read so far, and for how long any has been on its way."""
@@ -78,7 +75,7 @@ class Intake:
     def expect(self, sizes: list[int]) -> None:
         """Resets the transfer times for a new placement's pieces. Two steps' worth of times are kept."""
         self._took_s = deque(maxlen=2 * len(sizes))
-        self._least_s = sum(size for size in sizes if size >= LARGE_BYTES) / BEST_BYTES_PER_S
+        self.slowest_s = sum(size for size in sizes if size >= LARGE_BYTES) / BEST_BYTES_PER_S
 
     def begin(self, link: Link, key: Key, size_bytes: int, priority: int = 0) -> None:
         connection, now = self._connections[link], self._clock()
@@ -105,6 +102,7 @@ class Intake:
         self._slowest = max(self._slowest, (took_s, arrival.key.partition))
         if arrival.size_bytes >= LARGE_BYTES:
             self._took_s.append(took_s)
+            self.slowest_s = max(self._took_s, default=self.slowest_s)
             self._completed = True
             self._throttle()
 

@@ -357,8 +357,10 @@ class Ranks:
                 self._tell(session, self._view.run_state.schedule.for_rank(rank))
 
     def _send_schedule_if_due(self, rank: int, session: RankSession) -> None:
+        if session.unheard_from == FOREVER:
+            return
         position = max(session.reached, session.status.position) if session.status else FOREVER
-        if session.unheard_from < min(position + NOTICE_STEPS, FOREVER):
+        if session.unheard_from < position + NOTICE_STEPS:
             session.unheard_from = FOREVER
             self._tell(session, self._view.run_state.schedule.for_rank(rank))
 
@@ -408,6 +410,8 @@ class Ranks:
 
     def _replicate(self, session: RankSession, changed: set[m.Key]) -> None:
         """Passes on to the standby those of these items that the rank waits for, and says which are there."""
+        if not session.to_replicate:
+            return
         if self._view.is_sealed and len(self._view.placement.members) == 1:
             return  # One copy is enough for a lone worker, but the seal may be for another that has come.
         if keys := sorted(session.to_replicate & changed):
