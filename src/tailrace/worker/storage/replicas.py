@@ -9,7 +9,7 @@ primary offers the tile to the new one as a spare, in case the rank can no longe
 """
 
 from collections import Counter
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 
 from tailrace.protocol.state_machine import Link, Machine, Payload
@@ -64,6 +64,8 @@ class Replicas:
         self.results: dict[Key, Item] = {}
         self._machine, self._peers, self._view = machine, peers, view
         self._added, self._replicated = added, replicated
+        self._blobs: dict[tuple[int, int], dict[Key, Blobs]] = {}
+        """By partition and pipeline: the blobs of those states that have any."""
         self._expected: dict[Key, _Expected] = {}
         self._moving: set[Key] = set()
         """The items that were announced in this epoch, and that some holder has yet to confirm."""
@@ -93,12 +95,9 @@ class Replicas:
         whole = {piece for piece, count in counts.items() if count == needed[piece]}
         return whole | {(key.step, key.partition) for key in self._expected if pipeline in key.readers}
 
-    def blobs_beside(self, key: Key) -> Iterator[Blobs]:
+    def blobs_beside(self, key: Key) -> Iterable[Blobs]:
         """Returns the blobs of each state held here that has the key's partition and pipeline."""
-        family = (key.partition, key.pipeline)
-        return (
-            item.blobs for other, item in self.items.items() if (other.partition, other.pipeline) == family
-        )
+        return self._blobs.get((key.partition, key.pipeline), {}).values()
 
     def is_replicated(self, key: Key) -> bool:
         """Whether both of its workers hold it."""
@@ -163,6 +162,8 @@ class Replicas:
         key, expected = copy.key, self._stop_expecting(copy.key)
         if key not in self._table(key) and not self._view.is_obsolete(key):
             self._table(key)[key] = Item(copy, payload, False, blobs=blobs or {})
+            if blobs:
+                self._blobs.setdefault((key.partition, key.pipeline), {})[key] = blobs
             self._added(self._table(key)[key])
         if fresh:
             self.share(key, fresh=True)
@@ -266,7 +267,10 @@ class Replicas:
             self.drop(key)
 
     def drop(self, key: Key) -> None:
-        self._table(key).pop(key, None)
+        if (item := self._table(key).pop(key, None)) and item.blobs:
+            del self._blobs[key.partition, key.pipeline][key]
+            if not self._blobs[key.partition, key.pipeline]:
+                del self._blobs[key.partition, key.pipeline]
         self._moving.discard(key)
         self._stop_expecting(key)
 
