@@ -26,7 +26,6 @@ from tailrace.executor.peaks import Peaks
 from tailrace.executor.runner import UNPLANNED_BYTES, Runner
 from tailrace.net import frames
 from tailrace.net.activity import IDLE, LOADING, SPOILED_STATUS, Activity
-from tailrace.net.system import shared_pages
 from tailrace.protocol.state_machine import Message, Payload
 from tailrace.protocol.wire import tasks
 from tailrace.protocol.wire.blobs import Blob
@@ -104,7 +103,7 @@ class MemoryLimit:
 
 def main(store: socket.socket, arena_fd: int, activity_fd: int) -> None:
     set_up_after_fork()
-    arena = shared_pages.map_file(arena_fd, mmap.PROT_READ).data.toreadonly()
+    arena = memoryview(mmap.mmap(arena_fd, 0, prot=mmap.PROT_READ))
     activity = Activity(activity_fd)
     inbox, runner, limit = Inbox(store, arena), Runner(activity), MemoryLimit(activity)
     outbox = Outbox(store, inbox, arena_fd)

@@ -280,7 +280,8 @@ class _StoreShell(Shell[Store]):
             self._hear_of_scratch(link, message)
             return
         if isinstance(message, tasks.Allocate) and link in self._executors:
-            self.spawn(self._answer_allocate(self.connections[link], self._executors[link], message))
+            self.connections[link].send(self._deposits.allocate(self._executors[link], message))
+            self.connections[link].drain()
             return
         if isinstance(message, Wait) and message.fatal:
             signal.raise_signal(signal.SIGTERM)
@@ -318,10 +319,6 @@ class _StoreShell(Shell[Store]):
             self._locator.others = view.placement.schedulers
             self._intake.expect(sizes := view.piece_sizes())
             self.spawn(self._arena.prepare(sizes, view.steps_kept, self._idle_room_bytes))
-
-    async def _answer_allocate(self, to: Connection, executor: Executor, request: tasks.Allocate) -> None:
-        to.send(await self._deposits.allocate(executor, request))
-        to.drain()
 
     def opened(self, link: Link) -> None:
         if link == self._scheduler_link:

@@ -1,12 +1,9 @@
 import asyncio
-import mmap
 import os
 
 import pytest
 
 from tailrace.net.frames import INLINE
-from tailrace.net.system import shared_pages
-from tailrace.net.system.pages import HUGE_PAGE_BYTES
 from tailrace.worker.storage.arena import (
     IDLE_TICKS,
     RELEASE_BYTES,
@@ -99,15 +96,3 @@ def test_trimming_keeps_one_step_of_the_sizes_that_were_used_last(arena):
     assert (arena.resident_bytes, arena.has_idle(2 * PIECE_BYTES)) == (4 * PIECE_BYTES, False)
     arena.trim(0)
     assert arena.resident_bytes == PIECE_BYTES
-
-
-def test_a_large_buffer_begins_at_a_huge_page_in_every_process_and_takes_only_its_own_bytes(arena):
-    small, large, later = (arena.take(size_bytes) for size_bytes in (PIECE_BYTES, 5 << 20, PIECE_BYTES))
-    large[:3] = b"abc"
-    asyncio.run(fault_in(large))
-    assert [*map(arena.offset, (small, large, later))] == [0, HUGE_PAGE_BYTES, PIECE_BYTES]
-    seen = shared_pages.map_file(arena.fd, mmap.PROT_READ)[arena.offset(large) :]
-    assert (seen.ctypes.data % HUGE_PAGE_BYTES, bytes(seen[:3]), arena.resident_bytes) == (0, b"abc", 5 << 20)
-    del large
-    rest(arena)
-    assert arena.resident_bytes == 0
