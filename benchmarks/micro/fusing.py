@@ -2,22 +2,22 @@
 
 uv run python -m benchmarks.micro.fusing
 
-One thread receives and hashes pieces over loopback, and runs the main job's two kernels, all with the
-product's own native code. There is no control plane, so the figures are floors.
+One thread receives and hashes pieces over loopback, and runs the main job's two kernels
+in the product's own native code. There is no control plane, so the figures are floors.
 """
 
 import multiprocessing
 import socket
 import time
-from collections.abc import Callable
+from itertools import product
 from statistics import median
 
 import numpy as np
+from xxhash import xxh3_64
 
 from tailrace.executor.kernels.chains import SINGLE, Chain
 from tailrace.executor.kernels.reducers import Fold
-from tailrace.net import _receiver, filling, sockets
-from tailrace.net.stream.checksums import checksum
+from tailrace.net import filling, sockets
 from tailrace.simd import _native
 from tailrace.worker.storage.arena import Arena
 
@@ -39,26 +39,27 @@ def send(link: socket.socket) -> None:
         link.sendall(SAMPLE)
 
 
-def cpu_ms(link: socket.socket, store: np.ndarray, rows: int, passes: list[list[Callable | None]]) -> float:
-    """Each pass goes over a piece in stretches of `rows`. None among its kernels stands for receiving."""
-    began, found = time.thread_time(), set()
+def cpu_ms(link: socket.socket, store: np.ndarray, rows: int, passes: list[list[str]]) -> float:
+    """A pass that has several stages runs them all on one stretch of `rows` after another."""
+    running, found = xxh3_64(), set()
+
+    def receive(now: np.ndarray, before: np.ndarray) -> None:
+        room = now.data.cast("B")
+        for start in range(0, len(room), filling.WAKE_BYTES):
+            link.recv_into(stretch := room[start : start + filling.WAKE_BYTES], 0, socket.MSG_WAITALL)
+            running.update(stretch)
+
+    stages, began = {"receive": receive, "growth": growth, "scatter": scatter}, time.thread_time()
     for now, before in zip(*store, strict=True):
         link.send(b"!")
-        running = _receiver.begin_checksum()
-        for kernels in passes:
-            length = rows if len(kernels) > 1 else ROWS
-            for first in range(0, ROWS, length):
-                stretch = slice(first, first + length)
-                for kernel in kernels:
-                    room = now[stretch].data.cast("B")
-                    while not kernel and room:
-                        turn = link.fileno(), room, running, filling.WAKE_BYTES, filling.TURN_MS
-                        room = room[_receiver.receive(*turn)[0] :]
-                    if kernel:
-                        kernel(now[stretch], before[stretch])
-        found.add(_receiver.digest(running))
+        running.reset()
+        for names in passes:
+            length = rows if len(names) > 1 else ROWS
+            for first, name in product(range(0, ROWS, length), names):
+                stages[name](now[first : first + length], before[first : first + length])
+        found.add(running.digest())
     used_s = time.thread_time() - began
-    assert found == {checksum(SAMPLE)}
+    assert found == {xxh3_64(SAMPLE).digest()}
     return 1e3 * used_s / PIECES
 
 
@@ -71,12 +72,12 @@ def main() -> None:
     store = np.frombuffer(buffer, np.float32).reshape(2, PIECES, ROWS, FEATURES)
     store[:] = SAMPLE
     designs = {
-        "receive and hash": (ROWS, [[None]]),
-        "  and the growth rate": (ROWS, [[None], [growth]]),
-        "  and the PCA, all apart, as today": (ROWS, [[None], [growth], [scatter]]),
-        "both analyses in one process, 1 MB at a time": (4096, [[None], [scatter, growth]]),
-        "both in the store, 1 MB at a time": (4096, [[None, growth, scatter]]),
-        "both in the store, 256 kB at a time": (1024, [[None, growth, scatter]]),
+        "receive and hash": (ROWS, [["receive"]]),
+        "  and the growth rate": (ROWS, [["receive"], ["growth"]]),
+        "  and the PCA, all apart, as today": (ROWS, [["receive"], ["growth"], ["scatter"]]),
+        "both analyses in one process, 1 MB at a time": (4096, [["receive"], ["scatter", "growth"]]),
+        "both in the store, 1 MB at a time": (4096, [["receive", "growth", "scatter"]]),
+        "both in the store, 256 kB at a time": (1024, [["receive", "growth", "scatter"]]),
     }
     times = [[cpu_ms(link, store, *design) for design in designs.values()] for _ in range(REPEATS)]
     for name, own in zip(designs, zip(*times, strict=True), strict=True):

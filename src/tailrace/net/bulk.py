@@ -4,18 +4,20 @@ So a rank's pieces go out even while the solver holds the GIL, and a state does 
 """
 
 import asyncio
+import ctypes
 import errno
 from collections.abc import Callable, Iterable
 
+from xxhash import _xxhash  # type: ignore[attr-defined]
+
 from tailrace.errors import ClusterError
 from tailrace.net import _sender
-from tailrace.net.stream import checksums
 from tailrace.net.stream.segments import Segments
 from tailrace.net.system import pages
 from tailrace.protocol.state_machine import Payload
 
-_NATIVE_CHECKSUM = checksums.address_of("64bits")
-"""The address of the C function behind `checksums.checksum`."""
+_NATIVE_CHECKSUM = ctypes.cast(ctypes.CDLL(_xxhash.__file__).XXH3_64bits, ctypes.c_void_p).value
+"""The address of the C function behind `segments.checksum`."""
 
 
 class BulkWriter:

@@ -20,7 +20,7 @@ from tailrace.net.filling import Fillers
 from tailrace.net.frames import FrameReader
 from tailrace.net.gateway import Gateway
 from tailrace.net.handshake import HandshakeReader, Purpose
-from tailrace.net.stream import checksums, segments
+from tailrace.net.stream import segments
 from tailrace.net.stream.parsing import READ_BYTES, Reader
 from tailrace.net.stream.segments import Segments
 from tailrace.net.stream.tls import Tls
@@ -293,18 +293,22 @@ class Connection(asyncio.BufferedProtocol):
             self._fill_in_thread(self.fillers, self._reader)
 
     def _fill_in_thread(self, fillers: Fillers, reader: Reader) -> None:
+        def note_read(size_bytes: int) -> None:
+            self._count(size_bytes)
+            reader.advance(size_bytes)
+
         done = partial(self._filled, self.traffic.bytes_in)
-        self._filling = fillers.fill(self._fd, reader, self._count, done)
+        self._filling = fillers.fill(self._fd, reader.room(), note_read, done)
         if self._filling:
             self._pause_or_resume()
 
-    def _filled(self, before_bytes: int, error: int) -> None:
+    def _filled(self, before_bytes: int, error: OSError | None) -> None:
         """A thread has received more of a large payload, and gives the socket back."""
         self._filling = False
         if self._is_closing():
             return
         if error:
-            self._end(sockets.ending_of_error(error))
+            self._end(sockets.ending_of_error(error.errno))
             return
         self._pause_or_resume()
         if self.traffic.bytes_in > before_bytes:
@@ -402,7 +406,7 @@ class Connection(asyncio.BufferedProtocol):
         parts: list[Payload] = []
         for body in bodies:
             if self._segments:
-                parts.append(self._segments.header_for(body) + checksums.checksum(body))
+                parts.append(self._segments.header_for(body) + segments.checksum(body))
             parts.append(body)
         self.traffic.bytes_out += (size_bytes := sum(map(len, parts)))
         if size_bytes <= segments.COPIED_BYTES:

@@ -11,7 +11,6 @@ from hypothesis import strategies as st
 from tailrace.net import frames
 from tailrace.net.handshake import GREETING, PROOF_BYTES
 from tailrace.net.stream import segments
-from tailrace.net.stream.checksums import checksum
 from tailrace.net.system import pages
 from tailrace.protocol.state_machine import Use
 from tailrace.protocol.wire.messages import Beat, Wait
@@ -36,7 +35,7 @@ class End:
     def write(self):
         if self.unsent or self.segments.owes_header:
             for body in segments.take_bodies(self.unsent or [b""]):
-                self.in_flight += self.segments.header_for(body) + checksum(body) + body
+                self.in_flight += self.segments.header_for(body) + segments.checksum(body) + body
 
     def read(self, peer, most_bytes):
         room = self.segments.room()

@@ -11,7 +11,6 @@ import tailrace
 from tailrace.errors import ClusterError
 from tailrace.net import frames, handshake, powers
 from tailrace.net.stream import certificates, segments, tls
-from tailrace.net.stream.checksums import checksum
 from tailrace.protocol.state_machine import SCHEDULER, Use
 from tailrace.protocol.wire import messages as m
 from tests.system import PATIENCE_S
@@ -100,7 +99,7 @@ class Forger(Direction):
         mark, body = data[: segments.MARK_BYTES], self.forge(data[segments.OVERHEAD_BYTES :])
         its_round, number, _, *counts = segments.FIELDS.unpack_from(data, len(mark))
         header = mark + segments.FIELDS.pack(its_round, number, len(body), *counts)
-        return header + checksum(header) + checksum(body) + body
+        return header + segments.checksum(header) + segments.checksum(body) + body
 
 
 @encrypted_use

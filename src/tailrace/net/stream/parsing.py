@@ -2,7 +2,6 @@
 
 from abc import ABC, abstractmethod
 
-from tailrace.net import _receiver
 from tailrace.protocol.state_machine import Payload
 
 READ_BYTES = 16 << 10
@@ -21,8 +20,6 @@ class Reader(ABC):
         """Once the owner sets it, nothing more is parsed."""
         self.unfilled: memoryview | None = None
         """The rest of the buffer that is being filled, if there is one."""
-        self.running_checksum: _receiver.RunningChecksum | None = None
-        """If it is set, each stretch of that buffer is hashed as it comes, while it is in the cache."""
         self._inbox = memoryview(bytearray(inbox_bytes))
         self._unparsed = b""
 
@@ -43,15 +40,13 @@ class Reader(ABC):
         if self.unfilled is None:
             self.feed(self._inbox[:size_bytes])
             return
-        if self.running_checksum:
-            _receiver.update(self.running_checksum, self.unfilled[:size_bytes])
         self.advance(size_bytes)
         if not (self.unfilled or self.stopped):
             self.unfilled = None
             self._finish()
 
     def advance(self, size_bytes: int) -> None:
-        """Notes bytes that another thread has received into the buffer, and hashed. Nothing is passed on."""
+        """Like `filled` within a buffer, but nothing is passed on. So another thread may call it."""
         assert self.unfilled is not None
         self.unfilled = self.unfilled[size_bytes:]
 

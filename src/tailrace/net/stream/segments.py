@@ -19,9 +19,9 @@ import struct
 from collections import deque
 from typing import NamedTuple
 
+from xxhash import xxh3_64, xxh3_64_digest
+
 from tailrace.errors import ClusterError
-from tailrace.net import _receiver
-from tailrace.net.stream.checksums import checksum
 from tailrace.net.stream.parsing import READ_BYTES, Reader
 from tailrace.protocol.state_machine import Payload
 
@@ -42,6 +42,8 @@ does so at once, and otherwise waits until it has something to send anyway.
 """
 HOPELESS_TRIES = 3
 """A link counts as silent while the same segment has come damaged this often, so that work moves off it."""
+
+checksum = xxh3_64_digest
 
 
 def take_bodies(parts: list[Payload]) -> list[Payload]:
@@ -68,6 +70,7 @@ class _LargeBody(NamedTuple):
     buffer: memoryview
     is_in_place: bool
     """Whether the buffer is the next reader's own."""
+    running_checksum: xxh3_64
     expected_checksum: bytes
 
 
@@ -111,6 +114,12 @@ class Segments(Reader):
             self.unconfirmed.append(body)
         return header + checksum(header)
 
+    def advance(self, size_bytes: int) -> None:
+        """Hashes each stretch of a large body as it comes, while it is still in the processor's cache."""
+        assert self._large_body and self.unfilled is not None
+        self._large_body.running_checksum.update(self.unfilled[:size_bytes])
+        super().advance(size_bytes)
+
     def _parse(self, ready: memoryview) -> int:
         if self._seeks_mark and (dropped_bytes := self._seek_mark(ready)):
             return dropped_bytes
@@ -148,13 +157,12 @@ class Segments(Reader):
         room = self._reader.room()
         is_in_place = size_bytes <= len(room)
         self.unfilled = room[:size_bytes] if is_in_place else memoryview(bytearray(size_bytes))
-        self._large_body = _LargeBody(self.unfilled, is_in_place, expected)
-        self.running_checksum = _receiver.begin_checksum()
+        self._large_body = _LargeBody(self.unfilled, is_in_place, xxh3_64(), expected)
 
     def _finish(self) -> None:
-        assert self._large_body and self.running_checksum
-        (body, is_in_place, expected), self._large_body = self._large_body, None
-        if not self._accept(len(body), _receiver.digest(self.running_checksum), expected):
+        assert self._large_body
+        (body, is_in_place, running_checksum, expected), self._large_body = self._large_body, None
+        if not self._accept(len(body), running_checksum.digest(), expected):
             return
         if is_in_place:
             self._reader.filled(len(body))
