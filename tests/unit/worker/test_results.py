@@ -29,7 +29,7 @@ class Worker:
     """Stands for everything around a `ResultStore`. Every item is confirmed at once."""
 
     def __init__(self, pipelines, room_bytes, me=0, followed=()):
-        self.me, self.ticks, self.sent, self.results = me, 0, [], {}
+        self.me, self.epoch, self.ticks, self.sent, self.results = me, 1, 0, [], {}
         limit_bytes = memory.BASE_BYTES + int(room_bytes / memory.RESULT_SHARE)
         self.workers = [SimpleNamespace(memory_limit_bytes=limit_bytes)] * 2
         self.pipelines = {
