@@ -42,7 +42,7 @@ def put_ms(given, steps, passing=None, is_jump=False):
     reads = [Read("e", ((0, 1, 1),), column=ColumnRead(name, "float64", where)) for name in READ]
     cut = RankContract([Clause(1, -1, Steps(), reads)], DECLARED).largest.particles
     arguments, memory = PutArguments(DECLARED, 0), ParticleMemory(None)
-    limits = PutLimits(0, 10.0, None, Outbox(print), print)
+    limits = PutLimits(0, 10.0, None, Outbox(print), int, print)
 
     def prepare():
         memory.follow_steps()
