@@ -23,6 +23,10 @@ INLINE Py_ssize_t list_passing(uint16_t *indices, const uint8_t *mask, Py_ssize_
 }
 
 #define TAKE(size) EACH_RUN memcpy(to + i * (size), from + indices[i] * stride, size)
+/* If many rows of a contiguous column pass, nearly all of its cache lines are needed, and are fetched ahead. */
+#define TAKE_MANY(size) \
+    EACH_RUN __builtin_prefetch(from + (indices[i] + BATCH_ROWS) * (size), 0, 2), \
+        memcpy(to + i * (size), from + indices[i] * (size), size)
 
 INLINE void take_rows(Column *column, Py_ssize_t first, const uint16_t *indices, Py_ssize_t count) {
     Py_ssize_t size = column->source.itemsize, stride = column->source.strides[0];
@@ -31,7 +35,9 @@ INLINE void take_rows(Column *column, Py_ssize_t first, const uint16_t *indices,
     /* Writing past the cache pays only for many whole lines. */
     int is_streamed = count >= BATCH_ROWS / 4 && (size == 4 || size == 8) && (uintptr_t)column->to % 4 == 0;
     char *to = is_streamed ? staged : column->to;
-    if (size == 8) TAKE(8);
+    if (is_streamed && stride == size && size == 8) TAKE_MANY(8);
+    else if (is_streamed && stride == size) TAKE_MANY(4);
+    else if (size == 8) TAKE(8);
     else if (size == 4) TAKE(4);
     else if (size == 1) TAKE(1);
     else TAKE(size);
