@@ -235,8 +235,8 @@ class Bridge:
         began = perf_counter()
         machine, shell = self._machine, self._shell
         self._check_process()
-        step = machine.position
-        checked = self._arguments.check(arrays, step, machine.unwanted)
+        step, promise = machine.handoff.position, machine.promise
+        checked = self._arguments.check(arrays, step, promise.unwanted if promise.step == step else ())
         timestamp = float(step if time is None else time)
         if step == machine.blocks_since[-1]:
             machine.statics.keep(checked)
@@ -248,7 +248,7 @@ class Bridge:
             if machine.closing:
                 raise ValueError("the bridge is closed")
             # A signal handler may put a step in the middle of another put.
-            interrupted, self._copying = self._copying, machine.position
+            interrupted, self._copying = self._copying, machine.handoff.position
             receipt, reservation = machine.begin(checkpoint)
             try:
                 checked, lent = self._arguments.take_back(checked, reservation)

@@ -5,7 +5,7 @@ This part lives as long as the bridge, and `RunSession` as long as one run. The 
 machine learns of the steps that have begun in `note_puts`, before it acts on anything else.
 """
 
-from collections.abc import Collection, Sequence, Set
+from collections.abc import Sequence, Set
 from dataclasses import dataclass
 
 from msgspec.structs import replace
@@ -81,12 +81,6 @@ class Rank(Machine):
     def position(self) -> int:
         """The next step to be put."""
         return self.handoff.position
-
-    @property
-    def unwanted(self) -> Collection[str]:
-        """The arrays that the next put may leave out."""
-        promise = self.promise
-        return promise.unwanted if promise.step == self.handoff.position else ()
 
     @property
     def connected(self) -> bool:

@@ -72,6 +72,7 @@ class Promise:
     """What the simulation has been told about its next step. No later contract may break it."""
 
     step: int
+    """The step that it is about. The simulation may have put that, and the rank not yet have noted it."""
     unwanted: set[str] = field(default_factory=set)
     """The arrays that `put` will not need."""
     lent: set[str] = field(default_factory=set)
