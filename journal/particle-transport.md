@@ -94,3 +94,9 @@ The likely cause is that this virtual machine's host must supply the memory firs
 - Jobs that drain from an earlier run hold their particles without that reservation, unless a job of the new run reads particles too.
 - After a loss, workers take the copies that they must, even beyond their room for particles.
 - If the next steps of one priority together need over half of their room, one may fail although waiting would have helped. A tile waits only for earlier steps, which is what rules out a deadlock between workers.
+
+## A filter that passes many rows
+
+Copying the rows that pass took up to twice as long as copying all. The loop now fetches a contiguous column one batch ahead, if a quarter of the rows pass.
+For four float64 columns of 1.5 million rows, of which 30, 50 and 99% pass, it took 15, 13 and 22 ms before, and 8, 9 and 15 after. Bare copies took 9 to 14.
+These are medians of nine in turn on a busy machine, and leave out making the mask. Fetching ahead slowed arrays of structs, and batches of 256 rows slowed sparse filters, so neither stayed.

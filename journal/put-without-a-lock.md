@@ -29,6 +29,9 @@ Puts of 64 kB with `wait=False`, for 25 to 30 s, in one run each on a busy machi
 
 In the first column a third of the steps are now skipped, and none was before. The waiting had slowed the simulation tenfold, to a pace that its thread could follow.
 
+The stall on S was 0.52, 0.52 and 0.51 ms before, and 0.56, 0.54 and 0.57 after, in turn on an idle machine and with other changes between the two commits.
+Bare copies took 0.50 to 0.64 ms. A put of 1 KiB with cold caches showed no difference: 233 and 228 µs of CPU before, and 219 and 223 after, on a busy machine.
+
 ## The design
 
 `put` takes its step's buffer from a `Handoff`, and touches nothing else that the background thread iterates over. The two can only disagree about one thing:

@@ -1,6 +1,6 @@
 # 503: Working out a cut blocks the rank's thread
 
-State: fixed. Harm: stops. Found by the clients' tester.
+State: partly fixed. Harm: stops. Found by the clients' tester.
 
 ## How it showed
 
@@ -18,14 +18,14 @@ A job's static arrays have the same budget, and beyond it their boxes overlap.
 
 A cut with over 500 reads is worked out in a thread of its own, while the rank goes on voting under its old contract.
 
-## Test
+What remains: with thousands of probes, steps are also skipped for about half a second before the rank begins that work. The likely cause is the scheduler or the workers taking the job in, which was not profiled.
 
 The test of 502. In the case the alert now skips none of 87 steps.
 
 `test_a_rank_goes_on_voting_while_another_thread_works_out_thousands_of_probes` in `tests/unit/bridge/test_rank.py` shows the votes.
 
 With a step every 10 ms and the work drawn out to 1.5 s, an alert skipped 22 to 39 steps in ten runs before, and none in ten after.
-With a step every 4 ms and 8,000 real probes, it skipped 155 and 178 steps before, and 103 and 104 after. Those were not traced, and the machine was overloaded.
+With a step every 4 ms and 8,000 real probes, it skipped 155 and 178 steps before, and 103 and 104 after. In one more run, all 95 skips came before the work began.
 
 ## Cost
 

@@ -33,3 +33,6 @@ A sixty-fourth of each buffer, and 1 MiB at most, but never beyond `buffer_bytes
 
 Waiting for a free slot before the exchange was not built. A simulation that waits for the new job would never free one.
 Counting the old buffers in `buffer_bytes` showed 120 bytes over an exact budget in an existing test. The scheduler would have to start the job later to avoid that, which was not built.
+
+Growing a buffer in place was rejected on paper. Spare address space for each buffer would count against `ulimit -v` for the whole run.
+Moving the old buffer's pages into the new one with `mremap` would race with a `put`, which takes no lock.
