@@ -248,9 +248,10 @@ class Bridge:
             if machine.closing:
                 raise ValueError("the bridge is closed")
             # A signal handler may put a step in the middle of another put.
-            interrupted, self._copying = self._copying, machine.handoff.position
-            receipt, reservation = machine.begin(checkpoint)
+            interrupted = self._copying
+            self._copying = step = machine.handoff.position
             try:
+                receipt, reservation = machine.begin(checkpoint)
                 checked, lent = self._arguments.take_back(checked, reservation)
                 if reservation:
                     cut = reservation.cut
@@ -278,7 +279,8 @@ class Bridge:
                     if wait or (wait is None and (session := machine.session) and session.assignment.small):
                         wait_until = self._plan_wait(receipt, wait, began, starved)
             except BaseException:
-                shell.call_with_lock(partial(machine.interrupt, receipt.step))
+                if machine.handoff.position > step:
+                    shell.call_with_lock(partial(machine.interrupt, step))
                 shell.send_after(0)
                 raise
             finally:

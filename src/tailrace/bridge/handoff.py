@@ -6,7 +6,6 @@ has begun has a list of claims. A thread that needs the answer appends what it h
 counts. Appending to a list is atomic.
 """
 
-from collections.abc import Iterator
 from typing import Generic, TypeVar
 
 T = TypeVar("T")
@@ -19,7 +18,7 @@ class Handoff(Generic[T]):
         self.position = first_step
         """The next step to be put."""
         self.collected = first_step
-        """The next step that `collect` yields."""
+        """The first step that the state machine has yet to take over. It moves this on itself."""
         self._placed: dict[int, T | None] = {}
         self._claims: dict[int, list[T | None]] = {}
 
@@ -40,13 +39,16 @@ class Handoff(Generic[T]):
             self._placed[step] = self._claims[step][0]
         return self._placed[step] is item
 
-    def collect(self) -> Iterator[tuple[int, T | None]]:
-        """Yields each step that has begun since the last call, with what it has taken."""
-        while (step := self.collected) < self.position:
-            self.collected = step + 1
-            self._claims.pop(step).append(self._placed.get(step))
-            yield step, self._placed.get(step)
-            self._placed.pop(step, None)  # Until the caller has stored it, `uncollected` must list it.
+    def taken(self, step: int) -> T | None:
+        """What an uncollected step has begun with."""
+        claims = self._claims.get(step, [])
+        claims.append(self._placed.get(step))
+        return claims[0]
+
+    def forget_collected(self) -> None:
+        for step in [step for step in list(self._claims) if step < self.collected]:
+            self._placed.pop(step, None)
+            self._claims.pop(step, None)
 
     def uncollected(self) -> dict[int, T]:
         """By step, what has been taken and not yet collected."""

@@ -263,7 +263,6 @@ class RankShell(Shell[Rank]):
         self.flush_soon()
 
     def _wake_waiters(self) -> None:
-        self.machine.note_puts()
         for sleep, until in self._waiters.copy().items():
             if until() and self._waiters.pop(sleep, None) is not None:
                 sleep.release()

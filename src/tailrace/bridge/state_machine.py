@@ -223,22 +223,31 @@ class Rank(Machine):
 
     def note_puts(self) -> None:
         """Moves the steps that have begun into the outbox, or counts them as skipped or undelivered."""
-        for step, reservation in self.handoff.collect():
-            session, self.promise = self._session_of(step), Promise(step + 1)
-            if reservation and session and session.buffers.reserved.pop(step, None):
-                entry = reservation.entry
+        handoff, outbox = self.handoff, self.outbox
+        if handoff.collected == handoff.position:
+            return
+        while (step := handoff.collected) < handoff.position:
+            reservation, session, promise = handoff.taken(step), self._session_of(step), Promise(step + 1)
+            if handoff.collected > step:  # A signal handler has noted it meanwhile.
+                continue
+            # A signal handler may raise after any call, so none comes before the step has its new place.
+            handoff.collected, self.promise = step + 1, promise
+            if reservation and session and step in session.buffers.reserved:
+                del session.buffers.reserved[step]
                 if not session.sent_end_marker:
-                    self.outbox.entries[step], entry.admitted = entry, step in session.schedule.admitted
+                    outbox.entries[step] = reservation.entry
+                    reservation.entry.admitted = step in session.schedule.admitted
                     self._unfinished.add(step)
                     if session is self.parked:
-                        self.outbox.park([step])
+                        outbox.park([step])
                     continue
+            if reservation or step in self._owed:
+                outbox.abandoned.append(step)
+            else:
+                outbox.totals["skipped"] += 1
             if reservation and reservation.entry.receipt:  # The rank has left the run that it voted in.
                 reservation.entry.receipt.settle("pending")
-            if reservation or step in self._owed:
-                self.outbox.abandoned.append(step)
-            else:
-                self.outbox.totals["skipped"] += 1
+        handoff.forget_collected()
 
     def finish(
         self, step: int, time: float, tiles: Sequence[tuple[m.Copy, Payload]], shift: Shift = ()

@@ -49,11 +49,18 @@ def test_both_threads_agree_on_what_a_step_has_taken(old, new, is_put_interrupte
 
         def vote():
             placed.append(handoff.place(0, new))
-            collected.extend(handoff.collect())
+            collect()
+
+        def collect():
+            if handoff.collected < handoff.position:
+                collected.append((0, handoff.taken(0)))
+                handoff.collected = 1
+                handoff.forget_collected()
 
         if not (interleave(put, line, vote) if is_put_interrupted else interleave(vote, line, put)):
             return None
-        assert taken == [*collected, *handoff.collect()] == [(0, new if placed[0] else old)]
+        collect()
+        assert taken == collected == [(0, new if placed[0] else old)]
         return placed[0]
 
     assert at_every_line(race) == {False, True}
@@ -120,3 +127,24 @@ def test_a_put_returns_while_another_thread_keeps_the_bridges_lock(wait):
             solver.join(30)
             assert [receipt.status for receipt in receipts] == ["pending"]
         assert (receipts[0].wait(30), next(job.results("total", start=0)).value) == ("accepted", 4)
+
+
+def test_an_interrupt_just_after_a_put_has_taken_its_buffer_costs_only_that_step(monkeypatch):
+    arrays, take = {"x": tailrace.Block([4], [0], [4], "float64")}, Handoff.take
+
+    def interrupted_take(handoff):
+        monkeypatch.undo()
+        take(handoff)
+        raise KeyboardInterrupt
+
+    with tailrace.LocalCluster(1) as cluster, tailrace.Client(cluster.address) as client:
+        bridge = tailrace.Bridge(cluster.address, rank=0, size=1, arrays=arrays)
+        job = client.submit({"total": client.array("x").sum(axis=1)})
+        assert bridge.wait_for_analysis()
+        monkeypatch.setattr(Handoff, "take", interrupted_take)
+        with pytest.raises(KeyboardInterrupt):
+            bridge.put({"x": np.ones(4)})
+        assert bridge.wait_for_analysis()
+        bridge.put({"x": np.ones(4)})
+        assert bridge.close(30).undelivered == [0]
+        assert [result.status for result in job.results("total", start=0)] == ["lost", "ok"]
