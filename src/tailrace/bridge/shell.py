@@ -255,7 +255,7 @@ class RankShell(Shell[Rank]):
     def _log_failure(self, error: Exception) -> None:
         if repr(error) != self._last_error:
             self._last_error = repr(error)
-            self._log.error("Tailrace's bridge has failed, and skips steps until that passes", exc_info=error)
+            self._log.exception("Tailrace's bridge has failed, and skips steps until that passes")
 
     def _work_and_flush(self, work: Callable[[], None]) -> None:
         with self._lock:
