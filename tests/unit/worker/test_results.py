@@ -41,6 +41,7 @@ class Worker:
             cursors={pipeline: Cursor(0, Watermark()) for pipeline in pipelines}, complete=True
         )
         self.placement = SimpleNamespace(jobs=[], recorded_pipelines=lambda ended: self.priorities)
+        self.epoch = 1
         self.committed, self.priorities = {}, dict.fromkeys(followed, 0)
         self.subject = ResultStore(self, self, self)
         self.subject.install(self)

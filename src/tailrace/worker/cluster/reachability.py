@@ -89,7 +89,8 @@ class Reachability:
             self._silent_ticks[name] = -TIMEOUTS.uneasy
         self._met |= heard
         far = [name for name in linked if self._peers[name].machine != self._member.machine]
-        if not heard.isdisjoint(far) and all(self._silent_ticks[name] >= TIMEOUTS.uneasy for name in far):
+        were_all_silent = len(far) > 1 and all(self._silent_ticks[name] >= TIMEOUTS.uneasy for name in far)
+        if were_all_silent and not heard.isdisjoint(far):
             self._catching_up_until = self._machine.ticks + TIMEOUTS.uneasy
         self._silent_ticks = {n: 0 if n in heard else ticks + 1 for n, ticks in self._silent_ticks.items()}
         for name, ticks in list(self._silent_ticks.items()):
