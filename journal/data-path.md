@@ -1,0 +1,73 @@
+# Passes over memory, and one machine of the target
+
+## Problem
+
+One machine of the target should analyse all steps with 8 CPU s for each. Shape L should reach 2.8 GB/s for each core, and have its last result in 175 ms.
+A piece is copied out of the socket, hashed, and then read by each analysis. We guessed that fewer and cheaper passes would close most of the gap.
+**None of the three ways that we built gained anything that we could measure.** The gains came from [sending less state](large-state-path.md), from the kernels and from the store's Python.
+
+## Receiving and hashing in one loop in C
+
+`4b61daed` reads 256 kB at a time without the GIL, and hashes each read while it is in the core's cache. In a profile, the checksum fell from 0.44 to about 0.27 of the copy's time.
+But [whole runs](large-state-path.md#a-log-in-place-of-a-copy) on a machine of their own took 255 ms against 254, and 3.73 s against 3.56.
+
+On a busy machine the receiver alone took more: 19.5 ms for 48 MB against 17.1, and then 17.3 against 14.3, as medians of 9 and 15 turns with overlapping ranges.
+A likely cause is that more reads send more updates of the window, and each wakes the sender. We did not show that, and did not try a real network card.
+The loop left the tree again. So did hashing with AVX-512 in the sender, which took 5.2 ms for 48 MB against 5.3, since memory is the limit.
+
+## Buffers that are born with huge pages
+
+This was the [fourth try](huge-pages.md). `afdaa68d` aligns each large buffer, and collapses it before its first use, which ends the third try's double work and its race.
+For 100 buffers of 4.8 MB on a busy virtual machine, in CPU ms:
+
+| | Small pages | Huge pages |
+|---|---|---|
+| The first use | 616, 646 | 3,206, 3,414 |
+| Reading them | 57, 63, 58 | 57, 68, 58 |
+| An executor's `pwrite` | 121, 173, 190 | 59, 66, 113 |
+
+A time average took 215 ms against 214. A backlog, which needs fresh buffers, would have paid five times as much for them. We have no figure for ten jobs or for L, where the earlier tries gained 8 to 16%.
+
+## Fusing against isolation
+
+`python -m benchmarks.micro.fusing` runs L's two kernels apart, in one process, and inside the receiving loop. It has no control plane, so these are floors. The goal allows 17 ms for everything.
+
+| CPU ms for 48 MB, as medians of nine | A busy machine, with the loop in C | A very busy one |
+|---|---|---|
+| Receive and hash | 11.1 | 18.8 |
+| And the growth rate | 17.6 | 34.3 |
+| **And the PCA, all apart** | 22.4 | 44.1 |
+| Both analyses in one process, 1 MB at a time | 23.1 | 46.2 |
+| Both in the store, 1 MB at a time | 22.0 | 47.4 |
+| Both in the store, 256 kB at a time | 26.0 | 51.7 |
+
+So the analyses stay in their own processes.
+
+## One machine of the target
+
+`python -m benchmarks.target` puts 2.63 GB a step. These are three runs on a machine of their own, and every answer was right.
+
+| | `089243ff` |
+|---|---|
+| Steps of 20 that the alert got | 20, 20, 20 |
+| Those that the nine other jobs got | 12, 12, 11 |
+| The workers' CPU s for a step | 22.4, 21.7, 23.1 |
+| The stores' share | 13.4, 12.7, 13.6 |
+| The time average's executors | 5.0, 4.9, 5.1 |
+
+The profile is of 96 ranks on two workers, on a busy machine and with a backlog. It still had the loop in C.
+
+| Part | Share |
+|---|---|
+| The stores' system calls, of which a third copies from sockets | 22% |
+| The stores' Python, where no function of ours has more than 4% beside parsing and writing | 21% |
+| Lending the time average's pages to the standby's socket | 8% |
+| Checksums, at both ends | 5% |
+| The time average's executors: kernels, Python and system calls | 8%, 4% and 4% |
+| The nine other jobs, and the libraries of all processes | 28% |
+
+What to try next, largest first:
+
+1. The time average sends and confirms each rank's state by itself, which wakes two stores several times. One message for all of a worker's ranks would do.
+2. Six jobs each read the whole field from memory. Only one process for all of them could share that pass, and then one job's crash or hang would stop the others.
+3. A piece that goes on to the standby is hashed again, although its checksum is known.
