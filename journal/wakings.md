@@ -60,6 +60,16 @@ We had hoped for a size that gives both a quick alert and the full rate, and the
 A small run tested on one step in 16 whether verdicts were prompt again. But a step is accepted only with all the pending steps before it, so each trial copied the whole backlog.
 At 25 steps a second, 30% of the tiles were still copied. The trials are now rarer behind a backlog, so that they copy one step in 16 at most.
 
+These ran side by side with 32 ranks of 64 kB, on a machine so busy that they reached about 9 steps a second, with a backlog of about three steps.
+
+| After three late steps | A store's CPU, ms a step | The alert, ms |
+|---|---|---|
+| Every step is copied, as in 0.6.0 | 48, 42, 33 | 307, 287, 260 |
+| One trial in 16 steps (`bd8dcf6d`) | 32, 30, 29 | 228, 232, 238 |
+| Rarer trials behind a backlog | 31, 31, 26 | 245, 264, 222 |
+
+So the first change stays. The second makes no difference that shows at so short a backlog.
+
 ## What stops it
 
 These are the shares of a store's samples under `perf`, after the first four changes.
