@@ -4,12 +4,10 @@ A worker's *speed* is the time that its peers would take for its bytes, over the
 hangs has none. It is a *straggler* if a share of the ranks to match that speed would clearly help, at any
 stage of a step. It then gets that share for a *probation*, which is longer after each relapse.
 
-The work itself may be what is slow. So each move is a *trial* of that stage. If the trouble goes with the
-work to another machine, the stage is excused for taking that long, and moves nothing more.
+The work itself may be what is slow. `trials.py` finds that out.
 """
 
 from collections.abc import Iterable, Iterator
-from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -27,9 +25,8 @@ from tailrace.protocol.wire.messages import Report
 from tailrace.scheduler.flow import bottlenecks
 from tailrace.scheduler.hot_ranks import HotRanks
 from tailrace.scheduler.jobs.registry import JobRegistry
+from tailrace.scheduler.trials import CLEARLY, Trials
 
-CLEARLY = 2
-"""Times that differ by less than this factor may do so by chance, above all on busy machines."""
 LEAST_SPEED = 0.2
 """A slower worker gets no work at all. It would add little, and may be about to hang."""
 FASTER = 1.4
@@ -41,7 +38,7 @@ ROOMIER = 0.8
 SETTLING_TICKS = 10
 """The workers' figures for one step arrive over this long, and one move should serve them all."""
 FIRST_PROBATION_TICKS, PROBATION_GROWTH, LONGEST_PROBATION_TICKS = 300, 3, 18_000
-"""Probations and excuses are also forgotten after the longest probation."""
+"""A probation is also forgotten once it has been over for as long as the longest."""
 
 
 class _Change(NamedTuple):
@@ -53,15 +50,6 @@ class _Change(NamedTuple):
 class _Probation(NamedTuple):
     ends_at: int
     length_ticks: int
-
-
-@dataclass(slots=True)
-class _Trial:
-    suspects: set[str] = field(default_factory=set)
-    """The places that the stage's work was moved off. It is empty again once all is well elsewhere."""
-    excused_s: float = 0.0
-    """How long the stage has been seen to take wherever it runs."""
-    noted_at: int = 0
 
 
 def speed_of(timing: Timing, stage: StageSummary) -> float:
@@ -103,8 +91,7 @@ class Balance:
         self._change = _Change({})
         self._probations: dict[str, _Probation] = {}
         """By the worker's id."""
-        self._trials: dict[int, _Trial] = {}
-        """By stage."""
+        self._trials = Trials()
 
     def hear(self, timings: TimingSummary, placement: Placement) -> None:
         """Takes in a progress report's timings, which are empty if they are unchanged."""
@@ -125,9 +112,11 @@ class Balance:
 
     def watch(self, placement: Placement, ticks: int) -> None:
         """Works out, on each tick, which changes of speed the latest timings call for."""
-        self._judge_trials(placement, ticks)
-        self._registry.admission.tried_elsewhere = self._hanging_everywhere()
-        wanted = self._recovered(placement, ticks)
+        trials, stages, admission = self._trials, self._timings.stages, self._registry.admission
+        trials.follow_restarts(stages, admission.run_state.cursors, placement, ticks)
+        trials.judge(stages, self._stragglers(placement), placement, ticks, is_measured=self._is_measured)
+        admission.tried_elsewhere = trials.hanging_again
+        wanted = {} if trials.holds_returns(stages, ticks) else self._recovered(placement, ticks)
         for _, timing, speed in self._stragglers(placement):
             wanted[timing.worker] = min(speed, wanted.get(timing.worker, speed))
         if not (wanted or self._is_uneven):
@@ -152,9 +141,8 @@ class Balance:
         }
         for stage, timing, _ in list(self._stragglers(before)):
             if timing.worker in speeds:
-                trial = self._trials.setdefault(stage, _Trial())
-                trial.suspects.add(_place_of(timing.worker, before))
-                trial.noted_at = ticks
+                cursor = self._registry.admission.run_state.cursors.get(stage)
+                self._trials.begin(stage, timing, before, cursor, ticks)
                 self._impose_probation(before.members[timing.worker].id, ticks)
         for worker, speed in speeds.items():
             cause = "is slow or hangs" if speed < before.speeds[worker] else "is tried again"
@@ -167,34 +155,11 @@ class Balance:
     def _stragglers(self, placement: Placement) -> Iterator[tuple[int, Timing, float]]:
         """Yields each stage with the timing and the speed of each worker that holds it up."""
         for number, stage in self._timings.stages.items():
-            excused_s = self._trials[number].excused_s if number in self._trials else 0.0
             for timing in stage.slowest:
                 speed = speed_of(timing, stage)
                 share = speed / placement.speeds[timing.worker]
-                if timing.own_s > CLEARLY * excused_s and is_worth_a_move(timing, share):
+                if is_worth_a_move(timing, share) and not self._trials.excuses(number, timing, placement):
                     yield number, timing, speed
-
-    def _judge_trials(self, placement: Placement, ticks: int) -> None:
-        """Excuses the stages whose trouble has gone with their work, and ends the trials that are over."""
-        troubled = set()
-        for number, timing, _ in list(self._stragglers(placement)):
-            troubled.add(number)
-            trial = self._trials.get(number)
-            if trial and trial.suspects and _place_of(timing.worker, placement) not in trial.suspects:
-                trial.excused_s, trial.noted_at = max(trial.excused_s, timing.own_s), ticks
-        for number, trial in list(self._trials.items()):
-            stage = self._timings.stages.get(number)
-            if stage and self._is_measured and not (stage.unmeasured or number in troubled):
-                trial.suspects.clear()
-            is_under_way = trial.suspects and (stage or not self._timings.stages)
-            if not is_under_way and ticks - trial.noted_at > LONGEST_PROBATION_TICKS:
-                del self._trials[number]
-
-    def _hanging_everywhere(self) -> set[int]:
-        hanging = {number for number, stage in self._timings.stages.items() if stage.hung}
-        return hanging & {
-            number for number, trial in self._trials.items() if trial.suspects and trial.excused_s
-        }
 
     def _recovered(self, placement: Placement, ticks: int) -> dict[int, float]:
         """The higher speeds of workers whose probation is over. One that no timing speaks against has 1."""
@@ -233,14 +198,6 @@ class Balance:
                 # A worker with no speed also gives up the pipelines that it coordinates.
                 return _Change(milder, moved.primaries != placement.primaries or NO_SPEED in milder.values())
         return _Change({})
-
-
-def _place_of(worker: int, placement: Placement) -> str:
-    """Names the worker's machine, whose mounts and cores it shares, or the worker if there is no other."""
-    member = placement.members[worker]
-    return (
-        member.machine if any(other.machine != member.machine for other in placement.members) else member.id
-    )
 
 
 def _with_speeds(placement: Placement, speeds: dict[int, float]) -> Placement:

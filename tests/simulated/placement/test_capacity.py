@@ -6,8 +6,15 @@ from unittest import mock
 
 import pytest
 
-from tailrace.protocol.control.step_timings import LINK, NAMED_WORKERS, StageSummary, Timing, TimingSummary
-from tailrace.scheduler import rebalance
+from tailrace.protocol.control.step_timings import (
+    HUNG_S,
+    LINK,
+    NAMED_WORKERS,
+    StageSummary,
+    Timing,
+    TimingSummary,
+)
+from tailrace.scheduler import rebalance, trials
 from tests.checker.judge import USED
 from tests.simulated import scenario, story, users
 
@@ -35,7 +42,12 @@ class Measured(story.Story):
         self.costs = {}
         """By rank: the extra seconds that its tasks take."""
         self.hangs = set()
-        """The workers and the ranks whose tasks are reported to hang."""
+        """The workers whose tasks are reported to have hung for 10 s."""
+        self.blocked = set()
+        """The workers and the ranks on which a task really does not end. See `block`."""
+        self.starts = []
+        """The worker of each such task, in the order in which they began."""
+        self._began_at = {}
         self.untimed = set()
         """The workers that have yet to time their tasks, as is usual for some steps after a move."""
         self.first_epoch = self.scheduler.epochs
@@ -55,11 +67,32 @@ class Measured(story.Story):
             return {LINK: link}
         if node.name in self.untimed:
             return {LINK: link, 100: None}
-        if self.hangs & {node.name, *view.ranks}:
+        if node.name in self._began_at:
+            hung_s = (self.world.now - self._began_at[node.name]) // HUNG_S * HUNG_S
+            hang = Timing(view.me, size_bytes, PERIOD_S, hung_s, hung_s, is_hung=True)
+            return {LINK: link, 100: hang if hung_s else None}
+        if node.name in self.hangs:
             return {LINK: link, 100: Timing(view.me, size_bytes, PERIOD_S, 10, 10, is_hung=True)}
         tasks_s = size_bytes / self.cores.get(node.name, 2 * ORDINARY)
         tasks_s += sum(self.costs.get(rank, 0) for rank in view.ranks)
         return {LINK: link, 100: Timing(view.me, size_bytes, PERIOD_S, tasks_s, tasks_s, tasks_s, speed)}
+
+    def block(self, *workers_and_ranks):
+        """The analysis gets no result while any of these has work, and each task is timed from its start."""
+        self.blocked.update(workers_and_ranks)
+        self._follow_blocked_tasks()
+
+    def _follow_blocked_tasks(self):
+        primaries = {rank: self.primary(rank).name for rank in range(RANKS)}
+        workers = sorted({name for rank, name in primaries.items() if self.blocked & {rank, name}})
+        self.starts += [name for name in workers if name not in self._began_at]
+        self._began_at = {name: self._began_at.get(name, self.world.now) for name in workers}
+        self.world.hung = {100} if workers else set()
+        self.world.after(0.1, self._follow_blocked_tasks)
+
+    def has_result_within(self, seconds):
+        seen = len(self.results)
+        return self.world.run(seconds, lambda: any(got.status in USED for got in self.results[seen:]))
 
     @property
     def moves(self):
@@ -146,15 +179,64 @@ def test_workers_that_hang_together_all_give_up_their_ranks(run):
     assert not run.finish()
 
 
-def test_a_hang_that_goes_with_the_work_is_put_down_to_the_analysis(run):
-    run.hangs = {0}
-    run.world.run(10)
-    assert (run.moves, run.scheduler.registry.admission.hung) == (1, {100})
-    run.world.run(40)
-    assert (run.moves, run.scheduler.placement.speeds) == (2, [1] * WORKERS)
+@pytest.fixture
+def slow_run(run):
+    """It has few steps, so that minutes of it are quick to simulate."""
+    run.simulation.period_s = PERIOD_S
+    return run
 
 
-@pytest.mark.xfail(strict=True, reason="bug 2923")
+def test_a_hang_that_goes_with_the_work_is_put_down_to_the_analysis(slow_run, monkeypatch):
+    monkeypatch.setattr(trials, "LONGEST_HOLD_TICKS", 400)
+    slow_run.block(0)
+    slow_run.world.run(28)
+    assert (slow_run.moves, slow_run.scheduler.registry.admission.tried_elsewhere) == (1, {100})
+    slow_run.world.run(40)
+    assert (slow_run.moves, slow_run.scheduler.placement.speeds) == (2, [1] * WORKERS)
+
+
+def test_a_long_task_starts_only_twice_and_its_first_worker_returns_afterwards(slow_run):
+    slow_run.block(0)
+    slow_run.world.run(75)
+    assert (slow_run.moves, len(slow_run.starts)) == (1, 2)
+    slow_run.blocked.clear()
+    assert slow_run.world.run(10, lambda: slow_run.scheduler.placement.speeds == [1] * WORKERS)
+    slow_run.block(0)  # By now the analysis is known to take that long.
+    slow_run.world.run(30)
+    assert slow_run.moves == 2
+
+
+def test_a_long_task_keeps_no_worker_from_a_stage_that_needs_it(slow_run):
+    slow_run.block(0)
+    slow_run.world.run(40)
+    slow_run.links = {f"worker{number}": 0.6 * ORDINARY for number in range(WORKERS)}
+    assert slow_run.world.run(10, lambda: slow_run.scheduler.placement.speeds == [1] * WORKERS)
+
+
+def test_work_that_has_moved_to_a_second_sick_worker_moves_again(slow_run):
+    slow_run.block("worker0")
+    assert slow_run.world.run(15, lambda: slow_run.moves)
+    slow_run.blocked.add("worker1")
+    assert slow_run.has_result_within(trials.PATIENCE * HUNG_S + 6)
+    assert slow_run.starts == ["worker0", "worker1"]
+
+
+def test_two_sick_workers_that_are_tried_again_in_turn_do_not_excuse_each_other(slow_run):
+    slow_run.block("worker0")
+    assert slow_run.has_result_within(15)
+    slow_run.blocked.add("worker1")
+    while len(slow_run.starts) < 4:
+        assert slow_run.has_result_within(30)
+    assert slow_run.has_result_within(30)
+
+
+def test_a_hang_that_began_before_the_move_did_not_come_with_the_work(slow_run):
+    slow_run.block("worker0")
+    slow_run.world.run(5)
+    slow_run.blocked.add("worker1")
+    assert slow_run.has_result_within(16)
+
+
 def test_a_second_worker_that_hangs_at_a_later_step_is_relieved_too(run):
     run.hangs, run.untimed = {"worker0"}, {"worker3"}
     run.world.run(10, lambda: run.ranks_of("worker0") == 0)

@@ -17,6 +17,8 @@ FULL_SHARE = 0.8
 """A stage that is busy for this share of the time between its steps has no headroom left."""
 NOTICEABLE_S = 1.0
 """While a stage has headroom, a shorter delay than this is no reason to move work."""
+HUNG_S = 10.0
+"""No task counts as hung sooner than this."""
 
 
 class Timing(Struct, frozen=True, array_like=True):

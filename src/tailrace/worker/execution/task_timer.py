@@ -3,10 +3,9 @@
 from collections import deque
 from statistics import median_low
 
-from tailrace.protocol.control.step_timings import Timing
+from tailrace.protocol.control.step_timings import HUNG_S, Timing
 from tailrace.worker.execution.executors import Executor
 
-HUNG_S = 10.0
 OVERDUE = 2
 """A task hangs after `HUNG_S`, and this many times both the time between steps and the longest step yet."""
 
