@@ -10,7 +10,7 @@ from tailrace.errors import ClusterError
 from tailrace.net import frames
 from tailrace.net.connection import Connection
 from tailrace.net.contact import Contact
-from tailrace.net.locator import WATCH_S, Locator
+from tailrace.net.locator import FIRST_PAUSE_S, Locator
 from tailrace.net.waiting import logger
 from tailrace.protocol.state_machine import SCHEDULER, TICK_S, Ending, Message, Payload, Use
 from tailrace.protocol.timeouts import TIMEOUTS
@@ -190,7 +190,7 @@ class Caller:
     async def _end_once_replaced(self, channel: _Channel) -> None:
         """A scheduler that is paused or cut off would keep a patient question waiting to the end."""
         while self.locator.known == channel.scheduler:
-            await asyncio.sleep(WATCH_S)
+            await asyncio.sleep(FIRST_PAUSE_S)
             await self.locator.find_again()
         channel.lost("another scheduler has taken its place", Ending.UNKNOWN)
 

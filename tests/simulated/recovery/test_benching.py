@@ -184,7 +184,7 @@ def test_a_benched_worker_returns_though_its_cut_heals_and_comes_back_before_the
     assert world.run(15, story.cluster.is_repaired)
 
 
-@pytest.mark.parametrize("calm_s", [0, 0.1, 0.5, 1])
+@pytest.mark.parametrize("calm_s", [0, 0.1, 0.41, 0.5, 1])
 def test_links_that_are_too_full_for_the_heartbeats_evict_nobody(monkeypatch, calm_s):
     story, post = Story(workers=4), World._post
     story.world.run(calm_s)

@@ -17,7 +17,7 @@ from tests.simulated.world import World, both_ways
 
 
 def has_longer_timeouts(story):
-    scheduler, names = story.scheduler, [node.name for node in story.cluster.workers]
+    scheduler, names = story.cluster.scheduler.machine, [node.name for node in story.cluster.workers]
     is_slow = scheduler.membership.is_network_slow(scheduler.placement)
     return is_slow or scheduler.membership.allowance_ticks(names, scheduler.ticks) > 0
 

@@ -6,6 +6,7 @@ import pytest
 
 from tailrace.scheduler.flow.admission import Admission
 from tailrace.scheduler.leadership.heartbeats import Heartbeats
+from tests.simulated.recovery.test_links import has_longer_timeouts
 from tests.simulated.recovery.test_takeover import flows, on_machine, serving
 from tests.simulated.scenario import LONG_S
 from tests.simulated.story import Story
@@ -63,6 +64,37 @@ def test_one_of_two_machines_that_sends_but_hears_nothing_costs_no_step(machine,
     world.heal(cuts)
     assert world.run(15, cluster.is_repaired)
     assert story.finish() == []
+
+
+def led_by_a_stand_in():
+    """Returns a story on four machines, the worker that keeps its leader, and another that keeps a stand-in."""
+    story = Story(workers=4, has_stand_ins=True)
+    story.world.run(1)
+    story.world.kill(story.cluster.scheduler)
+    story.world.run(3)
+    hosts = story.cluster.scheduler.machine.log.latest.roster.stand_in_hosts
+    own, other, _ = sorted(hosts, key=lambda host: host.stand_in != leader(story).address)
+    return story, story.world.nodes[own.address], story.world.nodes[other.address]
+
+
+@pytest.mark.parametrize("calm_s", [0, 0.1, 0.2, 0.3])
+@pytest.mark.parametrize(("way", "limit_s"), [("crash", 0.7), ("power", 2.2)])
+def test_the_loss_of_the_leaders_machine_costs_no_longer_than_anothers(way, limit_s, calm_s):
+    story, own, _ = led_by_a_stand_in()
+    story.world.run(calm_s)
+    befall(story.world, [own], way)
+    assert flows(story, limit_s)
+
+
+def test_a_cut_that_has_healed_does_not_delay_the_next_takeover():
+    story, own, other = led_by_a_stand_in()
+    undo = befall(story.world, [other], "cut")
+    story.world.run(7)
+    undo()
+    story.world.run(5)
+    assert not has_longer_timeouts(story)
+    befall(story.world, [own], "power")
+    assert flows(story, 2.2)
 
 
 def test_a_stand_in_that_alone_misses_the_scheduler_leaves_it_alone():

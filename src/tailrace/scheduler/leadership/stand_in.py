@@ -40,6 +40,18 @@ class Canvass:
             machine.send(link, Probe(with_run_state=False))
 
     @property
+    def is_conclusive(self) -> bool:
+        """Whether further answers are not worth waiting for.
+
+        Only the stand-ins' hosts get heartbeats, and the leader's own host is likely to be lost with it.
+        """
+        if not self.calls or self.quiet_ticks >= TIMEOUTS.suspect_report:
+            return True
+        leader, hosts = self.entry.leader, self.entry.roster.stand_in_hosts
+        is_awaited = any(host.id in self.silent and host.stand_in != leader.address for host in hosts)
+        return not (is_awaited or self.lacks_half)
+
+    @property
     def lacks_half(self) -> bool:
         members = self.entry.roster.sample
         return lacks_half([member for member in members if member.id in self.answers], members)
@@ -109,8 +121,7 @@ class StandIn(Machine):
         if not is_standing:
             return
         canvass = self._canvass = self._canvass or Canvass(self, entry)
-        is_complete = not canvass.calls or canvass.quiet_ticks >= TIMEOUTS.suspect_report
-        if is_complete and (claim := self._claim_after(canvass)):
+        if canvass.is_conclusive and (claim := self._claim_after(canvass)):
             self._claim = claim
             self.log.append(claim)
 

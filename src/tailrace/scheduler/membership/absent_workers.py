@@ -26,6 +26,8 @@ class AbsentWorkers:
         """The pairs of primary and standby of every epoch since all copies were last in their places."""
         self.dead: set[str] = set()
         """Members of the present placement that are known to be dead, or were given up."""
+        self.refusing: set[str] = set()
+        """Those whose machines have refused a probe since the last placement, believed or not."""
         self.believes_refusals = False
         """False while the refusals may come from a firewall that has cut this scheduler off."""
         self._machine, self._leader, self._epoch = machine, leader, epoch
@@ -82,6 +84,7 @@ class AbsentWorkers:
         for name in [*present, *[name for name in self._absent if name not in paired][:-REMEMBERED]]:
             self._absent.pop(name, None)
         self.dead.clear()
+        self.refusing.clear()
         self.believes_refusals = True
 
     def awaited(self, placement: Placement) -> list[Member]:
@@ -124,8 +127,10 @@ class AbsentWorkers:
 
     def closed(self, link: Link, ending: Ending) -> None:
         member_id = self._probes.pop(link)
-        if ending is Ending.REFUSED and self.believes_refusals:
-            self.give_up(member_id)
+        if ending is Ending.REFUSED:
+            self.refusing.add(member_id)
+            if self.believes_refusals:
+                self.give_up(member_id)
 
     def watch(self) -> None:
         """The second probe comes just after a living worker would have dialled again by itself."""

@@ -73,6 +73,7 @@ class Sealing:
         """Whether every report has come that a scheduler in touch with its workers would wait for."""
         membership = self._membership
         expected = {member.id for member in placement.members + self._log.latest.roster.members}
+        expected -= self._absences.refusing
         expected |= {worker.member.id for worker in membership.workers.values()}
         expected -= membership.departed | membership.reports().keys()
         if expected and self._quiet_ticks >= TIMEOUTS.suspect_report:

@@ -36,6 +36,8 @@ class Reachability:
         self._serving: list[Member] = []
         self._silent_ticks: dict[str, int] = {}
         """For each watched peer. A count starts below zero to allow for a dial."""
+        self._far: list[str] = []
+        """The peers on other machines to which it had links at the last tick."""
         self._met: set[str] = set()
         """The peers that have been heard in this epoch."""
         self._echoes: dict[str, int] = {}
@@ -47,6 +49,8 @@ class Reachability:
         self._catching_up_until = 0
         """After a silence of all other machines has ended for one, the rest get until this tick to follow."""
         self._hears_ranks_until = 0
+        self._cut_off_at = 0
+        """The latest tick at which nothing was arriving. An echo from before it has measured no queue."""
 
     @property
     def hears_ranks(self) -> bool:
@@ -57,10 +61,12 @@ class Reachability:
 
     def measured(self, *, has_able_stand_in: bool = False) -> Reach:
         heard = self._met - self.silent(TIMEOUTS.witness).keys()
+        # Whether all workers are deaf must be known before the first of their silences is overdue.
+        least_ticks = TIMEOUTS.witness if self._is_deaf(TIMEOUTS.witness) else TIMEOUTS.uneasy
         return Reach(
             self._member.id,
             self._machine.ticks,
-            self.silent(TIMEOUTS.uneasy + ROUND_TRIPS * self.round_trip_ticks),
+            self.silent(least_ticks + ROUND_TRIPS * self.round_trip_ticks),
             [name for name in self._peers if name in heard][:NAMED_PEERS],
             self.hears_ranks,
             self.round_trip_ticks,
@@ -88,9 +94,8 @@ class Reachability:
         for name in sorted(linked - self._silent_ticks.keys()):  # A lost SYN is sent again after a second.
             self._silent_ticks[name] = -TIMEOUTS.uneasy
         self._met |= heard
-        far = [name for name in linked if self._peers[name].machine != self._member.machine]
-        were_all_silent = len(far) > 1 and all(self._silent_ticks[name] >= TIMEOUTS.uneasy for name in far)
-        if were_all_silent and not heard.isdisjoint(far):
+        self._far = [name for name in linked if self._peers[name].machine != self._member.machine]
+        if len(self._far) > 1 and not heard.isdisjoint(self._far) and self._is_deaf(TIMEOUTS.uneasy):
             self._catching_up_until = self._machine.ticks + TIMEOUTS.uneasy
         self._silent_ticks = {n: 0 if n in heard else ticks + 1 for n, ticks in self._silent_ticks.items()}
         for name, ticks in list(self._silent_ticks.items()):
@@ -111,6 +116,8 @@ class Reachability:
             self._hears_ranks_until = ticks + TIMEOUTS.uneasy
         is_busy = has_data and (len(self._echoes) > 1 or not has_rank_beat)
         self._busy_ticks = self._busy_ticks + 1 if is_busy else 0
+        if self._is_deaf(TIMEOUTS.uneasy) and not self.hears_ranks and self._busy_ticks <= TIMEOUTS.beat:
+            self._cut_off_at = ticks
         is_late = ticks - max(self._echoes.values(), default=0) >= TIMEOUTS.witness
         self.round_trip_ticks = min(TIMEOUTS.round_trip, _in_beats(max(self._round_trips)))
         is_filling = is_late and self._busy_ticks > TIMEOUTS.beat
@@ -126,7 +133,7 @@ class Reachability:
         """Only the quickest echo counts, so that one slow peer makes this worker no more patient with it."""
         if peer.machine == self._member.machine:
             return
-        if sent_at >= max(self._echoes.values(), default=sent_at):
+        if sent_at >= max([self._cut_off_at, *self._echoes.values()]):
             self._round_trips[-1] = max(0, self._machine.ticks - sent_at - CLOCK_ERROR_TICKS)
         self._echoes[peer.machine] = max(sent_at, self._echoes.get(peer.machine, 0))
 
@@ -134,6 +141,10 @@ class Reachability:
         self._machine.hangup(probe)
         self._met.add(name := self.probes.pop(probe))
         self._silent_ticks.pop(name, None)
+
+    def _is_deaf(self, least_ticks: int) -> bool:
+        """Whether all its peers on other machines have been silent for this long."""
+        return bool(self._far) and all(self._silent_ticks.get(name, 0) >= least_ticks for name in self._far)
 
     def _call_witnesses(self, silent: Member) -> None:
         """Probes a worker of this machine and two elsewhere, to show which side of a cut this one is on."""

@@ -29,6 +29,7 @@ class SchedulerLink:
     def dial_if_due(self, register: Register) -> None:
         if self.link is None and self._machine.ticks >= self._dial_at:
             self.link = self._machine.dial(SCHEDULER, Use.SCHEDULER_LINK)
+            self._dial_at = self._machine.ticks + TIMEOUTS.retry
             self.tell(register)
 
     def heard(self) -> None:
@@ -37,7 +38,6 @@ class SchedulerLink:
     def closed(self) -> None:
         self.link, self._answered, self._told = None, False, []
         self.dial_reach_link(None)
-        self._dial_at = self._machine.ticks + TIMEOUTS.retry
 
     def note_missed(self, epoch: int) -> bool:
         """Notes that a scheduler misses this worker in an epoch. Returns whether to give up the link.

@@ -17,14 +17,13 @@ class StandInLink:
         self._able_link: Link | None = None
         self._start_at = 0
         self._heartbeat_link: Link | None = None
-        self._silent_ticks = self._round_trip_ticks = 0
+        self._silent_ticks = 0
         self._has_ended = False
 
     @property
     def heard_leader(self) -> str:
         """The id of the scheduler whose heartbeats are coming, if any are."""
-        is_silent = self._silent_ticks >= TIMEOUTS.suspect + ROUND_TRIPS * self._round_trip_ticks
-        return "" if is_silent or self._has_ended else self.leading.leader
+        return "" if self._silent_ticks >= TIMEOUTS.uneasy or self._has_ended else self.leading.leader
 
     @property
     def is_able(self) -> bool:
@@ -48,7 +47,7 @@ class StandInLink:
             self._report_vacancy()
 
     def watch(self, placement: Placement, round_trip_ticks: int) -> None:
-        self._placement, self._round_trip_ticks, ticks = placement, round_trip_ticks, self._machine.ticks
+        self._placement, ticks = placement, self._machine.ticks
         self._silent_ticks += 1
         is_wanted = self._member.stand_in in placement.schedulers and bool(self.leading.leader)
         if is_wanted and self._link is None and ticks >= self._start_at:
@@ -56,7 +55,7 @@ class StandInLink:
         elif not is_wanted and self._link is not None:
             self._machine.hangup(self._link)
             self._link = None
-        if not self.heard_leader:
+        if self._has_ended or self._silent_ticks >= TIMEOUTS.suspect + ROUND_TRIPS * round_trip_ticks:
             self._report_vacancy()
 
     def _report_vacancy(self) -> None:
