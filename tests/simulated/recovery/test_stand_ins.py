@@ -66,8 +66,19 @@ def test_one_of_two_machines_that_sends_but_hears_nothing_costs_no_step(machine,
     assert story.finish() == []
 
 
+def commits_within(story, limit_s):
+    """Unlike `flows`, this leaves out the simulated reader, which has a timeout of its own."""
+    position = story.simulation.position
+
+    def has_committed():
+        cursor = story.cluster.scheduler.machine.registry.admission.run_state.cursors.get(100)
+        return cursor and cursor.watermark.step > position + 1
+
+    return story.world.run(limit_s, has_committed)
+
+
 def led_by_a_stand_in():
-    """Returns a story on four machines, the worker that keeps its leader, and another that keeps a stand-in."""
+    """Returns a story, the worker that keeps its leader, and another that keeps a stand-in."""
     story = Story(workers=4, has_stand_ins=True)
     story.world.run(1)
     story.world.kill(story.cluster.scheduler)
@@ -83,7 +94,7 @@ def test_the_loss_of_the_leaders_machine_costs_no_longer_than_anothers(way, limi
     story, own, _ = led_by_a_stand_in()
     story.world.run(calm_s)
     befall(story.world, [own], way)
-    assert flows(story, limit_s)
+    assert commits_within(story, limit_s)
 
 
 def test_a_cut_that_has_healed_does_not_delay_the_next_takeover():
@@ -94,7 +105,7 @@ def test_a_cut_that_has_healed_does_not_delay_the_next_takeover():
     story.world.run(5)
     assert not has_longer_timeouts(story)
     befall(story.world, [own], "power")
-    assert flows(story, 2.2)
+    assert commits_within(story, 2.2)
 
 
 def test_a_stand_in_that_alone_misses_the_scheduler_leaves_it_alone():
