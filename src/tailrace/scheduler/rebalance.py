@@ -154,8 +154,10 @@ class Balance:
 
     def _stragglers(self, placement: Placement) -> Iterator[tuple[int, Timing, float]]:
         """Yields each stage with the timing and the speed of each worker that holds it up."""
+        are_links_full = self._timings.stages.get(LINK, StageSummary()).full
         for number, stage in self._timings.stages.items():
-            for timing in stage.slowest:
+            # Over full links a move costs steps, which merely earlier results are not worth.
+            for timing in (timing for timing in stage.slowest if timing.is_full or not are_links_full):
                 speed = speed_of(timing, stage)
                 share = speed / placement.speeds[timing.worker]
                 if is_worth_a_move(timing, share) and not self._trials.excuses(number, timing, placement):

@@ -26,6 +26,7 @@ from tailrace.protocol.wire import messages as m
 from tailrace.protocol.wire.documents import Run
 from tailrace.scheduler import overview, redistribution
 from tailrace.scheduler.broadcast import Broadcast
+from tailrace.scheduler.flow import skips
 from tailrace.scheduler.jobs.recipes import Campaigns
 from tailrace.scheduler.jobs.registry import JobRegistry
 from tailrace.scheduler.jobs.requests import RequestHandler
@@ -45,6 +46,9 @@ from tailrace.scheduler.recovery.suspect_jobs import CRASHES_BEFORE_REQUESTS_WAI
 from tailrace.scheduler.recovery.takeover import Takeover
 from tailrace.scheduler.regrouping import Regrouping
 from tailrace.scheduler.step_boundaries import StepBoundaries
+
+NEXT_PLACEMENT = "the workers to take up their work"
+"""What the cluster waits for between two epochs, if nothing is in the way."""
 
 
 class Scheduler(Machine):
@@ -101,8 +105,10 @@ class Scheduler(Machine):
             return "another worker to take the leaving workers' data, or `tailrace stop`"
         if isinstance(self.phase, Sealing) and self.phase.awaits_rank:
             return "a rank, to show that the remaining workers are not themselves cut off"
+        if isinstance(self.phase, Sealing) and self.phase.is_unanswered:
+            return "an answer from any worker"
         if not isinstance(self.phase, Running):
-            return "the workers to take up their work"
+            return NEXT_PLACEMENT
         run = self.registry.run
         if run is None or self.registry.ended or self._rendezvous.is_redistributing(run):
             return self._rendezvous.state.awaited
@@ -138,6 +144,8 @@ class Scheduler(Machine):
             case Sealing() | Appending():
                 self._takeover.watch(heard)
                 obstacle = self.waiting_for
+                if obstacle != NEXT_PLACEMENT:
+                    registry.admission.reasons.interruption = skips.WAITING + obstacle
             case Running() as phase:
                 self._boundaries.watch(registry.admission.run_state.schedule, self.ticks)
                 self.balance.watch(self.placement, self.ticks)

@@ -271,6 +271,22 @@ def test_a_skip_names_the_links_if_all_are_too_slow(run):
     assert run.moves == 0
 
 
+@pytest.mark.parametrize(("rate", "lingers"), [(ORDINARY, True), (ORDINARY / 4, False)])
+def test_the_steps_of_a_late_analysis_are_not_copied_over_full_links(slow_run, rate, lingers):
+    slow_run.links = dict.fromkeys((node.name for node in slow_run.cluster.workers), rate)
+    slow_run.world.hung.add(100)
+    assert slow_run.world.run(16, lambda: slow_run.cursors[100].lingers) == lingers
+
+
+def test_a_slow_worker_that_keeps_up_is_not_relieved_over_full_links(slow_run):
+    names = [node.name for node in slow_run.cluster.workers]
+    slow_run.links = dict.fromkeys(names, ORDINARY / 4)
+    slow_run.cores = dict.fromkeys(names, 10 * ORDINARY) | {"worker1": ORDINARY}
+    assert not slow_run.world.run(15, lambda: slow_run.moves)
+    slow_run.links.clear()
+    assert slow_run.world.run(15, lambda: slow_run.moves)
+
+
 def test_overloaded_workers_that_differ_a_little_keep_their_ranks(run):
     run.cores = {f"worker{number}": ORDINARY / 8 for number in range(WORKERS)} | {"worker1": ORDINARY / 12}
     run.world.run(20)

@@ -2,6 +2,7 @@
 
 import random
 from itertools import product
+from statistics import mode
 from unittest import mock
 
 import pytest
@@ -13,7 +14,7 @@ from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire import tasks
 from tailrace.protocol.wire.messages import Died, Got, Hello, Key, Kind
 from tailrace.scheduler.flow.rate import AHEAD_S, Pace
-from tailrace.scheduler.flow.skips import RECOVERY
+from tailrace.scheduler.flow.skips import RECOVERY, TAKEOVER
 from tailrace.scheduler.jobs.registry import RETAINED_JOBS
 from tailrace.scheduler.placement import assignment
 from tailrace.worker.results.coordinator import Coordinator
@@ -130,6 +131,26 @@ def test_steps_skipped_for_a_lagging_rank_blame_no_analysis():
     reasons = {got.reason for got in story.results if got.status == "skipped"}
     assert any("slowest rank" in reason for reason in reasons)
     assert not any("analysis" in reason for reason in reasons)
+
+
+@pytest.mark.parametrize(
+    ("paused", "cause"), [("workers", "waiting for an answer from any worker"), ("scheduler", TAKEOVER)]
+)
+def test_the_steps_that_an_outage_costs_name_it(paused, cause):
+    story = Story()
+    nodes = story.cluster.workers if paused == "workers" else [story.cluster.scheduler]
+    for node in nodes:
+        node.paused = True
+    story.world.run(20)
+    if paused == "workers":
+        for node in nodes:
+            story.world.resume(node)
+    else:
+        story.world.kill(story.cluster.scheduler)
+        story.cluster.restart_scheduler()
+    story.world.run(5)
+    assert story.finish() == []
+    assert cause in mode(got.reason for got in story.results if got.status == "skipped")
 
 
 def test_a_rank_that_has_yet_to_move_is_not_said_to_be_at_step_0():

@@ -98,7 +98,7 @@ def test_the_top_levels_window_is_the_ranks_buffers_less_the_lags_that_they_keep
 @pytest.mark.parametrize(
     ("slowest_rank", "reason"),
     [
-        (99, "overload: analysis 'analysis2' of job 'job2' is behind"),
+        (99, f"overload: analysis 'analysis2' of job 'job2' is behind, because {skips.CATCHING_UP}"),
         (96, "overload: the slowest rank is only at step 96"),
     ],
 )
@@ -310,6 +310,15 @@ def test_a_new_job_shares_the_refusals_of_its_equals_and_betters(priority, gets)
     driven.hear(driven.offered, revision=2, adopted=2)
     driven.hear(driven.offered)
     assert driven.run_state.cursors[3].leased == [40, 41] * gets
+
+
+def test_a_backlog_that_a_failover_has_left_is_named_as_such():
+    driven = Driven(job(1))
+    driven.step(2)
+    driven.hear(adopted=NO_REVISION)
+    driven.hear(adopted=1)
+    driven.step(40)
+    assert driven.run_state.why_skipped(41, 1)[0].endswith(skips.CATCHING_UP)
 
 
 def test_a_rank_that_has_yet_to_report_in_a_new_epoch_is_not_said_to_be_at_step_0():

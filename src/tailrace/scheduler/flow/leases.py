@@ -16,18 +16,18 @@ LINGER_S = 8.0
 
 
 class Lingerers:
-    """Finds the pipelines that have been on one step for `LINGER_S`, and are not yet known to be stuck."""
+    """Finds the pipelines that have been on one step for `LINGER_S`, for no cause that is known yet."""
 
     def __init__(self) -> None:
         self._since: dict[tuple[int, int], float] = {}
         """By pipeline and step: since when the step has been put, and next in line."""
 
-    def mark(self, run_state: RunState, stuck: Collection[int], now: float) -> RunState:
+    def mark(self, run_state: RunState, exempt: Collection[int], now: float) -> RunState:
         self._since = {
             (pipeline, step): self._since.get((pipeline, step), now)
             for pipeline, cursor in run_state.cursors.items()
             for step in cursor.uncommitted()[:1]
-            if step < run_state.schedule.reached and pipeline not in stuck
+            if step < run_state.schedule.reached and pipeline not in exempt
         }
         lingering = {pipeline for (pipeline, _), since in self._since.items() if now - since >= LINGER_S}
         changed = {

@@ -25,6 +25,9 @@ UNREADY = (
     "wait_for_analysis waits for it, but only briefly if it is new or behind, and of a lower priority."
 )
 RECOVERY = "recovery: the cluster was changing its placement"
+WAITING = "recovery: the cluster was waiting for "
+TAKEOVER = "recovery: the cluster was replacing its scheduler"
+CATCHING_UP = "it is catching up after a change of the placement"
 CROWDED_OUT = "suspended: the hung analyses of its job hold all of the job's memory. Cancel the job."
 GAVE_WAY = "overload: a rank kept its link or its buffers for a higher priority"
 NO_MEMORY = "overload: the workers' memory is taken up by other steps"
@@ -42,6 +45,8 @@ class Reasons:
     def __init__(self) -> None:
         self.awaited = ""
         """The workers without which the cluster may be unable to go on, in words."""
+        self.interruption = RECOVERY
+        """What has kept the ranks from the workers, if they turn out to have passed steps meanwhile."""
         self.bottlenecks: Mapping[int, str] = {}
         """By stage: why it has no headroom, in words."""
         self.is_top_full = False
@@ -50,6 +55,8 @@ class Reasons:
         """As in the books of that round."""
         self._common = ""
         """What keeps steps from every pipeline, if anything does."""
+        self._resumed_at = 0
+        """The step that had been reached when the ranks last came back to the workers."""
         self._refusals: dict[int, list[tuple[int, str]]] = {}
         """By priority, oldest first: up to which step it or a higher one has had no room, and why."""
 
@@ -57,14 +64,23 @@ class Reasons:
         self, run_state: RunState, progress: ProgressReport, budget: Budget, *, was_present: bool
     ) -> None:
         """Steps are passed between two reports, so `was_present` says whether every rank was in the last."""
+        is_flowing = was_present and progress.present
+        if is_flowing:
+            self.interruption = RECOVERY
+        else:
+            self._resumed_at = run_state.schedule.reached
         if progress.ranks.left or run_state.schedule.aborted:
             self._common = f"the run is ending: {run_state.schedule.aborted or 'a rank has closed'}"
         elif self.awaited:
-            self._common = f"recovery: the cluster was waiting for {self.awaited}"
+            self._common = WAITING + self.awaited
         elif budget.credits == 0:
             self._common = f"overload: {budget.shortfall}"
         else:
-            self._common = "" if was_present and progress.present else RECOVERY
+            self._common = "" if is_flowing else self.interruption
+
+    def held_up_by_links(self, run_state: RunState) -> set[int]:
+        """The pipelines that full links delay for longer than their own tasks do."""
+        return run_state.cursors.keys() - self.bottlenecks.keys() if LINK in self.bottlenecks else set()
 
     def note_refusals(
         self,
@@ -79,7 +95,7 @@ class Reasons:
         nearest: tuple[int, str] | None = None
         for level, step in refusals:
             if step is not None and (nearest is None or step < nearest[0]):
-                reason = _why_behind(level, run_state, jobs, progress, self.bottlenecks)
+                reason = _why_behind(level, run_state, jobs, progress, self.bottlenecks, self._resumed_at)
                 nearest = (step, reason or NO_MEMORY) if reason or step < near else nearest
             known = self._refusals.get(level.priority, [])
             if nearest:
@@ -148,6 +164,7 @@ def _why_behind(
     jobs: Sequence[JobEntry],
     progress: ProgressReport,
     bottlenecks: Mapping[int, str],
+    resumed_at: int,
 ) -> str:
     """Why the level has no room for a further step. It is empty if all that it holds lies in the future."""
     reached = run_state.schedule.reached
@@ -169,5 +186,6 @@ def _why_behind(
     analysis = f"analysis {slowest.name!r} of job {job.name!r}"
     if run_state.cursors[slowest.id].is_held_up:
         return f"overload: {analysis} waits for its {slowest.consumer}"
-    bottleneck = bottlenecks.get(slowest.id) or bottlenecks.get(LINK)
-    return f"overload: {analysis} is behind" + (f", because {bottleneck}" if bottleneck else "")
+    recovery = CATCHING_UP if backlogs[slowest.id][0] < resumed_at else ""
+    cause = bottlenecks.get(slowest.id) or bottlenecks.get(LINK) or recovery
+    return f"overload: {analysis} is behind" + (f", because {cause}" if cause else "")

@@ -46,6 +46,10 @@ class Sealing:
     def awaits_rank(self) -> bool:
         return bool(self._pinged) and not self.reaches_rank
 
+    @property
+    def is_unanswered(self) -> bool:
+        return self._quiet_ticks >= TIMEOUTS.suspect and not self._membership.reports()
+
     def ask_all(self, seal: Seal) -> None:
         """Forgets any reports so far, and seals every worker."""
         for worker in self._membership.workers.values():

@@ -12,6 +12,7 @@ from tailrace.protocol.state_machine import Link, Machine, Payload
 from tailrace.protocol.timeouts import TIMEOUTS
 from tailrace.protocol.wire.messages import Fetch, Report
 from tailrace.scheduler.broadcast import Broadcast
+from tailrace.scheduler.flow import skips
 from tailrace.scheduler.jobs.recipes import Campaigns
 from tailrace.scheduler.jobs.registry import JobRegistry
 from tailrace.scheduler.leadership.entries import Entry
@@ -116,6 +117,8 @@ class Takeover:
     def conclude(self, placement: Placement, reports: Mapping[str, Report], may_miss_verdicts: bool) -> None:
         """Tells admission what the earlier scheduler may have decided with the workers that are missing."""
         admission = self._registry.admission
+        if self._is_inherited:
+            admission.reasons.interruption = skips.TAKEOVER
         if self._is_inherited and placement.run and may_miss_verdicts and not admission.run_state.vacated:
             admission.forget_verdicts()
         elif self._is_inherited and placement.run:  # Even if the root is here, an earlier root may not be.
