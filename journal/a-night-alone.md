@@ -4,7 +4,7 @@
 A model that wrote none of them recorded what ranks and analysts sent and got back on real processes, and held the record to [the promises](../docs/guarantees.md). It also made two fixes, which nobody else has checked.
 
 In two runs of half an hour with 61 random faults, nothing was lost, no checked value was wrong, and nobody had to act. **98.2% and 96.7% of the alerts came within a second, so the target of 99.9% is missed.**
-Faults that were aimed found three ways in which results stop for as long as the trouble lasts. Two are fixed, and one is open.
+Faults that were aimed found three ways in which results stop for as long as the trouble lasts. Two were fixed at once, and the third [later](hung-or-long.md).
 
 All of it shared 32 cores with much other work, at a load average of 46 to 233. Each figure is from one run.
 
@@ -64,11 +64,11 @@ Steps came every 5 s. A dead mount was a task that sleeps for as long as a file 
 | A dead mount on a machine with four workers | 24 of 37 | Suspended until the mount was mended ([2921](bugs/2921-relieved-workers-keep-a-rank.md)). |
 | The same after the fix, as are the next two rows | 0 of 35 | The work moved after 12 s, and again after each try. |
 | A dead mount, and 13 s later another machine loses power | 0 of 29 | It went on by itself. |
-| Two dead mounts, 5 or 16 s apart | 24 of 38, 23 of 40 | Suspended until they were mended ([2923](bugs/2923-second-sick-machine-blames-the-analysis.md), **open**). |
+| Two dead mounts, 5 or 16 s apart | 24 of 38, 23 of 40 | Suspended until they were mended ([2923](bugs/2923-second-sick-machine-blames-the-analysis.md)). |
 | An honest task of 15 s at every eighth step | 0 of 35 | The first two of four began twice. The slowest result took 28 s. |
 | One of 30 s | 0 of 25 | It began twice, and took 42 s. |
 | The same under 2923's failed fix, after a starved worker had been relieved | 9 of 25 | It began four times, and took 88 s. |
-| One of 60 s | 12 of 39 | It began three times, and took 103 s ([2924](bugs/2924-long-task-starts-again-at-a-terms-end.md), **open**). |
+| One of 60 s | 12 of 39 | It began three times, and took 103 s ([2924](bugs/2924-long-task-starts-again-at-a-terms-end.md)). |
 
 ### One-way cuts
 

@@ -1,6 +1,6 @@
 # 2923: A second machine that hangs soon after the first gets the analysis blamed
 
-State: open. Harm: stops. Found by the night tester.
+State: fixed. Harm: stops. Found by the night tester.
 
 ## How it showed
 
@@ -9,12 +9,17 @@ The analysis was suspended, and stayed so until the mounts were mended 150 s lat
 
 ## Cause
 
-A move is a trial ([stragglers.md](../stragglers.md)), which lasts until every worker has timed some steps. Any hang on another machine meanwhile counts as having come with the work.
-That verdict is not revisited while the hang lasts.
+A move is a trial ([stragglers.md](../stragglers.md)), which lasted until every worker had timed some steps. Any hang on another machine meanwhile counted as having come with the work.
+That verdict was not revisited while the hang lasted.
+
+## Fix
+
+The verdict concerns one step, and lasts for a term: see [hung or long](../hung-or-long.md). On real processes, gaps of 5 and 16 s now cost no step.
+A machine that falls sick just as the work reaches it is left after 90 s, which cost 13 steps of 48.
 
 ## Test
 
-`test_a_second_worker_that_hangs_at_a_later_step_is_relieved_too` in `tests/simulated/placement/test_capacity.py`, an expected failure.
+Four tests of a second sick worker in `tests/simulated/placement/test_capacity.py`.
 
 ## What did not work
 
@@ -22,4 +27,4 @@ That verdict is not revisited while the hang lasts.
 On real processes the analysis was still suspended, with gaps of 5, 11 and 16 s. At 5 s both machines were relieved. But the second was tried again in the very epoch in which the first relapsed,
 so the hang did go with the work. The other two runs were not traced.
 
-No single trial can tell two sick machines from a sick analysis. The verdict should probably expire after a growing term, as a worker's does. That was not tried.
+No single trial can tell two sick machines from a sick analysis.

@@ -1,6 +1,6 @@
 # 2924: A long task starts a third time when its first worker is tried again
 
-State: open. Harm: promise. Found by the night tester.
+State: fixed. Harm: promise. Found by the night tester.
 
 ## How it showed
 
@@ -13,6 +13,14 @@ On a starved machine, where a healthy worker had been relieved shortly before, a
 
 The task counts as hung, so its worker is relieved for 30 s. At the end of that term the ranks are spread again, whatever is running on them (`Balance._recovered`).
 
+## Fix
+
+A relieved worker's return waits for the step that was moved: see [hung or long](../hung-or-long.md). The task of 60 s now starts twice, takes 67 s, and costs 6 steps.
+
 ## Test
 
-None yet. The simulator's workers do not time real tasks.
+`test_a_long_task_starts_only_twice_and_its_first_worker_returns_afterwards` in `tests/simulated/placement/test_capacity.py`.
+
+## Cost
+
+A task of over 90 s still starts a third time, and a minute later than it did. One of over five minutes starts a fourth time.

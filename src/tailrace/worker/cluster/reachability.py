@@ -62,7 +62,8 @@ class Reachability:
     def measured(self, *, has_able_stand_in: bool = False) -> Reach:
         heard = self._met - self.silent(TIMEOUTS.witness).keys()
         # Whether all workers are deaf must be known before the first of their silences is overdue.
-        least_ticks = TIMEOUTS.witness if self._is_deaf(TIMEOUTS.witness) else TIMEOUTS.uneasy
+        misses_several = len(self._far) > 1 and self._is_deaf(TIMEOUTS.witness)
+        least_ticks = TIMEOUTS.witness if misses_several else TIMEOUTS.uneasy
         return Reach(
             self._member.id,
             self._machine.ticks,
