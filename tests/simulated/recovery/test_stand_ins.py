@@ -129,14 +129,17 @@ def test_stand_ins_replace_each_other_and_give_way_to_a_scheduler_that_somebody_
     assert story.finish() == []
 
 
-def test_accepted_steps_are_published_although_every_rank_was_on_the_schedulers_machine():
+@pytest.mark.parametrize("calm_s", [2, 2.05, 2.1, 2.2])
+def test_accepted_steps_are_published_although_every_rank_was_on_the_schedulers_machine(calm_s):
     story = Story(waits=True, has_stand_ins=True)
     world, simulation = story.world, story.simulation
     world.task_s = 0.5
-    world.run(2)
-    accepted = {put.step for put in simulation.logs()[0].puts if put.final == "accepted"}
+    world.run(calm_s)
+    by_rank = [{put.step for put in log.puts if put.final == "accepted"} for log in simulation.logs()]
+    accepted = set.intersection(*by_rank)
+    assert max(accepted) > story.results[-1].step
     befall(world, [story.cluster.scheduler, story.cluster.workers[0], *simulation.nodes], "power")
-    assert world.run(LONG_S, lambda: accepted <= {got.step for got in story.results})
+    assert world.run(LONG_S, lambda: accepted <= {got.step for got in story.results if got.status == "ok"})
 
 
 def test_a_takeover_waits_for_a_stalled_file_system():
