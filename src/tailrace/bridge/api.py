@@ -370,7 +370,9 @@ class Bridge:
                 machine.interrupt(self._copying)
             machine.close(failure, timeout_s)
         self._loop.call_soon_threadsafe(shell.flush)
-        shell.wait(lambda: shell.is_stopping or machine.is_closed(firm=timeout != "auto"), timeout_s)
+        # The farewell below may wait for a cluster that is gone, and has to fit in the timeout too.
+        wait_s = timeout_s and timeout_s - min(CATCH_UP_S, timeout_s / 2)
+        shell.wait(lambda: shell.is_stopping or machine.is_closed(firm=timeout != "auto"), wait_s)
         with self._lock:
             if summary := self._summary:  # A signal handler has closed the bridge meanwhile.
                 return summary
