@@ -88,3 +88,18 @@ and it switched to a thread for each of 3,800 buffers of one page. Neither was t
 
 The first job still moves about 4,300 ranks one at a time. Moving many at once would place them differently.
 While a worker is cut off, `Membership.would_change` still runs on each tick.
+
+## On a quiet machine
+
+Three runs of each, in turn, at 65,536 ranks. The later commit also has other work on the scheduler's idle tick.
+
+| CPU seconds | Before the second pass | After |
+|---|---|---|
+| The first submit's longest turn | 0.36, 0.40, 0.35 | 0.27, 0.17, 0.19 |
+| The tenth submit's | 0.23, 0.24, 0.23 | 0.11, 0.11, 0.10 |
+| A new scheduler's | 0.39, 0.30, 0.31 | 0.12, 0.11, 0.09 |
+| All of a new scheduler's work | 0.94, 0.79, 0.79 | 0.50, 0.51, 0.47 |
+| Compiling ten jobs | 7.5, 7.1, 7.2 | 7.5, 6.2, 5.9 |
+| Compiling a stencil on 16,384 staggered blocks | 3.5, 3.6, 3.1 | 2.0, 1.3, 1.3 |
+
+A new scheduler's 3.3 s and a status of 0.3 to 0.6 s, which we had listed as misses, were within their goals here even before this pass.
