@@ -35,6 +35,7 @@ import xarray
 
 import tailrace
 from tailrace.client import Stream
+from tailrace.client.recipes.dicts import DictJob
 from tailrace.client.recipes.job import RecipeJob
 from tailrace.client.run_job import RunJob
 from tailrace.client.tables import to_pandas
@@ -147,6 +148,7 @@ def run_analyst(code, names):
     with (
         simulation(names["address"], ending) as (start, _),
         noticing_readers(RunJob, reading),
+        noticing_readers(DictJob, reading),
         noticing_readers(RecipeJob, reading),
         noticing_streams(ending),
     ):
