@@ -62,7 +62,7 @@ def parse() -> argparse.Namespace:
     add("--steps", type=int, default=20, help="timed steps")
     add("--warm", type=int, default=5, help="untimed steps before them, one at a time")
     add("--period", type=float, default=1.0, help="seconds a step")
-    add("--memory-limit", default="64GB", help="of each worker; the jobs reserve far more than they use")
+    add("--memory-limit", default="32GB", help="of each worker; the jobs reserve far more than they use")
     options = parser.parse_args()
     if options.ranks % (options.heavy or 1):
         parser.error("--heavy must divide --ranks")

@@ -18,8 +18,8 @@ The scheduler counts whole bytes for each worker, with both copies, now and afte
 |---|---|---|
 | Least limit for Halden's main job, with a worker on each machine | About 4 GB, and 6.5 advised | 12.5 GB |
 | The same on 32 machines, and on 8 | | 12.8 and 14.1 GB |
-| Ten jobs on the target's contract, on 32 machines and on 8 | | 27.7 and 30.3 GB |
-| The same if each of them lags by a step | | 36.9 and 40.3 GB, which misses the target of 32 |
+| Ten jobs on the target's contract, on 32 machines and on 8 | | At first 27.7 and 30.3 GB |
+| The same if each of them lags by a step | | At first 36.9 and 40.3 GB. [Both now fit in 32](#the-target-in-32-gb). |
 | Largest worker at Halden's load, through a kill | 2.54, 2.63 and 2.68 GB | 2.66, 2.89, 2.79 and 2.64 GB |
 
 The limits come from the plan at full scale (`tests/unit/scheduler/test_sizing.py`). Each of the ten jobs has one analysis, and 17 ranks have ten times the median.
@@ -101,15 +101,40 @@ Turns cost a commit's round trip for each step, but only where the steps do not 
 
 In the simulator, a job like Halden's now skips nothing on four buffers, whichever of its three analyses hangs. If the only analysis of a priority that reads elements hangs, its equals still skip until it is suspended.
 
-## Ten jobs that all lag
+## The target in 32 GB
 
-They still need 36.9 GB, and 40.3 with eight racks. Each of ten jobs may hang at another step, and then holds its lag, its step and two final offers. Those 40 steps, with second copies on seven racks of eight, are 28.3 GB
-a worker before any unevenness, executor or result. So 32 GB would need one of these, and we chose neither.
+The ten recipes of `benchmarks/target.py` did not all start on eight workers of 32 GB. Our sizing test had passed, because its ten jobs had no state.
+A step cost a worker 0.85 GB, with second copies and after a loss. The jobs reserve 25 steps, and one `time_average` reserves 9.5 GB for its state and one checkpoint.
+That made 30.8 GB, where data was allowed 25.5.
 
-| Option | Limit with eight racks, on paper | What it gives up |
-|---|---|---|
-| Jobs share one reservation for the same lags | 31.3 GB | Memory is promised twice again. Eight hung jobs would stop a ninth. |
-| A job with a lag reserves one offer, and borrows the other | 30.3 GB | Ranks that hold the GIL skip steps, and nothing bridges a lost scheduler. |
+**Our first guess was that the jobs should share one reservation,** since eight of them read the same elements. They cannot. A job that hangs keeps its step and two final offers, and each may hang at another time.
+So after seven hangs the eighth job needs the 22nd to 24th steps. Any smaller pool lets suspended analyses stop a healthy one. The jobs do share the bytes, and their loans.
+
+The waste was in two margins, which both grew with the wrong thing.
+
+1. **Each step and state was charged for one more of the largest ranks,** since ranks come whole. With four ranks at ten times the median that was 11% of everything.
+   But if the pieces are dealt largest first, each to the least loaded worker, the small ones even the large ones out. `overshoot_bytes` is the exact bound for that order, and here it is one median rank.
+   The usual placement tolerates 5% and counts votes as load, so it can miss the bound. The fallback after a loss therefore moves the smallest ranks off any worker that is above it.
+   Sizes that are out of proportion to the pieces are still charged for their largest rank, since no placement evens them out.
+2. **Data left the executors 15% of the limit,** which is 4.8 GB here, though their values depend on the size of a block. That margin now stops at 1.5 GB, which is what it comes to on a worker of 10 GB, or at 3% on the very largest.
+   We first tried 2 GiB, and went down so that the last column would fit. Loans still leave the executors 30%, so backlogs never reach into the room that this frees.
+
+The least limit in GB, from the plan. The last three columns have 16,384 ranks, of which 16 are heavy, and 256 workers.
+
+| | The ten recipes on one machine | In 8 racks | Ten that all lag, on 32 machines | In 8 racks |
+|---|---|---|---|---|
+| Before | 38.6 | 36.6 | 36.9 | 40.3 |
+| Only the first change | 34.6 | 32.7 | 32.7 | 36.0 |
+| Only the second | 34.4 | 32.6 | 32.7 | 35.5 |
+| **Both** | 30.9 | 29.2 | 29.2 | 31.9 |
+
+| Other option | Outcome |
+|---|---|
+| Bound the usual placement, with no new fallback | On paper it saves 4%, in place of 10%. |
+| The job `maximum` reserves nothing, since it asks only for a summary | Not built. A rank that uses `buffer` sends it elements, which spares that rank a pass. It would save 2.3 GB. |
+| A job with a lag reserves one offer, and borrows the other | Not built. Ranks that hold the GIL would skip steps, and nothing would bridge a lost scheduler. |
+
+At 32 GB nothing floats beside these jobs, so each has just its three steps. A higher limit buys a backlog.
 
 ## Its size
 

@@ -32,8 +32,9 @@ def step_bytes(workers):
     """What the ledger charges each of this many workers for a whole step."""
     members = [Member(str(number), "", str(number), MACHINE_BYTES) for number in range(workers)]
     primaries, standbys = [rank % workers for rank in range(SIZE)], [*range(1, workers), 0]
-    loads = Loads(Placement(members=members, primaries=primaries, standbys=standbys))
-    return loads.of_ranks(np.full(SIZE, PIECE_BYTES)).max()
+    pieces = np.full(SIZE, PIECE_BYTES)
+    loads = Loads(Placement(members=members, primaries=primaries, standbys=standbys), pieces)
+    return loads.of_ranks(pieces).max()
 
 
 @contextmanager

@@ -1,5 +1,7 @@
 """The memory limits that the manual gives, at their full scale."""
 
+from bisect import bisect_left
+
 import numpy as np
 import pytest
 
@@ -7,6 +9,7 @@ import tailrace
 from tailrace.graph import compile_job, source
 from tailrace.protocol.arrays.declaration import Layout
 from tailrace.protocol.arrays.decomposition import Decomposition
+from tailrace.protocol.control import memory
 from tailrace.protocol.control.jobs import Read
 from tailrace.protocol.control.placement import JobEntry, Member, Pipeline, Placement, Watermark
 from tailrace.protocol.control.run_state import Cursor, RunState
@@ -14,6 +17,7 @@ from tailrace.protocol.wire.documents import Run
 from tailrace.scheduler.flow.ledger import Ledger
 from tailrace.scheduler.placement import assignment, memory_plan
 from tailrace.scheduler.placement.demand import Claim, Demand
+from tailrace.scheduler.placement.loads import NOW
 from tests.unit.scheduler.test_budget import MB, plan, reading, rows
 
 GB = 1000 * MB
@@ -89,6 +93,37 @@ def test_ten_jobs_that_read_a_tenth_of_16384_ranks_fit_in_32_gb(machines):
     run = Run("run", rows(16384, 48 * MB), [""] * 16384, [None] * 16384, 0.2)
     demand = Demand(run, [Claim(job, 0, spec, job, str(job)) for job in range(10)])
     assert not on_256_workers(demand, 32 * GB, machines).shortfall
+
+
+@pytest.mark.parametrize("seed", range(30))
+def test_uneven_ranks_fit_after_any_loss_in_the_least_limit_that_admits_them(seed):
+    rng = np.random.default_rng(seed)
+    ranks, workers = int(rng.integers(20, 400)), int(rng.integers(3, 9))
+    sizes = (rng.integers(MB, 2 * MB, ranks) * rng.choice([0, 1, 10], ranks, p=[0.1, 0.85, 0.05])).tolist()
+    reads = {rank: [Read("x", ((rank, rank + 1, 1), (0, n, 1)))] for rank, n in enumerate(sizes) if n}
+    run = Run("run", rows(ranks, 20 * MB), [""] * ranks, [None] * ranks, 0.2)
+    demand = Demand(run, [Claim(0, 0, reading(reads=reads))])
+
+    def placed(limit_bytes):
+        members = [Member(str(number), "", "", 0, limit_bytes) for number in range(workers)]
+        return assignment.arrange(Placement(), members, demand, {})
+
+    def admits(limit_bytes):
+        return not memory_plan.plan(placed(limit_bytes), demand).shortfall
+
+    limits = range(150 * MB, 10 * GB, MB)
+    before = placed(limits[bisect_left(limits, True, key=admits)])
+    for lost in before.members:
+        left = [member for member in before.members if member != lost]
+        assert assignment.arrange_for_backlog(before, left, demand, {}, []).fit(NOW)
+
+
+@pytest.mark.parametrize("limit_bytes", [GB, 10 * GB, 32 * GB, 500 * GB])
+def test_the_limit_that_a_refusal_names_is_the_least_with_that_room(limit_bytes):
+    shares = memory.divide(limit_bytes)
+    assert memory.limit_for(shares.data_bytes, 0) == pytest.approx(limit_bytes)
+    assert memory.limit_for(0, shares.task_bytes) == pytest.approx(limit_bytes)
+    assert memory.limit_for(0, 0, shares.data_bytes + shares.result_bytes) == pytest.approx(limit_bytes)
 
 
 def test_500_analyses_of_one_job_reserve_no_more_steps_than_two():

@@ -8,10 +8,16 @@ BASE_BYTES = 100 << 20
 """The interpreters and libraries of the store and of the process that executors are forked from."""
 EXECUTOR_BASE_BYTES = 6 << 20
 """What an executor copies of that process before it has run anything."""
-DATA_SHARE = 0.8
+DATA_SHARE = 0.92
 TASK_SHARE = 0.3
 """The most that data and the executors may each take. Together they have what the results leave."""
 RESULT_SHARE = 0.05
+MARGIN_SHARE = 0.15
+AMPLE_MARGIN_BYTES = 1_500_000_000
+"""Data leaves the executors the smaller of these two, for the temporary values that no plan knows.
+
+Such values grow with the ranks' blocks and not with the limit, so a large worker needs a smaller share.
+"""
 CHECKPOINT_SHARE = 1 / 3
 """The largest share of the room for data that one job may take to keep all of its checkpoints."""
 PARTICLE_SHARE = 1 / 3
@@ -45,9 +51,11 @@ def parse_limit(text: str) -> int:
 
 def divide(limit_bytes: int | None) -> Shares:
     usable_bytes = max(0, (limit_bytes or 0) - BASE_BYTES)
-    return Shares(
-        *(int(share * usable_bytes) for share in (DATA_SHARE, TASK_SHARE, RESULT_SHARE, 1 - RESULT_SHARE))
+    data_bytes, task_bytes, result_bytes, common_bytes = (
+        int(share * usable_bytes) for share in (DATA_SHARE, TASK_SHARE, RESULT_SHARE, 1 - RESULT_SHARE)
     )
+    margin_bytes = min(int(MARGIN_SHARE * usable_bytes), AMPLE_MARGIN_BYTES)
+    return Shares(min(data_bytes, common_bytes - margin_bytes), task_bytes, result_bytes, common_bytes)
 
 
 def particle_room(limit_bytes: int | None) -> int:
@@ -63,9 +71,17 @@ def checkpoint_room(limits: Iterable[int]) -> int:
 def limit_for(data_bytes: float, task_bytes: float, result_bytes: float = 0) -> float:
     """The least memory limit that has room for all three. Results beyond their share count as data."""
     return BASE_BYTES + max(
-        data_bytes / DATA_SHARE,
         task_bytes / TASK_SHARE,
-        (data_bytes + task_bytes) / (1 - RESULT_SHARE),
-        (data_bytes + result_bytes) / (DATA_SHARE + RESULT_SHARE),
-        data_bytes + task_bytes + result_bytes,
+        _usable_for(data_bytes, task_bytes, RESULT_SHARE),
+        _usable_for(data_bytes + result_bytes, task_bytes, 0),
+    )
+
+
+def _usable_for(stored_bytes: float, task_bytes: float, result_share: float) -> float:
+    """The inverse of `divide`, if this share is kept for results and the rest of theirs holds data."""
+    common_share = 1 - result_share
+    return max(
+        stored_bytes / (DATA_SHARE + (RESULT_SHARE - result_share)),
+        min(stored_bytes / (common_share - MARGIN_SHARE), (stored_bytes + AMPLE_MARGIN_BYTES) / common_share),
+        (stored_bytes + task_bytes) / common_share,
     )

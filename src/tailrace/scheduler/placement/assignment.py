@@ -3,7 +3,7 @@
 from bisect import bisect_left, bisect_right
 from collections import Counter
 from collections.abc import Callable, Hashable, Iterator, Mapping, Sequence, Set
-from functools import cache, lru_cache
+from functools import cache, lru_cache, partial
 from itertools import starmap
 from statistics import median
 from typing import TypeAlias
@@ -17,7 +17,7 @@ from tailrace.protocol.control.failure_groups import FailureGroup, failure_group
 from tailrace.protocol.control.placement import NO_SPEED, Member, Placement
 from tailrace.scheduler.placement import memory_plan
 from tailrace.scheduler.placement.demand import Bytes, Demand
-from tailrace.scheduler.placement.loads import NOW
+from tailrace.scheduler.placement.loads import NOW, overshoot_bytes
 from tailrace.scheduler.placement.weights import STANDBY_WEIGHT, memory_weights
 
 Mask: TypeAlias = NDArray[np.bool_]
@@ -145,13 +145,29 @@ def _as_reserved(
     weights = [old_weights[worker] if worker in able else 0.0 for worker in range(len(members))]
     if not any(weights):
         return
-    placement = _spread(before, members, demand, barred, weights, able)
+    placement = _within_shares(_spread(before, members, demand, barred, weights, able), demand, barred)
     # The other workers hold nothing, so the able ones are paired off as if they were alone.
     chosen, workers = np.array(placement.standbys), np.array(sorted(able))
     for groups in failure_groups(members), [member.machine for member in members], range(len(members)):
         present = np.searchsorted(workers, chosen[workers]).tolist()
         chosen[workers] = workers[standbys(present, [groups[worker] for worker in workers.tolist()])]
         yield replace(placement, standbys=chosen.tolist())
+
+
+def _within_shares(placement: Placement, demand: Demand, barred: Mapping[str, Set[int]]) -> Placement:
+    """Moves the smallest ranks off each worker that has more than `Loads` has counted on."""
+    pieces, owners = demand.piece, list(placement.primaries)
+    shares = np.array(placement.weights) / sum(placement.weights)
+    works, held = shares > 0, np.zeros(len(shares))
+    overshoots = map(cache(partial(overshoot_bytes, pieces)), shares.tolist())
+    most_bytes = pieces.sum() * shares + list(overshoots)
+    for rank in np.argsort(-pieces, kind="stable").tolist():
+        if held[owners[rank]] + pieces[rank] > most_bytes[owners[rank]]:
+            avoided = barred.get(demand.run.machines[rank], set()) if barred else set()
+            if (reached := works & ~_mask(avoided, len(works))).any():
+                owners[rank] = _least(held / np.where(works, shares, 1), reached)
+        held[owners[rank]] += pieces[rank]
+    return replace(placement, primaries=owners)
 
 
 def _arrange_by(

@@ -27,7 +27,8 @@ NOW, AFTER_LOSS = 0, 1
 
 
 class Loads:
-    def __init__(self, placement: Placement) -> None:
+    def __init__(self, placement: Placement, pieces: Bytes) -> None:
+        """`pieces` has what each rank sends for a step, which is what a placement evens out."""
         self._placement, count = placement, len(placement.members)
         self._weights = np.array(placement.weights or [1.0] * count)
         self._standbys = np.array(placement.standbys)
@@ -39,6 +40,8 @@ class Loads:
             shares_after_loss(self._weights * self._may_stand_by, groups),
             shares_after_loss(self._weights, groups),
         )
+        least_share = self._shares.min(where=self._weights > 0, initial=1)
+        self._pieces, self._overshoot_bytes = pieces, overshoot_bytes(pieces, least_share)
         self._primaries: dict[int, NDArray[np.int64]] = {}
         """By the size of a run: each rank's primary."""
         self.limits = [member.memory_limit_bytes or 0 for member in placement.members]
@@ -63,10 +66,20 @@ class Loads:
         first_copies = np.bincount(self._primaries[len(sizes)], sizes, count)
         now = first_copies + (copies - 1) * np.bincount(self._standbys, first_copies, count)
         held = np.where(self._may_stand_by, copies, 1)
-        # Ranks come whole, so a worker may end up with one more than its share.
-        after_loss = held * (total * self._shares + sizes.max()) * (self._weights > 0)
+        after_loss = held * (total * self._shares + self._beyond_share(sizes)) * (self._weights > 0)
         load: Load = np.ceil(np.minimum(total, [now, np.maximum(now, after_loss)])).astype(np.int64)
         return load
+
+    def _beyond_share(self, sizes: Bytes) -> float:
+        """Ranks come whole, so a worker may end up with one more than its share.
+
+        That may be the largest, except as far as the sizes are in proportion to the pieces.
+        """
+        if len(sizes) != len(self._pieces) or self._overshoot_bytes == self._pieces.max():
+            return float(sizes.max())
+        sending = self._pieces > 0
+        ratio = (sizes[sending] / self._pieces[sending]).min()
+        return float(min(sizes.max(), ratio * self._overshoot_bytes + (sizes - ratio * self._pieces).max()))
 
     def at_coordinators(self, size_bytes: int) -> Load:
         return self.everywhere(size_bytes) * self._may_stand_by
@@ -79,12 +92,23 @@ class Loads:
 class LeastLoads(Loads):
     """What would stay on a worker however many more there were: one rank's bytes, and another's copies."""
 
-    def __init__(self, placement: Placement) -> None:
-        super().__init__(placement)
+    def __init__(self, placement: Placement, pieces: Bytes) -> None:
+        super().__init__(placement, pieces)
         self.most_share = 0.0
 
     def of_ranks(self, sizes: Bytes, copies: int = 2) -> Load:
         return self.everywhere(min(sizes.sum(), copies * sizes.max()))
+
+
+def overshoot_bytes(pieces: Bytes, share: float) -> float:
+    """How far a worker may exceed its share, if the pieces go to the least loaded worker, largest first.
+
+    That worker has at most its share of the pieces that were placed before. So one large piece is evened out
+    by the small ones that follow it, if there are enough of them.
+    """
+    ascending = np.sort(pieces)
+    placed_later = ascending.cumsum() - ascending
+    return float((ascending - share * placed_later).max())
 
 
 def shares_of(limits: Sequence[int]) -> NDArray[np.int64]:

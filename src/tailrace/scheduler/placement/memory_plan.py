@@ -50,7 +50,7 @@ class Reservations:
     """The reservations of one set of jobs under one placement."""
 
     def __init__(self, placement: Placement, demand: Demand, spread: type[Loads] = Loads) -> None:
-        self.placement, self.loads, self.demand = placement, spread(placement), demand
+        self.placement, self.loads, self.demand = placement, spread(placement, demand.piece), demand
         loads = self.loads
         self.nothing = loads.everywhere(0)
         self._prices: dict[tuple[Demand, tuple[Readers, ...]], Load] = {}

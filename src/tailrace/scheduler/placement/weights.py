@@ -17,8 +17,10 @@ ALIKE = 0.95
 """Machines of one kind differ a little in their memory. A worker with this share of the usual is ordinary."""
 STANDBY_WEIGHT = 0.25
 """A worker with a lower weight would limit its primary, so it stands by only for want of another group."""
-SURE_DATA_PART = (1 - memory.RESULT_SHARE - memory.TASK_SHARE) / memory.DATA_SHARE
-"""The part of its share that is left for data while the executors use all of theirs."""
+SURE_DATA_PART = (1 - memory.RESULT_SHARE - memory.TASK_SHARE) / (
+    1 - memory.RESULT_SHARE - memory.MARGIN_SHARE
+)
+"""The part of its usual share that is left for data while the executors use all of theirs."""
 
 
 def memory_weights(members: Sequence[Member], demand: Demand) -> list[float]:
