@@ -119,7 +119,7 @@ The waste was in two margins, which both grew with the wrong thing.
 2. **Data left the executors 15% of the limit,** which is 4.8 GB here, though their values depend on the size of a block. That margin now stops at 1.5 GB, which is what it comes to on a worker of 10 GB, or at 3% on the very largest.
    We first tried 2 GiB, and went down so that the last column would fit. Loans still leave the executors 30%, so backlogs never reach into the room that this frees.
 
-The least limit in GB, from the plan. The last three columns have 16,384 ranks, of which 16 are heavy, and 256 workers.
+The table has the least limit in GB, worked out from the plan's reservations. The last three columns have 16,384 ranks, of which 16 are heavy, and 256 workers.
 
 | | The ten recipes on one machine | In 8 racks | Ten that all lag, on 32 machines | In 8 racks |
 |---|---|---|---|---|

@@ -103,7 +103,7 @@ def test_lags_and_new_jobs_go_on_once_the_particles_leave_a_rank_few_slots():
         assert sum(got.status == "ok" and got.step >= since for got in reader.reading.results) > 20
 
 
-def test_a_lower_priority_that_overflows_the_room_leaves_half_to_a_higher_one():
+def test_a_lower_priority_that_overflows_the_room_fails_alone():
     """Each worker has two ranks, whose "w" alone would just fill its room. Few rows pass the filter."""
     rows = ROOM_STEPS * particles.MOST_ROWS // 2
     columns = {"w": np.ones(rows, "i8"), "v": np.ones(rows, "i8"), "u": 10 - np.arange(rows, dtype="f4")}
@@ -115,3 +115,18 @@ def test_a_lower_priority_that_overflows_the_room_leaves_half_to_a_higher_one():
         story.world.run(10)
     assert statuses(story.reader) == {"ok"}
     assert statuses(low) - {"skipped"} == {"failed"}
+
+
+@pytest.mark.parametrize("lower", ["fast", "total", "chunked"])
+def test_a_job_that_needs_most_of_its_room_loses_none_to_lower_priorities(lower):
+    """The top job needs 85% of its room. "fast" reads a third as much, and fits in the next one's."""
+    rows = int(0.85 * ROOM_STEPS * particles.MOST_ROWS / 2)
+    passes = np.where(np.arange(rows) % 3, -1, 1).astype("f4")
+    columns = {"w": np.ones(rows, "i8"), "v": np.ones(rows, "i8"), "u": passes}
+    with mock.patch.object(particles, "by_rank", lambda size, *_: [columns] * size):
+        story = Story(period_s=0.5)
+        story.world.pipeline_task_s[200] = 2.0  # It holds its tiles while the top job's next ones come.
+        middle, _ = story.submit(200, "fast", priority=-1), story.submit(300, lower, priority=-2)
+        story.world.run(20)
+    assert statuses(story.reader) == {"ok"} and len(story.results) > 40
+    assert statuses(middle) - {"skipped"} == {"ok"}

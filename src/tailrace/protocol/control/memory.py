@@ -21,7 +21,7 @@ Such values grow with the ranks' blocks and not with the limit, so a large worke
 CHECKPOINT_SHARE = 1 / 3
 """The largest share of the room for data that one job may take to keep all of its checkpoints."""
 PARTICLE_SHARE = 1 / 3
-"""The share of the room for data that is set aside while any job reads particles."""
+"""The share of the room for data that is set aside for the highest priority that reads particles."""
 LEAST_MEMORY_BYTES = 10**6
 _SIZE = re.compile(r"(\d+\.?\d*(?:e\d{1,2})?|\.\d+) *(?:([kmgt])(b|ib|i|)|b|)")
 
@@ -58,9 +58,12 @@ def divide(limit_bytes: int | None) -> Shares:
     return Shares(min(data_bytes, common_bytes - margin_bytes), task_bytes, result_bytes, common_bytes)
 
 
-def particle_room(limit_bytes: int | None) -> int:
-    """What a worker has for the particles beyond the offers' grants, with second copies."""
-    return int(PARTICLE_SHARE * divide(limit_bytes).data_bytes)
+def particle_room(limit_bytes: int | None, priorities_above: int = 0) -> int:
+    """What a worker has for one priority's particles beyond the offers' grants, with second copies.
+
+    It halves with each higher priority that reads particles, so that any number of them fit.
+    """
+    return int(PARTICLE_SHARE * divide(limit_bytes).data_bytes) >> priorities_above
 
 
 def checkpoint_room(limits: Iterable[int]) -> int:

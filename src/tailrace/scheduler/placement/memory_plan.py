@@ -62,9 +62,14 @@ class Reservations:
         """By job id: the room for what does not depend on a backlog, such as state and static arrays."""
         for job, sizes in demand.kept_by_jobs:
             self.fixed[job] = self.fixed.get(job, self.nothing) + loads.of_ranks(sizes)
-        if readers := [claim.job for claim in demand.claims if claim.spec.reads_particles]:
-            # All jobs share the room for particles, and the oldest one is charged for it.
-            self.fixed[min(readers)] += loads.everywhere(np.array([*map(memory.particle_room, loads.limits)]))
+        # The jobs of one priority share a room for particles, and the oldest of them is charged for it.
+        oldest_readers: dict[int, int] = {}
+        for job, priority in sorted(
+            (claim.job, claim.priority) for claim in demand.claims if claim.spec.reads_particles
+        ):
+            oldest_readers.setdefault(priority, job)
+        for earlier, job in enumerate(oldest_readers.values()):
+            self.fixed[job] += np.array([memory.particle_room(limit, earlier) for limit in loads.limits])
         self.tasks = self.nothing
         """The room for the executors."""
         self.at_once = {claim.pipeline: self._steps_at_once(claim.spec) for claim in demand.claims}

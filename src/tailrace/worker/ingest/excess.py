@@ -1,8 +1,8 @@
 """The tiles with more particles than their offer grants. They wait on their ranks until there is room here.
 
-The room is a fixed share of the worker's memory, which is set aside while any job reads particles.
-The step that the top priority needs next may use all of it, and that of a lower one half. Later steps get
-half as much again, so nothing blocks what is more urgent.
+Each priority that reads particles has reserved a room of its own, so a lower one takes nothing from it.
+The steps that its pipelines need next may use all of that room. Later steps get half, so that they do not
+block what is more urgent.
 If only some of a tile's readers have room, it is split. A slow reader would otherwise keep every step here
 that a quick one has fetched.
 
@@ -26,41 +26,57 @@ class _Waiting(NamedTuple):
     size_bytes: int
 
 
-class _Room:
-    """How the room is taken up, during one round of answers."""
+class _Rooms:
+    """How each priority's room is taken up, during one round of answers."""
 
-    def __init__(self, size_bytes: int, view: View) -> None:
-        self.size_bytes, self.taken_bytes, self._view = size_bytes, 0, view
-        self._by_readers = Counter[tuple[int, ...]]()
-        self._lesser_bytes = 0
-        """All but the tiles that the top priority is working on, and that no lower one would keep."""
-        priorities = {
+    def __init__(self, view: View) -> None:
+        self._view = view
+        self._priorities = {
             pipeline: analysis.priority
             for pipeline, analysis in view.analyses.items()
-            if analysis.spec.reads_particles and (cursor := view.cursor(pipeline)) and not cursor.suspended
+            if analysis.spec.reads_particles
         }
-        highest = max(priorities.values(), default=0)
-        self._top = {pipeline for pipeline, priority in priorities.items() if priority == highest}
+        highest_first = sorted(set(self._priorities.values()), reverse=True)
+        self._sizes = {priority: _room_bytes(view, above) for above, priority in enumerate(highest_first)}
+        self.taken_bytes = 0
+        self._by_priority, self._backlogs, self._by_reader = (Counter[int]() for _ in range(3))
+        """A tile counts in full for each priority and reader that needs it. Backlogs are by priority too."""
+
+    def readers_of(self, key: m.Key) -> list[int]:
+        """The pipelines that may still read this tile."""
+        running = (reader for reader in key.readers if reader in self._priorities)
+        return [reader for reader in running if self._view.run_state.is_needed(key.step, [reader])]
 
     def take(self, key: m.Key, size_bytes: int) -> None:
-        view = self._view
+        readers = self.readers_of(key)
+        working = (reader for reader in readers if _is_next(self._view.cursor(reader), key.step))
+        priorities = {self._priorities[reader] for reader in readers}
+        behind = priorities - {self._priorities[reader] for reader in working}
         self.taken_bytes += size_bytes
-        self._by_readers[key.readers] += size_bytes
-        working = [reader for reader in key.readers if _is_next(view.cursor(reader), key.step)]
-        if not (
-            working and self._top.issuperset(key.readers) and view.run_state.is_needed(key.step, working)
-        ):
-            self._lesser_bytes += size_bytes
+        self._by_reader.update(dict.fromkeys(readers, size_bytes))
+        self._by_priority.update(dict.fromkeys(priorities, size_bytes))
+        self._backlogs.update(dict.fromkeys(behind, size_bytes))
 
-    def share_of(self, reader: int) -> int:
-        return self.size_bytes if reader in self._top else self.size_bytes // 2
+    def size_for(self, reader: int) -> int:
+        return self._sizes[self._priorities[reader]]
+
+    def rivals_of(self, readers: list[int]) -> set[int]:
+        """The pipelines that hold some of these readers' rooms."""
+        priorities = {self._priorities[reader] for reader in readers}
+        priorities |= {
+            priority for priority, taken in self._by_priority.items() if taken > self._sizes[priority]
+        }
+        return {holder for holder in self._by_reader if self._priorities[holder] in priorities}
 
     def fits(self, size_bytes: int, reader: int, *, is_next: bool) -> bool:
-        limit_bytes = self.share_of(reader)
+        priority, room_bytes = self._priorities[reader], self.size_for(reader)
+        # The total matters only while a priority still holds what it took before a higher one came.
+        free_bytes = min(
+            room_bytes - self._by_priority[priority], sum(self._sizes.values()) - self.taken_bytes
+        )
         if not is_next:  # A backlog leaves as much of its half free as it has taken, for other backlogs.
-            own_bytes = sum(taken for readers, taken in self._by_readers.items() if reader in readers)
-            limit_bytes = limit_bytes // 2 - own_bytes
-        return size_bytes <= min(limit_bytes - self._lesser_bytes, self.size_bytes - self.taken_bytes)
+            free_bytes = min(free_bytes, room_bytes // 2 - self._backlogs[priority] - self._by_reader[reader])
+        return size_bytes <= free_bytes
 
 
 class Excess:
@@ -96,49 +112,41 @@ class Excess:
         view = self._view
         if view.is_sealed or not self._waiting:
             return
-        room = _Room(self._room_bytes(), view)
+        rooms = _Rooms(view)
         for key, size_bytes in self._held.items():
-            room.take(key, size_bytes)
+            rooms.take(key, size_bytes)
         for key in sorted(self._waiting, key=lambda key: (-view.priority_of(key), key.step)):
-            if answer := self._answer(key, room):
+            if answer := self._answer(key, rooms):
                 self._machine.send(self._waiting.pop(key).link, answer)
 
-    def _answer(self, key: m.Key, room: _Room) -> Message | None:
+    def _answer(self, key: m.Key, rooms: _Rooms) -> Message | None:
         """What to tell the rank about a waiting tile, or None if it has to wait on."""
         view, (link, size_bytes) = self._view, self._waiting[key]
         if self._replicas.is_coming(key) or view.is_obsolete(key):  # Another worker may have offered it.
             return m.Got(self._replicas.consider(link, m.Have([key]), shared=False))
         if key in self._held:  # The link on which it was asked for has broken.
             return m.Want([key])
-        readers = [reader for reader in key.readers if view.run_state.is_needed(key.step, [reader])]
+        if not (readers := rooms.readers_of(key)):
+            return None  # Its jobs are gone, so it will be obsolete once its step has a verdict.
         urgent = [reader for reader in readers if _is_next(view.cursor(reader), key.step)]
-        served = [reader for reader in readers if room.fits(size_bytes, reader, is_next=reader in urgent)]
+        served = [reader for reader in readers if rooms.fits(size_bytes, reader, is_next=reader in urgent)]
         if served == readers:
             self._held[key] = size_bytes
-            room.take(key, size_bytes)
+            rooms.take(key, size_bytes)
             return m.Want([key])
         if served:
             return m.Split(key, served)
-        room_bytes = max(map(room.share_of, readers))
-        if size_bytes <= room_bytes and self._may_get_room(key.step, readers, urgent):
+        room_bytes = max(map(rooms.size_for, readers))
+        if size_bytes <= room_bytes and self._may_get_room(key.step, readers, urgent, rooms):
             return None
         return m.NoRoom(
             key,
             f"rank {key.partition} has {size_bytes:,} bytes of particles to read on this step, but worker "
-            f"{view.workers[view.me].name} has room for {room_bytes:,} and holds {room.taken_bytes:,}. "
-            "Add workers, raise their --memory-limit, or read less.",
+            f"{view.workers[view.me].name} has room for {room_bytes:,} at this priority, and holds "
+            f"{rooms.taken_bytes:,} in all. Add workers, raise their --memory-limit, or read less.",
         )
 
-    def _room_bytes(self) -> int:
-        """Each tile may be copied to the standby, which divides its share among all whose tiles it holds."""
-        placement, me = self._view.placement, self._view.me
-        served = Counter(standby for primary, standby in enumerate(placement.standbys) if standby != primary)
-        return min(
-            memory.particle_room(placement.members[worker].memory_limit_bytes) // (1 + served[worker])
-            for worker in (me, placement.standbys[me])
-        )
-
-    def _may_get_room(self, step: int, readers: list[int], urgent: list[int]) -> bool:
+    def _may_get_room(self, step: int, readers: list[int], urgent: list[int], rooms: _Rooms) -> bool:
         """Whether a commit of an earlier step is still to come, and will bring a tile's turn or free room.
 
         A tile that only suspended pipelines read may not wait, since it takes up a buffer of its rank.
@@ -147,8 +155,18 @@ class Excess:
         suspended = {pipeline for pipeline, cursor in cursors.items() if cursor.suspended}
         if not urgent:
             return not suspended.issuperset(readers)
-        holders = {reader for held in self._held for reader in held.readers} & cursors.keys() - suspended
+        holders = rooms.rivals_of(readers) & cursors.keys() - suspended
         return any(_is_behind(cursors[holder], step) for holder in holders)
+
+
+def _room_bytes(view: View, priorities_above: int) -> int:
+    """Each tile may be copied to the standby, which divides its room among all whose tiles it holds."""
+    members, standbys = view.placement.members, view.placement.standbys
+    served = Counter(standby for primary, standby in enumerate(standbys) if standby != primary)
+    return min(
+        memory.particle_room(members[worker].memory_limit_bytes, priorities_above) // (1 + served[worker])
+        for worker in (view.me, standbys[view.me])
+    )
 
 
 def _is_next(cursor: Cursor | None, step: int) -> bool:
