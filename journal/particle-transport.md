@@ -50,7 +50,7 @@ An independent tester found a fifth. Four ranks of 20 MB overflowed one worker's
 Refused tiles took no time and counted no bytes, so nothing called for a move. They now count with the size that they would have had, and a refusal is a reason to place the ranks again.
 
 The same tester found a sixth. A low priority's oversized step filled the room before an alert's tiles of that step had come, and 19 of the alert's 20 steps failed.
-Everything but the steps that the top priority is working on now shares half of the room.
+Each priority now [reserves a room of its own](bugs/2882-lower-priority-takes-room-for-particles.md).
 
 ## The put
 

@@ -14,18 +14,28 @@ because a tile waits only for earlier steps, and these were of the same step.
 
 ## Fix
 
-Lower priorities get only half of the room. An alert that reads 12.8 MB on each worker now gets 30 of 30 steps, whether or not the other job shares its column.
+Each priority that reads particles reserves a room of its own, half as large as that of the priority above. So the highest has the same room whoever else runs, and a middle one is safe from those below it.
+A shared tile counts for a priority only while that still needs it, and a tile waits only for the pipelines that hold some of its own room.
+
+| Option | Outcome |
+|---|---|
+| Lower priorities get only half of the one room | The first fix. An alert that needed more than the other half still failed. |
+| The highest priority too gets only half | Not built. A job that runs alone would lose half of its room. |
+| A worker takes room back from a lower priority | Not built. The tiles may be in an executor or on the standby, and their steps are accepted. |
+| Equal rooms | Not built. Three priorities would take all of the memory. |
+
+With real processes, the higher job read 35.8 MB on each worker, for 36 steps. It failed 12 and 18 of them with the first fix, and 0 and 1 with this one.
+At the 25.6 MB of the first report it failed none in two runs. The load average was over 120 on 32 cores.
 
 ## What is left
 
-An alert that needs more than half of one worker's room still fails while a lower priority holds the other half. A move of ranks can bring that about.
-The first case lies just under half, and in three runs on a very busy machine its alert failed 2, 4 and 10 of 20 steps. The first of those runs shared the alert's column.
-In the last, whose placement was watched, the failures came while the ranks were placed 6 and 10. A worker cannot yet take back room that it has given.
+Ranks are placed by the bytes of all priorities together, and a lower job's refused tiles are a reason to place them again. The one failure above came in a run that had moved them to 6 and 10,
+where the higher job needs 85% of one worker's room. Those runs also skipped 1 to 11 steps, and the first fix 10 to 15. The reasons that we read were late offers, and that move.
 
 ## Test
 
-`test_a_lower_priority_that_overflows_the_room_leaves_half_to_a_higher_one`, in `tests/simulated/jobs/test_excess.py`. No test covers what is left.
+`test_a_job_that_needs_most_of_its_room_loses_none_to_lower_priorities` and `test_a_lower_priority_that_overflows_the_room_fails_alone`, in `tests/simulated/jobs/test_excess.py`.
 
 ## Cost
 
-Beside a higher priority that reads particles, a job has half as much room for them.
+A second priority that reads particles reserves another eighth of each worker's limit, and is refused if that is not free. A third has a quarter of the first one's room, where it shared a half.
