@@ -32,28 +32,52 @@ A time average took 215 ms against 214. A backlog, which needs fresh buffers, wo
 
 `python -m benchmarks.micro.fusing` runs L's two kernels apart, in one process, and inside the receiving loop. It has no control plane, so these are floors. The goal allows 17 ms for everything.
 
-| CPU ms for 48 MB, as medians of nine | A busy machine, with the loop in C | A very busy one |
-|---|---|---|
-| Receive and hash | 11.1 | 18.8 |
-| And the growth rate | 17.6 | 34.3 |
-| **And the PCA, all apart** | 22.4 | 44.1 |
-| Both analyses in one process, 1 MB at a time | 23.1 | 46.2 |
-| Both in the store, 1 MB at a time | 22.0 | 47.4 |
-| Both in the store, 256 kB at a time | 26.0 | 51.7 |
+| On a machine of its own | CPU ms for 48 MB: the median and range of nine |
+|---|---|
+| Receive and hash | 10.7 (7.1 to 11.5) |
+| And the growth rate | 16.0 (12.5 to 20.7) |
+| **And the PCA, all apart** | 27.4 (22.7 to 35.6) |
+| Both analyses in one process, 1 MB at a time | 27.5 (23.1 to 36.3) |
+| Both in the store, 1 MB at a time | 25.6 (24.3 to 41.6) |
+| Both in the store, 256 kB at a time | 35.0 (32.3 to 52.7) |
 
-So the analyses stay in their own processes.
+Two runs on a busy machine showed no gain either. So the analyses stay in their own processes. One kernel that is written for this very pair of analyses was not built, since it would serve no other job.
+
+## Shape L
+
+**Both goals are missed, and L has not gained.** These are three alternate runs of `benchmarks.live --pin --shape L --steps 5 --period 3` on a machine of their own. Every answer was right.
+
+| | 0.6.0 | `98be745f` | Goal |
+|---|---|---|---|
+| GB/s for each worker core | 1.09, 1.36, 1.28 | 1.20, 1.22, 1.17 | 2.8 |
+| The last result, ms | 283, 316, 401 | 354, 336, 400 | 175 |
+| The alert, ms | 6.4, 6.7, 7.2 | 7.8, 6.8, 8.2 | |
+| The stall, ms | 37, 30, 31 | 31, 33, 35 | |
+
+A piece costs 40 ms. The floor of 27 would give 1.75 GB/s, and 220 ms for 16 pieces on a worker's two cores. The PCA's one thread alone needs 180 ms.
+In a profile on a busy machine, the store's system calls took 35%, its Python 12%, the checksum 4%, the PCA 21% and the growth rate 20%.
 
 ## One machine of the target
 
-`python -m benchmarks.target` puts 2.63 GB a step. These are three runs on a machine of their own, and every answer was right.
+**The goal is missed, though a third of the CPU time is gone.** `python -m benchmarks.target` puts 2.63 GB a step. Each column is three runs on a machine of their own,
+but not the same one. Every answer was right. The later commit also has the faster kernels and the cheaper messages.
 
-| | `089243ff` |
-|---|---|
-| Steps of 20 that the alert got | 20, 20, 20 |
-| Those that the nine other jobs got | 12, 12, 11 |
-| The workers' CPU s for a step | 22.4, 21.7, 23.1 |
-| The stores' share | 13.4, 12.7, 13.6 |
-| The time average's executors | 5.0, 4.9, 5.1 |
+| | `089243ff` | `98be745f` | Goal |
+|---|---|---|---|
+| Steps of 20 that the alert got | 20, 20, 20 | 20, 20, 20 | 20 |
+| Those that the nine other jobs got | 12, 12, 11 | 17, 16, 16 | 20 |
+| The workers' CPU s for a step | 22.4, 21.7, 23.1 | 14.9, 15.0, 14.4 | 8 |
+| Of those, the stores | 13.4, 12.7, 13.6 | 8.3, 7.7, 7.4 | |
+| The time average's executors | 5.0, 4.9, 5.1 | 3.0, 3.2, 3.0 | |
+| The other executors | 4.0, 4.1, 4.4 | 3.7, 4.1, 4.0 | |
+| The alert, median ms | 149, 129, 125 | 128, 116, 123 | |
+| The alert, worst ms | 564, 337, 352 | 1,008, 267, 259 | |
+| The stall, median ms | 41, 51, 47 | 62, 70, 61 | |
+| The workers' memory, GB | 43, 43, 42 | 47, 47, 47 | |
+
+The stall is that of the slowest of 512 ranks on 16 cores, and skipped steps lower its median. With a step every 2.5 s the earlier commit skipped none, and stalled for 64, 57 and 55 ms.
+
+At 10.7 ms for 48 MB, receiving and hashing 2.5 fields takes 1.5 s. With the nine other jobs that is 5.5 of the 8.
 
 The profile is of 96 ranks on two workers, on a busy machine and with a backlog. It still had the loop in C.
 

@@ -92,3 +92,10 @@ And a mean of up to 1 MB in one chunk lies at the coordinator, so its whole log 
 
 Of the 214 ms, the stores take 141 and the executors 73. The stores still receive 2.5 fields and send 1.5, with a checksum at each end. Any design that keeps the first promise
 without delaying `accepted` must receive two and send one. [The data path](data-path.md) has the profile, and the figures for one machine of the target.
+
+## Under faults
+
+The promises' tests on cut, slow and damaging links pass, and so did a run that lost 1% of all packets and one worker. A log keeps every bit through a real crash, and gives right averages in the simulator.
+
+`tests.promises.congested` is in doubt. On a machine with a load of up to 190, `close` ran into its 30 s in 3 of 4 runs, and named a step as undelivered. Lending pages between workers is not the cause, or not the only one:
+that also happened in 1 of 4 runs without it, and in 1 of 3 at `0b740011`, which precedes this file's changes. Version 0.6.0 took 21 to 28 s in four runs. It needs a quiet machine.
