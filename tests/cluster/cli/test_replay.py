@@ -115,6 +115,8 @@ def test_a_slow_job_gets_every_step_with_its_time_and_labels(write, cluster, cli
         assert "z" in table.dims
     if "openpmd" in write.__name__:
         assert (list(table.z), list(table.z_shift)) == ([*range(5)], [*range(12)])
+    else:
+        assert "z" not in table.coords
     assert job.latest().ending == "closed"
 
 

@@ -1,6 +1,7 @@
 """A full pass of Python's garbage collector walks all of the solver's objects, which can take seconds."""
 
 import gc
+from threading import get_ident
 
 import pytest
 
@@ -25,6 +26,18 @@ def bridge(tmp_path):
     block = tailrace.Block([4], [0], [4], "float64")
     with tailrace.Bridge(tmp_path / "absent.json", rank=0, size=1, arrays={"x": block}) as bridge:
         yield bridge
+
+
+@pytest.mark.usefixtures("eager_collector")
+def test_the_solvers_thread_makes_no_full_pass_between_a_puts_call_and_its_return(bridge):
+    arrays, solver = {"x": [0.0] * 4}, get_ident()
+    receipts, passes_in_put, is_in_put = [], set(), False
+    gc.callbacks.append(lambda _, info: is_in_put and passes_in_put.add((get_ident(), info["generation"])))
+    for _ in range(5000):
+        is_in_put = True
+        receipts.append(bridge.put(arrays))
+        is_in_put = False
+    assert (solver, 2) not in passes_in_put
 
 
 @pytest.mark.usefixtures("eager_collector")
