@@ -16,4 +16,4 @@ A step keeps the cause of its own refusal.
 
 ## Test
 
-`test_the_promises_hold[225]` in `tests/simulated/recovery/test_seeds.py`.
+The seeds 225 to 249 of `test_the_promises_hold` in `tests/simulated/recovery/test_seeds.py`.

@@ -170,6 +170,7 @@ def test_names_keep_two_simulations_apart_in_one_directory(batch_job, tmp_path, 
     assert "2 earlier runs" in str(tailrace.open_results(tmp_path / "kept")["sum"].reason.values[0])
 
 
+@pytest.mark.slow
 def test_adopt_brings_back_a_state_and_its_rows_and_may_stay_in_the_script(
     cluster, client, keeping, tmp_path
 ):
@@ -429,6 +430,7 @@ def test_a_directory_and_its_copy_stay_two_campaigns_on_one_cluster(cluster, kee
 @pytest.mark.parametrize(
     ("rolls_back", "option"), [(True, "--priority=0"), (True, "--replace"), (False, "--priority=0")]
 )
+@pytest.mark.slow
 def test_a_copy_that_takes_the_directorys_place_undoes_a_rollback(
     cluster, keeping, tmp_path, rolls_back, option
 ):
@@ -450,6 +452,7 @@ def test_a_copy_that_takes_the_directorys_place_undoes_a_rollback(
 
 
 @pytest.mark.parametrize(("first_step", "base"), [(6, 0), (3, 1000)], ids=["a backup", "an undone trial"])
+@pytest.mark.slow
 def test_the_restart_tells_whether_a_copy_without_a_checkpoint_at_its_end_is_a_backup(
     cluster, keeping, tmp_path, first_step, base
 ):

@@ -188,6 +188,7 @@ others = lambda u: {}
 """
 
 
+@pytest.mark.slow
 def test_own_code_counts_that_a_step_finds_by_a_name_that_it_works_out(tmp_path, monkeypatch):
     monkeypatch.syspath_prepend(tmp_path)
     jobs = two_batch_jobs(tmp_path, FOUND_LATE)
@@ -216,6 +217,7 @@ others = lambda u: {}
 """
 
 
+@pytest.mark.slow
 def test_what_each_worker_makes_for_itself_counts_by_the_import_that_makes_it(tmp_path):
     jobs = two_batch_jobs(tmp_path, UNCOPIED)
     for number in 1, 2:
@@ -308,6 +310,7 @@ def batch_jobs_in(tmp_path, folders, head):
         yield {name: summary(rows) for name, rows in job.items()}
 
 
+@pytest.mark.slow
 def test_an_old_copy_in_the_new_folder_hides_no_change_of_the_file_that_is_read(tmp_path):
     head = "FUNCTIONS = dict(mean=lambda x: np.loadtxt(Path(__file__).with_name('gain')))"
     jobs = batch_jobs_in(tmp_path, [".", "next"], head)
@@ -391,6 +394,7 @@ def write_gains(folder, names, gain):
             file["gain"] = gain
 
 
+@pytest.mark.slow
 def test_an_input_that_hdf5_only_marks_while_it_is_open_counts_by_its_contents(tmp_path):
     changing, others = ["replaced", "appendable", "held_and_replaced"], ["same", "log", "held", "open_log"]
     jobs = batch_jobs_in(tmp_path, [".", "."], FOR_UPDATING)
@@ -402,6 +406,7 @@ def test_an_input_that_hdf5_only_marks_while_it_is_open_counts_by_its_contents(t
     assert "reads the file 'open_log.h5', which changed during the run" in reasons
 
 
+@pytest.mark.slow
 def test_a_function_of_a_large_package_counts_by_what_its_installer_has_recorded(tmp_path, monkeypatch):
     monkeypatch.setenv("PYTHONPATH", str(tmp_path / "site"), prepend=":")
     monkeypatch.syspath_prepend(tmp_path / "site")

@@ -66,6 +66,7 @@ def without_jobs(client):
         job.cancel()
 
 
+@pytest.mark.slow
 def test_another_processor_resets_no_state_and_an_edit_only_those_that_it_reaches(tmp_path, monkeypatch):
     monkeypatch.delenv("PYTHONHASHSEED", raising=False)
     for step, (level, gain) in enumerate([(0, 1), (0, 1), (5, 20)]):

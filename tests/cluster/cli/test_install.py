@@ -28,7 +28,7 @@ def git_url(folder):
     return f"git+{ROOT.as_uri()}"
 
 
-@pytest.mark.parametrize("package", [wheel, git_url])
+@pytest.mark.parametrize("package", [wheel, pytest.param(git_url, marks=pytest.mark.slow)])
 def test_the_demo_and_the_c_example_work_once_installed(package, tmp_path):
     need("uv")
     environment = tmp_path / "environment"

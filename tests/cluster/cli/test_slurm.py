@@ -92,6 +92,7 @@ def start_again(slurm, folder, job):
     wait_for_recorded_steps(folder)
 
 
+@pytest.mark.slow
 def test_a_chain_outlives_an_analysis_node_and_goes_on_from_the_step_of_a_warning(slurm, folder):
     first = start_chain(slurm, folder, "--nodes=3", ANALYSIS_NODES="2")
     wait_for_recorded_steps(folder)
@@ -145,6 +146,7 @@ def test_a_chain_goes_on_after_a_link_was_suspended_and_resumed(slurm, folder):
     slurm.wait_for("COMPLETED", "RUNNING", "PENDING")
 
 
+@pytest.mark.slow
 def test_a_requeued_link_has_one_successor_and_its_ranks_write_a_checkpoint_at_the_time_limit(slurm, folder):
     simulation = (folder / "restarting.py").read_text()
     slow = simulation.replace(
@@ -226,6 +228,7 @@ def test_of_two_jobs_that_start_together_one_carries_the_campaign_on(slurm, fold
 
 
 @pytest.mark.timeout(900)  # It starts many processes, which takes minutes on a busy core.
+@pytest.mark.slow
 def test_a_chain_goes_on_after_its_recorder_its_scheduler_and_then_its_script_have_been_killed(slurm, folder):
     first = start_chain(slurm, folder)
     wait_for_recorded_steps(folder)

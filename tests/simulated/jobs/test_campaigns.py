@@ -12,6 +12,7 @@ from tailrace.protocol.state import snapshots
 from tailrace.scheduler.jobs import restore_sources
 from tailrace.worker.results.coordinator import Coordinator
 from tests.simulated.campaign import LENGTH, Campaign, Edition, HeadReader, Run, expected
+from tests.simulated.seeds import mostly_slow
 
 SEEDS = [0, 1, 266, 269, 518, 1011, 7053]
 """In 518, a replacement whose only step is skipped ends before the job that it replaces.
@@ -21,7 +22,7 @@ In 7053, a restart goes on from a checkpoint that its run marked before it had t
 """
 
 
-@pytest.mark.parametrize("seed", SEEDS)
+@pytest.mark.parametrize("seed", mostly_slow(SEEDS, quick=1))
 def test_every_surviving_step_counts_once(seed):
     Campaign(seed).play()
 
@@ -48,6 +49,7 @@ def _as_if_whole(old, new, original=restore_sources.why_unfit):
         (retention, "to_keep", lambda history, lines, room_bytes: [*retention._latest(history.snapshots)]),
     ],
 )
+@pytest.mark.slow
 def test_a_planted_bug_is_found(monkeypatch, owner, name, bug):
     monkeypatch.setattr(owner, name, bug)
     with pytest.raises(AssertionError, match=r"goes on from|starts afresh"):

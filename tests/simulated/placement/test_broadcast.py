@@ -10,6 +10,7 @@ from tailrace.protocol.wire import messages as m
 from tailrace.scheduler import broadcast
 from tests.simulated import scenario, users
 from tests.simulated.scenario import Cluster
+from tests.simulated.seeds import mostly_slow
 from tests.simulated.world import World
 
 NAMES = ("total",)
@@ -106,11 +107,8 @@ def test_a_worker_whose_source_is_cut_off_asks_the_scheduler():
     assert store.view.epoch == epoch
 
 
-def violations(seeds):
+@pytest.mark.parametrize("seed", mostly_slow(range(30)))
+def test_the_promises_hold_in_the_deepest_tree(seed):
     """The seeded faults again, with the workers in a chain."""
     with mock.patch.object(broadcast, "FAN_OUT", 1):
-        return {seed: found for seed in seeds if (found := scenario.run(seed))}
-
-
-def test_the_promises_hold_in_the_deepest_tree():
-    assert violations(range(30)) == {}
+        assert scenario.run(seed) == []

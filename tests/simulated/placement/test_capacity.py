@@ -17,6 +17,7 @@ from tailrace.protocol.control.step_timings import (
 from tailrace.scheduler import rebalance, trials
 from tests.checker.judge import USED
 from tests.simulated import scenario, story, users
+from tests.simulated.seeds import mostly_slow
 
 WORKERS, RANKS = 4, 16
 PIECE_BYTES, PERIOD_S, WINDOW_S = 100, 5.0, 2.0
@@ -329,14 +330,11 @@ def _restless(cluster, world, *arguments, begin=scenario.Cluster.__init__):
     keep_measuring(world, cluster.live_workers, measure)
 
 
-def violations(seeds):
+@pytest.mark.parametrize("seed", mostly_slow(range(15)))
+def test_the_promises_hold_while_ranks_move(seed):
     """The seeded faults again, while ranks move every few seconds."""
     with (
         mock.patch.object(scenario.Cluster, "__init__", _restless),
         mock.patch.multiple(rebalance, FIRST_PROBATION_TICKS=20, LONGEST_PROBATION_TICKS=100),
     ):
-        return {seed: found for seed in seeds if (found := scenario.run(seed))}
-
-
-def test_the_promises_hold_while_ranks_move():
-    assert violations(range(15)) == {}
+        assert scenario.run(seed) == []

@@ -81,7 +81,7 @@ def violations(seeds, received=None):
         return {seed: found for seed in seeds if (found := scenario.run(seed))}
 
 
-@pytest.mark.parametrize("first", [0, 10])
+@pytest.mark.parametrize("first", [0, pytest.param(10, marks=pytest.mark.slow)])
 def test_the_promises_hold_and_kept_blobs_are_not_sent_again(first):
     received = Counter()
     assert violations(range(first, first + 10), received) == {}

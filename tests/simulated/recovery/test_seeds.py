@@ -10,40 +10,44 @@ from tailrace.scheduler.jobs import resumption
 from tailrace.scheduler.membership.absent_workers import AbsentWorkers
 from tests.simulated import scenario
 from tests.simulated.invariants import Invariants
+from tests.simulated.seeds import mostly_slow
 from tests.simulated.story import Story
 from tests.simulated.world import both_ways
 
-BATCH = 25
+
+@pytest.mark.parametrize("seed", mostly_slow(range(250), quick=10))
+def test_the_promises_hold(seed):
+    assert scenario.run(seed) == []
 
 
-@pytest.mark.parametrize("first", range(0, 250, BATCH))
-def test_the_promises_hold(first):
-    assert {seed: found for seed in range(first, first + BATCH) if (found := scenario.run(seed))} == {}
+@pytest.mark.parametrize("seed", mostly_slow(range(scenario.EXTENDED, scenario.EXTENDED + 30)))
+def test_the_promises_hold_under_the_extended_draws(seed):
+    assert scenario.run(seed) == []
 
 
-@pytest.mark.parametrize("first", range(scenario.EXTENDED, scenario.EXTENDED + 30, 10))
-def test_the_promises_hold_under_the_extended_draws(first):
-    assert {seed: found for seed in range(first, first + 10) if (found := scenario.run(seed))} == {}
+@pytest.mark.parametrize("seed", mostly_slow(range(scenario.SUMMARISED, scenario.SUMMARISED + 30)))
+def test_the_promises_hold_for_summaries(seed):
+    assert scenario.run(seed) == []
 
 
-@pytest.mark.parametrize("first", range(scenario.SUMMARISED, scenario.SUMMARISED + 30, 10))
-def test_the_promises_hold_for_summaries(first):
-    assert {seed: found for seed in range(first, first + 10) if (found := scenario.run(seed))} == {}
-
-
-@pytest.mark.parametrize("seed", scenario.PARTICLES[:20])
+@pytest.mark.parametrize("seed", mostly_slow(scenario.PARTICLES[:20]))
 def test_the_promises_hold_for_particles(seed):
     assert scenario.run(seed) == []
 
 
-@pytest.mark.parametrize("first", range(scenario.SUCCESSIONS, scenario.SUCCESSIONS + 30, 10))
-def test_the_promises_hold_through_successions(first):
-    assert {seed: found for seed in range(first, first + 10) if (found := scenario.run(seed))} == {}
+@pytest.mark.parametrize("seed", mostly_slow(range(scenario.SUCCESSIONS, scenario.SUCCESSIONS + 30)))
+def test_the_promises_hold_through_successions(seed):
+    assert scenario.run(seed) == []
 
 
-@pytest.mark.parametrize("first", [scenario.UNATTENDED, scenario.UNATTENDED + 10, scenario.RACKS])
-def test_the_promises_hold_with_stand_ins(first):
-    assert {seed: found for seed in range(first, first + 10) if (found := scenario.run(seed))} == {}
+@pytest.mark.parametrize("seed", mostly_slow(range(scenario.UNATTENDED, scenario.UNATTENDED + 20)))
+def test_the_promises_hold_with_stand_ins(seed):
+    assert scenario.run(seed) == []
+
+
+@pytest.mark.parametrize("seed", mostly_slow(range(scenario.RACKS, scenario.RACKS + 10)))
+def test_the_promises_hold_through_the_loss_of_racks(seed):
+    assert scenario.run(seed) == []
 
 
 def test_a_rank_that_is_dismissed_from_a_replaced_run_finds_the_one_that_it_has_joined():

@@ -6,6 +6,7 @@ import pytest
 
 from tailrace.worker.results import log
 from tests.simulated import scenario
+from tests.simulated.seeds import mostly_slow
 from tests.simulated.users import Reader
 
 
@@ -17,14 +18,10 @@ def _ask_either_coordinator(reader, ask_the_coordinator=Reader.question):
     return placement.members[coordinator].address, *question[1:]
 
 
-def violations(seeds):
+@pytest.mark.parametrize("seed", mostly_slow(range(40)))
+def test_the_promises_hold(seed):
     with (
         mock.patch.object(Reader, "question", _ask_either_coordinator),
         mock.patch.object(log, "PAGE_RECORDS", 3),
     ):
-        return {seed: found for seed in seeds if (found := scenario.run(seed))}
-
-
-@pytest.mark.parametrize("first", [0, 20])
-def test_the_promises_hold(first):
-    assert violations(range(first, first + 20)) == {}
+        assert scenario.run(seed) == []
