@@ -21,7 +21,7 @@ This design also serves 111, 117, 120, 121, 131, 938, 939, 945 and 948. **The co
 
 ## Test
 
-`tests/simulated/recovery/test_skewed_clocks.py` plays the story, and shows a wrong running sum when the clock is planted back in. `tests/unit/scheduler/test_succession.py` has the arithmetic. Both of the tester's cases pass.
+`tests/simulated/recovery/test_leadership_log.py` plays the story, and shows a wrong running sum when the clock is planted back in. `tests/unit/scheduler/test_succession.py` has the arithmetic. Both of the tester's cases pass.
 
 Simulator seeds from 1,900,000 on draw skewed clocks, successors to paused and cut schedulers, and firewalls that refuse. With the clock planted back, three seeds among the first 64 of two sweeps ended with a cluster that was never repaired. With the fix, 300 seeds passed.
 

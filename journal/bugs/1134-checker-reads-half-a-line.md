@@ -16,7 +16,7 @@ It stops at the first unfinished line. The fault test's limits, timing and workl
 
 ## Test
 
-`test_a_line_that_is_finished_between_two_reads_is_left_for_the_next_time` in `tests/unit/test_checker_logs.py`. Without the fix it fails with the same error.
+`test_a_line_that_is_finished_between_two_reads_is_left_for_the_next_time` in `tests/unit/test_checker.py`. Without the fix it fails with the same error.
 
 ## Cost
 

@@ -21,7 +21,7 @@ The run is part of what tells two entries apart, so both stay. They share one fo
 
 ## Test
 
-`test_the_last_checkpoint_before_a_new_cluster_still_serves_a_rollback` in `tests/cluster/campaign/test_sequel_rollback.py`.
+`test_the_last_checkpoint_before_a_new_cluster_still_serves_a_rollback` in `tests/cluster/campaign/test_keep.py`.
 
 ## Cost
 

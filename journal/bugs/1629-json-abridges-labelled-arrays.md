@@ -16,7 +16,7 @@ Anything that NumPy can read is a nested list, and a DataFrame is an object of i
 
 ## Test
 
-`tests/cluster/cli/test_json.py`.
+`tests/cluster/cli/test_cli.py`.
 
 ## Cost
 

@@ -18,7 +18,7 @@ The gap also stops at the run's end.
 
 ## Test
 
-`tests/simulated/jobs/test_late_replacement.py`.
+`tests/simulated/jobs/test_replacing.py`.
 
 ## Cost
 

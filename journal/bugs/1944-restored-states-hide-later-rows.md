@@ -17,7 +17,7 @@ Where a run begins after a gap in the history, the recording has it follow its o
 
 ## Test
 
-`tests/unit/campaign/test_restored_states.py`. Its first three cases fail without the fix. The tester's case passes.
+`tests/unit/campaign/test_backups.py`. Its first three cases fail without the fix. The tester's case passes.
 
 ## Cost
 

@@ -16,7 +16,7 @@ Under `--keep`, a name that cannot be printed is dropped.
 
 ## Test
 
-`tests/cluster/campaign/test_full_output.py` fails without the fix.
+`tests/cluster/campaign/test_keep.py` fails without the fix.
 
 ## Cost
 

@@ -16,7 +16,7 @@ If a run begins beyond the end of the run that it is said to follow, it follows 
 
 ## Test
 
-The last case in `tests/unit/campaign/test_restored_states.py`. It had asserted the opposite for such a run, which we then took for a trial.
+The last case in `tests/unit/campaign/test_backups.py`. It had asserted the opposite for such a run, which we then took for a trial.
 
 ## Cost
 

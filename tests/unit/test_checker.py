@@ -5,6 +5,8 @@ import functools
 import random
 import subprocess
 import sys
+from contextlib import nullcontext
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -447,3 +449,11 @@ def test_a_step_without_a_value_may_not_claim_another_first_step():
     record = record_of()
     result("total", 4, since=2)(record)
     assert broken(record) == {"continuous"}
+
+
+def test_a_line_that_is_finished_between_two_reads_is_left_for_the_next_time(tmp_path):
+    """The checker reads logs that other processes are still writing."""
+    logs.Log(path := tmp_path / "log").write(entry := logs.Read("rate"))
+    line = path.read_bytes()
+    growing = SimpleNamespace(open=lambda mode: nullcontext([line, line[:3], line[3:]]))
+    assert list(logs.entries(growing)) == [entry]

@@ -2,6 +2,9 @@
 
 import re
 import resource
+import subprocess
+import sys
+from contextlib import contextmanager
 
 import numpy as np
 import pytest
@@ -11,8 +14,9 @@ import tailrace
 from tailrace.campaign import files
 from tailrace.cli import submit as command_line
 from tailrace.cli.recipe_file import load_recipe
+from tests.cluster.batch_jobs import RECIPE, bridge_at, put, simulate
 from tests.cluster.commands import Command, one_rank, run
-from tests.system import eventually
+from tests.system import PATIENCE_S, eventually
 
 DATED = r"\d{4}-\d\d-\d\d \d\d:\d\d:\d\d "
 
@@ -168,3 +172,61 @@ def test_the_log_has_a_dated_line_for_each_refusal_cancel_and_steering_command(t
     assert re.search(r"refused job 'edge' for run \w+: KeyError", log)
     assert "asked to steer 'dt' to [0.5, 2.0]" in log
     assert all(re.match(f"{DATED}scheduler: ", line) for line in scheduler.err)
+
+
+def test_the_recorder_goes_on_though_it_cannot_print_the_jobs_name(cluster, client, tmp_path):
+    """A batch job's output often lies on the disk that is full."""
+    (recipe := tmp_path / "edge.py").write_text("def analyses(arrays): return {'u': arrays['u'][:, 0]}")
+    command = [
+        sys.executable,
+        "-m",
+        "tailrace",
+        "submit",
+        cluster.address,
+        recipe,
+        "--keep",
+        tmp_path / "kept",
+    ]
+    with (
+        open("/dev/full", "w") as full,
+        subprocess.Popen(command, stdout=full, stderr=subprocess.PIPE, text=True) as recorder,
+    ):
+        try:
+            assert any("Recording job" in line for line in recorder.stderr)
+            simulate(cluster.address, range(2))
+            assert recorder.wait(PATIENCE_S) == 0
+        finally:
+            recorder.kill()
+            client.job("edge").cancel()
+    assert list(tailrace.open_results(tmp_path / "kept")["u"].step.values) == [0, 1]
+
+
+def test_the_last_checkpoint_before_a_new_cluster_still_serves_a_rollback(tmp_path):
+    contact, recipe, kept = tmp_path / "contact.json", tmp_path / "edge.py", tmp_path / "kept"
+    recipe.write_text(RECIPE)
+
+    @contextmanager
+    def empty_cluster():
+        with (
+            Command("scheduler", "--contact-file", contact),
+            Command("worker", contact, "--memory-limit=1GB"),
+            Command("submit", contact, recipe, f"--keep={kept}") as recorder,
+        ):
+            recorder.line("Recording job")
+            yield recorder
+        contact.unlink()
+
+    with bridge_at(str(contact), 0) as bridge:
+        with empty_cluster() as recorder:
+            put(bridge, range(4))
+            recorder.line("after step 3")
+        with empty_cluster() as recorder:
+            eventually(lambda: bridge.put({"u": np.zeros(2)}).wait(60) == "accepted")
+            end = bridge.put({"u": np.zeros(2)}, checkpoint=True).step + 1
+            bridge.close()
+            assert recorder.wait() == 0
+    for first_step in end, 4:
+        with empty_cluster() as recorder:
+            simulate(str(contact), range(first_step, first_step + 1))
+            assert recorder.wait() == 0
+    assert tailrace.open_results(kept)["sum"].value.sel(step=4) == sum(range(5))

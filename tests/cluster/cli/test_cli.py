@@ -6,7 +6,9 @@ import subprocess
 import sys
 
 import numpy as np
+import pandas as pd
 import pytest
+import xarray as xr
 
 import tailrace
 from tailrace.cli.json_lines import to_json
@@ -193,3 +195,9 @@ def test_cluster_status_and_watch():
         cluster.process.terminate()
         assert cluster.wait() == 0
         assert cluster.family() == []
+
+
+def test_labelled_arrays_are_not_abridged():
+    row = np.arange(2000.0)
+    value = [xr.DataArray(row), pd.Series(row), pd.DataFrame({"n": row, "T": -row})]
+    assert json.loads(b"".join(to_json(value))) == [[*row], [*row], {"n": [*row], "T": [*-row]}]

@@ -39,3 +39,19 @@ def test_cancelling_a_recipe_also_ends_the_hung_job_that_it_replaced_in_an_earli
     assert len({job.campaign for job in campaign.placement.running()}) == 2
     campaign.cluster.scheduler.machine._campaigns.cancel(max(campaign.editions))
     assert world.run(20, lambda: not campaign.placement.running())
+
+
+def test_a_replacement_whose_run_ends_before_its_first_step_leaves_no_step_out():
+    campaign = Campaign(0)
+    world, campaign.world.task_s = campaign.world, 0.001
+    campaign.propose()
+    run = Run(world, "first", 0, 0.2)
+    assert world.run(20, run.is_admitted)
+    run.stop = 4
+    run.put()
+    world.run(2)
+    campaign.propose()
+    world.run(1)
+    run.end(killed=False)
+    assert world.run(20, Run(world, "second", 4, 0.2).is_admitted)
+    assert not campaign.placement.fed()[-1].by_name()["total"].past.remark

@@ -84,3 +84,25 @@ def test_a_successor_with_an_old_copy_of_the_log_catches_up_with_the_workers():
     story.cluster.restart_scheduler()
     assert flows(story, 5)
     assert story.finish() == []
+
+
+def replace_behind_a_cut():
+    """The old scheduler goes through several epochs with its own worker, which returns in the end."""
+    story = Story()
+    world, cluster, old = story.world, story.cluster, story.cluster.scheduler
+    lost = [old, cluster.workers[0]]
+    cluster.draw_skew_s = lambda: -120
+    cluster.restart_scheduler()
+    world.cuts |= both_ways(lost, {old, *world.nodes.values()}.difference(lost))
+    assert flows(story, 2 * LONG_S)
+    for _ in range(10):
+        old.machine.seal()
+        world.run(1)
+    world.kill(old)
+    world.heal(set(world.cuts))
+    assert world.run(LONG_S, cluster.is_repaired)
+    return story.finish()
+
+
+def test_a_successor_whose_clock_is_behind_loses_no_step_and_changes_no_result():
+    assert replace_behind_a_cut() == []

@@ -8,7 +8,8 @@ from tailrace.bridge.outbox import Outbox
 from tailrace.protocol.control.placement import Placement
 from tailrace.scheduler.jobs import resumption
 from tailrace.scheduler.membership.absent_workers import AbsentWorkers
-from tests.simulated import scenario
+from tailrace.worker.results import log
+from tests.simulated import scenario, users
 from tests.simulated.invariants import Invariants
 from tests.simulated.seeds import mostly_slow
 from tests.simulated.story import Story
@@ -129,3 +130,28 @@ def test_not_waiting_for_silent_workers_is_caught():
     assert _cut_both_coordinators_off() == []
     with mock.patch.object(AbsentWorkers, "miss", lambda *_: None):
         assert _cut_both_coordinators_off()
+
+
+def _ask_either_coordinator(reader, ask_the_coordinator=users.Reader.question):
+    if (question := ask_the_coordinator(reader)) is None:
+        return None
+    placement = reader.overview.placement
+    coordinator = reader.world.rng.choice(placement.pipelines()[reader.pipeline].coordinators)
+    return placement.members[coordinator].address, *question[1:]
+
+
+@pytest.mark.parametrize("seed", mostly_slow(range(40)))
+def test_the_promises_hold_for_readers_of_either_coordinator(seed):
+    """The seeded faults again, with readers who ask either coordinator, and with pages of a few records."""
+    with (
+        mock.patch.object(users.Reader, "question", _ask_either_coordinator),
+        mock.patch.object(log, "PAGE_RECORDS", 3),
+    ):
+        assert scenario.run(seed) == []
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_the_promises_hold_with_concurrent_calls(seed):
+    """The seeded faults again, with an analysis whose calls several workers make."""
+    with users.with_concurrent_calls():
+        assert not scenario.run(seed)

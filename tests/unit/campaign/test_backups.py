@@ -5,6 +5,8 @@ import pytest
 from tailrace.protocol.control.placement import Campaign
 from tailrace.protocol.state import lineage, snapshots
 from tailrace.protocol.state.snapshots import Clock, History, Segment
+from tailrace.recording import manifest
+from tailrace.recording.manifest import RecordedRun
 from tests.unit.campaign.test_lineage import restarted
 
 FIRST = Segment("a", 0, 20, clock=Clock((10, 20)))
@@ -37,3 +39,23 @@ def test_the_restart_tells_what_a_copy_without_the_last_run_was_for(segments, fi
     undoes = campaign.is_older_copy([segment.run for segment in copy.segments])
     history = copy if undoes else History(lineage.beside_directory(copy, segments, "r"))
     assert "".join(snapshots.surviving(restarted(history, first_step).segments)) == "c" + ancestors
+
+
+@pytest.mark.parametrize(
+    ("lacking", "first_step", "shown"),
+    [
+        ([("b", 20, "a")], 40, "cba"),
+        ([("b", 20, "a"), ("bb", 30, "b")], 40, ["c", "bb", "b", "a"]),
+        ([("b", 20, "a"), ("bb", 40, "b")], 40, "cba"),
+        ([("b", 20, "a")], 20, "ca"),
+        ([("trial", 10, "a")], 20, "ca"),
+        ([("b", 15, "a")], 40, "cba"),
+    ],
+)
+def test_the_rows_of_the_runs_that_fill_the_gap_stay_and_a_trials_do_not(lacking, first_step, shown):
+    """The recording's states were put back from a backup, which lacks the later runs."""
+    runs = [RecordedRun("a", 0, ""), *(RecordedRun(*each) for each in lacking)]
+    history = [Segment("a", 0, 20), Segment("c", first_step, first_step, "a")]
+    noted = manifest.with_segments(runs, history)
+    assert list(manifest.surviving(noted)) == list(shown)
+    assert manifest.with_segments(noted, history) == noted
