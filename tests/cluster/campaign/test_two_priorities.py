@@ -22,8 +22,18 @@ def counter(gate, arrays):
     return {"count": tailrace.scan(lambda n, x: (n + x,) * 2, 0.0, arrays["u"].mean(axis=1))}
 
 
-@pytest.fixture(scope="module")
-def restart(tmp_path_factory):
+def await_the_alerts_first_step(bridge):
+    eventually(lambda: bridge.wait_for_analysis(0.1))
+
+
+def give_the_recipe_up(bridge):
+    assert bridge.wait_for_analysis(60)
+
+
+@pytest.fixture(
+    params=[await_the_alerts_first_step, pytest.param(give_the_recipe_up, marks=pytest.mark.slow)]
+)
+def restart(request, tmp_path_factory):
     """The first step of a second run, and the recipe's results in it."""
     gate, field = tmp_path_factory.mktemp("late") / "gate", np.ones(LENGTH)
     blocks = {name: tailrace.Block((n,), (0,), (n,), "f8") for name, n in {"u": LENGTH, "probe": 8}.items()}
@@ -33,7 +43,7 @@ def restart(tmp_path_factory):
         step = 0
         for run in 1, 2:
             with tailrace.Bridge(cluster.address, rank=0, size=1, arrays=blocks, first_step=step) as bridge:
-                eventually(lambda: bridge.wait_for_analysis(0.1))  # The alert has the first step.
+                request.param(bridge)
                 gate.touch()
                 eventually(lambda run=run: len(job.runs()) == run)
                 # A job is `starting` until the rank has said from which step it cuts for it.
