@@ -237,4 +237,38 @@ A model that wrote none of these changes read every change to an existing test b
 | `test_large_results.py` samples until every step is committed. `test_memory.py`, `test_broadcast.py` and `chain.py` have harder cases. | Stricter. |
 
 The review itself changed `test_recorders.py`, which demanded a lag of two steps at most at one instant, and saw three. The system had not become slower: over 5 s that lag averaged 1.55 steps, against 1.84 at e20ea7eb.
-It was above two for 4% of the time, against 18%. The test now demands the same bound of the mean over 2 s from that instant. Nobody else has checked this change.
+It was above two for 4% of the time, against 18%. The test now demands the same bound of the mean over 2 s from that instant. The next section has another model's check of it.
+
+## Since 0.6.0: a rank's cost, long turns and long tasks
+
+A model that wrote none of these changes read every change to an existing test after 571ddda2.
+
+### Looser, and restored
+
+| Change | What was done, and what then failed |
+|---|---|
+| `test_two_priorities.py` let the recipe compile as soon as the alert had its first step. It used to be late by more than the ranks wait, which is the case that the first fix of [1608](bugs/1608-lower-recipe-omits-a-runs-first-steps.md) missed. | The old form is back beside the new one, marked as slow. It passes. |
+| `test_collector.py` watched only `Bridge._put`, during which the collector is off. Work that moved out into `put` would have gone unseen. | A second test watches the whole call again, for full passes on the solver's thread. It passes. A pass that another thread starts as `put` begins or returns is still excused, since `put` cannot prevent it. |
+| `test_replay.py` no longer forbade coordinates on an axis that has none in its file. It has no fault. | It does again, except for openPMD's moving window. Nothing failed. |
+
+### Following from a changed design
+
+| Change | Verdict |
+|---|---|
+| `test_capacity.py`: a hang that goes with the work is put down to the analysis within 28 s, not 10. | As strict. The old model reported a hang at once, and the new one takes the manual's 10 s at each of two workers. |
+| The same test cuts the relieved worker's wait from 300 s to 40. | Looser, as the manual is: the old test had that worker back within 50 s at the defaults. At today's defaults we saw four moves and four starts of the task within 298 s, and then every worker was back. No test has that story at the defaults. |
+| `benchmarks/scale/metered.py` does not count a thread's work as a block of the loop. | Fair. Such a thread shares the GIL, so we timed it beside a polling thread, at 65,536 ranks. The two tasks took 0.14 and 0.28 CPU seconds, and kept the other thread waiting for 0.014 at most. Workers defer no work. The loop is slower meanwhile, and older figures of a run's forming include the thread's work. |
+
+### As strict
+
+| Change | Verdict |
+|---|---|
+| `test_stand_ins.py` demands the steps that every rank had accepted, and no longer all of rank 0's. | The old test demanded more than the promise about dead ranks. The new one also demands `ok`, a step that is still unpublished at the fault, and three more moments. |
+| `test_recorders.py` bounds the mean lag over 2 s. | As strict about a lag that lasts or grows. It would miss a brief one, but so would one instant. |
+| `test_seeds.py` begins its search for a planted bug at seed 247. | The same 400 seeds. They still find it. |
+| `test_stand_ins.py` plants its crash in `Admission.install`, and `test_links.py` asks the present scheduler about timeouts. | The same faults and assertions. |
+| `users.py` lets a `put` make room before it notes an overfull step, and `world.py` says that stand-ins can write. | They follow the product. The same steps are excused as before. |
+| `campaign.py` puts the rank first in an instance's name, and `neighbours.py` lets the next run's time go on. | The old tests were wrong. Real instances differ in their first 16 characters, and a leap in time starts a state afresh on purpose. |
+| `test_benching.py` has five moments, `test_late_recipes.py` has restarts, and the expected failure of 2923 must pass. | Stricter. The old cases are among the new. |
+
+The review itself gave each seed a test of its own, with the same seeds, patches and assertions: see [705](bugs/705-tests-that-fail-now-and-then.md).

@@ -43,3 +43,11 @@ They probably waited for the GIL, whose holder had no core. Excusing that would 
 
 `test_an_old_copy_of_a_contact_file_ends_nothing_and_is_replaced` failed twice in about 30 runs, at a load average near 60 on 32 cores. Neither traceback was kept, so the cause is not known.
 `test_64_ranks_on_4_workers_get_200_steps_right` failed once at that load, on a first `put` of 0.39 s. Its bridges share processes, as in [2584](2584-put-overruns-among-many-bridges.md).
+
+## Many seeds in one test
+
+A batch of 25 of the simulator's seeds took 33 to 95 s in the quickest run of the suite, and one reached pytest's 300 s at a load of over 100. Each seed now has a test of its own.
+All but the first few of each range are marked `slow`, so CI runs the same seeds as before, and a plain `pytest` far fewer.
+
+Two kinds of test still run several seeds. `test_blobs.py` bounds a ratio over ten seeds together. A search for a planted bug stops at the first seed that shows it,
+and any change of the code may move that seed. The longest took 60 s when it was last run and 163 s before, and it too has once reached the timeout. That can happen again.
