@@ -24,8 +24,10 @@ from tailrace.protocol.arrays.assembly import assemble
 from tailrace.protocol.arrays.declaration import Layout
 from tailrace.protocol.arrays.decomposition import Decomposition
 from tailrace.protocol.arrays.particles import passing
+from tailrace.protocol.arrays.summaries import PACKED, elements_bytes, native_reduction
 from tailrace.protocol.control.jobs import AnalysisSpec, Part, Timestamp
 from tailrace.protocol.wire import pushdown, tasks
+from tailrace.simd import _native
 
 STATIC_STEP = -1
 
@@ -146,6 +148,13 @@ class Simulation:
                 ]
                 whole = np.zeros_like(whole)
                 whole[*(slice(*span) for span in read.box)] = picked
+            if read.narrowed == PACKED:
+                values = whole[*(slice(*span) for span in read.box), ...].copy()
+                packed = bytearray(elements_bytes(values.size, values.dtype.name, PACKED))
+                _native.gather(packed, [(values, 0, 0, native_reduction(values.dtype, PACKED, None))], False)
+                parts.append(Part(read.array, read.box, len(payload), "C", PACKED, lists=read.lists))
+                payload += packed
+                continue
             comb = tuple(boxes.span(range(*span)[::2]) for span in read.box)
             for box in [comb, *boxes.subtract(read.box, comb)] if fragment else [read.box]:
                 payload += bytes(-len(payload) % 64)

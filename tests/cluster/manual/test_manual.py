@@ -78,6 +78,7 @@ def rank_names(address, code):
         "MPI": SimpleNamespace(COMM_WORLD=comm),
         "arrays": {name: tailrace.Block(shape, (0, 0), shape, "float64") for name, shape in shapes.items()},
         "phi": phi,
+        "new_blocks": [tailrace.Block(phi.shape, (row, 0), (1, 6), "float64") for row in range(5)],
         "advance": lambda phi: phi.fill(1),
         "nx": 3,
         "ny": 4,
