@@ -70,6 +70,28 @@ These ran side by side with 32 ranks of 64 kB, on a machine so busy that they re
 
 So the first change stays. The second makes no difference that shows at so short a backlog.
 
+## Beside 0.6.0
+
+`082635d1` and all the changes above ran in turn, three times, on a machine of their own, pinned as by `benchmarks.live --pin`. Every answer was right.
+The host held back the cores during the second run of the new code, and less so during those of 0.6.0, whose median alert is about 9 ms on an idle machine.
+The delays are for 16 steps of 0.24 s, in ms. A rate holds by the ladder's rule, but over only 2.5 s.
+
+| Measure | 0.6.0 | Now | Without turns | A pause of 8 ms | Of 5 ms |
+|---|---|---|---|---|---|
+| S: the alert | 14.9, 15.7, 10.1 | 8.0, 9.3, 7.3 | 7.8, 10.1, 7.0 | 16, 31, 11 | 18, 23, 19 |
+| The worst alert | 63, 59, 57 | 29, 34, 30 | 64, 69, 55 | 38, 57, 34 | 34, 41, 24 |
+| The last result | 36, 36, 33 | 31, 34, 29 | 32, 37, 29 | 29, 49, 27 | 29, 36, 29 |
+| The worst last result | 66, 68, 69 | 73, 71, 58 | 67, 75, 59 | 83, 113, 60 | 63, 79, 43 |
+| A worker's CPU | 41.8, 42.7, 39.6 | 44.2, 51.4, 41.5 | 41.9, 51.3, 37.6 | | |
+| The scheduler's CPU | 3.6, 3.8, 3.5 | 4.6, 6.2, 4.6 | | | |
+| S: the highest of 35, 50 and 70 steps a second that holds | 35, 35, 50 | 35, 35, 35 | | | |
+| S: steps skipped of 125, at 50 a second | 22, 8, 0 | 54, 21, 7 | | | |
+| 32 ranks of 64 kB: the highest of 40, 60, 85 and 120 | 40, none, 40 | 85, 85, 85 | | | |
+
+The turns halve the worst alert, for up to 10% of a worker's CPU. Even with them, a shorter pause about doubles the alert and gains the last result 2 ms at most. So it stays at 12 ms.
+**The top rate on S has not risen, and is probably a little below that of 0.6.0.**
+At 64 kB and 40 steps a second, a store took 21.1, 21.1 and 17.0 ms a step when it copied every step. With one trial in 16 it took 14.9, 14.8 and 11.3, and with the rarer trials 10.2, 12.7 and 10.2.
+
 ## What stops it
 
 These are the shares of a store's samples under `perf`, after the first four changes.
@@ -88,6 +110,9 @@ A step of 16 pieces makes 16,000 calls in a quick run, and 22,000 at 0.4 s, wher
 **We had guessed that fewer calls would mean as much less time, and they do not.** The same parsing that takes 3 µs in a hot loop takes several times that in a store.
 Our explanation, which a virtual machine without counters cannot check, is that a store runs hundreds of different functions a few times each, and finds its caches cold after each sleep.
 Leaving out whole wakings and whole reports paid. Trimming lines did not.
+
+At 35 steps a second, a step of S takes 13 to 18 ms in a store and 15 to 23 in its executors. Two cores have 17 ms in all for each of 120 steps a second.
+At 64 kB the two take 9 to 10 and 7 to 9 ms, where 300 steps a second allow 6.7.
 
 The goals need a store to spend about 3 ms on a step. That takes a path from socket to executor, and for votes, that runs no Python for each rank.
 
