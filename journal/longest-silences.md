@@ -37,6 +37,9 @@ This is the alert's longest silence in seconds, in two runs of each version. The
 
 Nothing was lost. The main job skipped 395 steps before and 424 after in the paired runs, so it gained nothing.
 
+Sixteen workers then ran for 12 minutes at 80% of their links, with steps of 1 s and 11 random faults. Nothing was lost, and 722 of 741 alerts (97.4%) came within a second.
+That share is no better than before. The latest alert took 3.1 s, where the half hours had 4.3 and 4.7 s.
+
 ## What is left
 
 **The target is still missed at one fault a minute.** A silence moves work after 1.5 s, so every silent machine makes an alert late.
