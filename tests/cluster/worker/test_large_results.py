@@ -41,7 +41,9 @@ def test_a_worker_keeps_no_memory_that_results_of_no_declared_size_have_freed():
         for _ in range(3):
             ranks.put()
             assert [next(reader).status for reader in readers] == ["ok"] * 6
-        executors = [psutil.Process(pid) for worker in cluster.workers for pid in worker.pids[1:]]
+        children = [psutil.Process(pid) for worker in cluster.workers for pid in worker.pids[1:]]
+        # A stand-in never holds a result, and its libraries alone take as much as two.
+        executors = [child for child in children if "tailrace.scheduler" not in child.cmdline()]
         eventually(
             lambda: all(each.memory_full_info().uss < 2 * RESULT_BYTES for each in executors),
             "the executors to give their memory back",
