@@ -262,6 +262,19 @@ def test_a_job_whose_invitation_comes_too_late_starts_later_and_skips_nothing():
     assert (driven.run_state.cursors[2].first, driven.run_state.cursors[2].leased) == (2, [2])
 
 
+def test_a_new_job_uses_the_step_that_was_admitted_for_it_alone_though_a_lower_one_catches_up():
+    driven = Driven(job(1))
+    driven.step(4)
+    driven.amend(job(1), job(2, 1, revision=2))
+    driven.hear(revision=2, adopted=2)
+    assert driven.offered == {4: [2], 5: [2]}
+    driven.hear(reached=5, watermarks={1: Watermark(4)})
+    driven.hear(driven.offered)
+    old, new = driven.run_state.cursors[1], driven.run_state.cursors[2]
+    assert (driven.schedule.admitted, old.leased, new.leased) == ([4, 5], [5], [4, 5])
+    assert driven.offered == {6: [2, 1]}
+
+
 def test_a_replacement_starts_after_every_step_that_the_old_job_was_offered():
     driven = Driven(job(1))
     driven.amend(job(1), job(2, revision=2, replaces=1))

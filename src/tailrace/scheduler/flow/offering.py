@@ -7,7 +7,7 @@ final, since each round tries again until the ranks have passed the step.
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
 
-from tailrace.protocol.control.jobs import MOST_STEPS
+from tailrace.protocol.control.jobs import FOREVER, MOST_STEPS
 from tailrace.protocol.control.placement import JobEntry, Pipeline
 from tailrace.protocol.control.run_state import Offer, RunState
 from tailrace.scheduler.flow.books import Books
@@ -85,7 +85,7 @@ class Round:
         window, refused = self._window(level), None
         is_unbroken = not self._lacking(level.pipelines, range(self._reached, self._reached + MIN_AHEAD))
         start = self._reached + (0 if is_unbroken else lead)
-        steps = range(start, start + level.ahead)
+        steps = range(start, min(start + level.ahead, self._horizon(level)))
         lacking = self._lacking(level.pipelines, steps)
         room = level.ahead - sum(self._reached <= step < steps.stop for step in window)
         for step in sorted(lacking.keys() - self._lacking(self._served, steps)):
@@ -99,6 +99,17 @@ class Round:
             elif refused is None and step not in window:  # One that is only catching up holds no equal back.
                 refused = step
         return refused
+
+    def _horizon(self, level: Level) -> int:
+        """A level that lacks a step of an open invitation is promised nothing beyond that invitation.
+
+        The new job would have to start after those promises, and the step would be admitted for nobody.
+        """
+        unstarted = self._held.keys() - self._run_state.cursors.keys()
+        if not (invited := {step for pipeline in unstarted for step in self._held[pipeline]}):
+            return FOREVER
+        steps = range(min(invited), max(invited) + 1)
+        return FOREVER if invited.isdisjoint(self._lacking(level.pipelines, steps)) else steps.stop
 
     def _offer(self, step: int, readers: list[int], *, gives_way: bool = False) -> None:
         revision = max((self._jobs[pipeline].revision for pipeline in readers), default=0)
