@@ -91,7 +91,12 @@ UNCHANGED = {
     "scan": lambda x: total(change(time_average(x["a"]), 2)),
     "function": lambda x: total(change(x["a"].map_blocks(lambda block: block**3))),
     "object": lambda x: total(change(peak_of_object(x["a"]))),
+    "twins of one type": lambda x: total(with_its_sum((2 * x["a"].astype("f4") + x["b"]).window(3))),
 }
+
+
+def with_its_sum(window):
+    return np.sin(window).max(axis=1) + window.sum(axis=1)
 
 
 def peak_of_object(x):

@@ -53,6 +53,15 @@ def test_a_mean_and_an_alert_see_the_true_values(product, between):
     assert not any(each.fired for each in found)
 
 
+@pytest.mark.parametrize("between", BETWEEN)
+def test_a_float64_factor_hides_no_float32_product(between):
+    volumes = np.linspace(1, 2, SHAPE[2])
+    y, true = BETWEEN[between](N * N * volumes), BETWEEN[between](DENSITY.astype(float) ** 2 * volumes)
+    np.testing.assert_allclose(SIM.values(y.mean(SPACE)), true.mean(SPACE), rtol=1e-6)
+    np.testing.assert_allclose(SIM.values(y.max(SPACE)), true.max(SPACE), rtol=1e-6)
+    np.testing.assert_allclose(SIM.values(y.window(4).sum((1, 2, 3))), [true.sum()], rtol=1e-6)
+
+
 def has_a_double_maximum(product, between):
     """These are the types of 0.5.0, on which saved states depend."""
     return between == "nothing" and product != "quotient"
