@@ -237,9 +237,10 @@ GAIN = settings.GAIN""",
 }
 
 
-def install_from_source(site, text):
-    """Leaves what `pip install .` would of the package `group`, which is too large to pass for a helper."""
-    files = {"group/__init__.py": text} | {f"group/part_{number}.py": "" for number in range(120)}
+def install_from_source(site, text, table="", parts=120):
+    """Leaves what `pip install .` would of the package `group`, by default too large to pass for a helper."""
+    files = {"group/__init__.py": text, "group/table.txt": table}
+    files |= {f"group/part_{number}.py": "" for number in range(parts)}
     record = "".join(f"{name},{hash(source)},{len(source)}\n" for name, source in files.items())
     files |= {"group-1.dist-info/RECORD": record, "group-1.dist-info/direct_url.json": "{}"}
     files["group-1.dist-info/METADATA"] = "Name: group\nVersion: 1\n"
@@ -413,6 +414,18 @@ def test_a_function_of_a_large_package_counts_by_what_its_installer_has_recorded
     jobs = batch_jobs_in(tmp_path, ["."] * 3, "import group\nFUNCTIONS = dict(mean=group.gain, other=len)")
     for gain, since in (1, 0), (1, 0), (20, 4):
         install_from_source(tmp_path / "site", f"def gain(x): return {gain}")
+        assert next(jobs) == {"mean": ([gain, gain], since), "other": ([4, 4], 0)}
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("parts", [1, 120])
+def test_a_table_that_a_step_reads_inside_the_analysts_package_counts(tmp_path, monkeypatch, parts):
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path / "site"), prepend=":")
+    monkeypatch.syspath_prepend(tmp_path / "site")
+    jobs = batch_jobs_in(tmp_path, ["."] * 3, "import group\nFUNCTIONS = dict(mean=group.gain, other=len)")
+    code = "def gain(x): return open(__path__[0] + '/table.txt').read()"
+    for gain, since in (1, 0), (1, 0), (20, 4):
+        install_from_source(tmp_path / "site", code, str(gain), parts)
         assert next(jobs) == {"mean": ([gain, gain], since), "other": ([4, 4], 0)}
 
 

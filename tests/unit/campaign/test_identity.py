@@ -358,6 +358,8 @@ def test_an_installed_helper_counts_by_its_text_until_its_version_changes(tmp_pa
         ("group/flux.py", "pip", True),
         ("group/flux.so", "pip", True),
         ("group/libflux.so.1.2", "pip", True),
+        ("group/tables/rates.dat", "pip", True),
+        ("group/__pycache__/flux.cpython-311.pyc", "pip", False),
         ("group/flux.py", "conda", False),
         ("skimage/flux.so", "pip", False),
     ],

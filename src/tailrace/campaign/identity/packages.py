@@ -15,34 +15,43 @@ from tailrace.executor.copies.ownership import files_of_small_package, is_librar
 
 _BUILT_BY_SITES = {"matplotlib", "numba", "numpy", "pandas", "scipy", "skimage", "sklearn", "tailrace"}
 """Sites build these for each of their processors. Any other package from no index may be an analyst's."""
+_CODE, _DATA = "recorded", "data"
+"""The two parts of an installer's record. A step's reads inside a package are not observed, so a table there
+counts by this record."""
 _distributions = cache(packages_distributions)
 
 
 def describe(modules: Iterable[str]) -> tuple[tuple[str, str, str], ...]:
-    """The name, the version and a digest of the code of each such package that those modules lie in."""
+    """The name, the version and digests of the contents of each such package that those modules lie in."""
     tops = {name.partition(".")[0] for name in modules} - {"tailrace"} - sys.stdlib_module_names
-    return tuple(entry for name in sorted(tops) for entry in [*_entries(name)] or built_from_source([name]))
+    code = (entry for name in sorted(tops) for entry in [*_entries(name)] or _recorded([name], _CODE))
+    return *code, *_recorded(tops, _DATA)
 
 
 def built_from_source(modules: Iterable[str]) -> list[tuple[str, str, str]]:
     """The same for packages of any size that came from no index, by the hashes of their code."""
+    return _recorded(modules, _CODE)
+
+
+def _recorded(modules: Iterable[str], part: str) -> list[tuple[str, str, str]]:
     tops = {name.partition(".")[0] for name in modules} - _BUILT_BY_SITES
-    records = sorted(_source_records().items())
-    return [(top, f"{version} recorded", digest(*files)) for (top, version), files in records if top in tops]
+    records = sorted(_source_records()[part].items())
+    return [(top, f"{version} {part}", digest(*files)) for (top, version), files in records if top in tops]
 
 
 @cache
-def _source_records() -> dict[tuple[str, str], list[str]]:
-    """By package and version: the installer's lines with the names and hashes of its files."""
-    records: dict[tuple[str, str], list[str]] = {}
+def _source_records() -> dict[str, dict[tuple[str, str], list[str]]]:
+    """By part, package and version: the installer's lines with the names and hashes of the files."""
+    records: dict[str, dict[tuple[str, str], list[str]]] = {_CODE: {}, _DATA: {}}
     for package in distributions():
         # Conda's packages come from an index, though they name the folder in which they were built.
         if not package.read_text("direct_url.json") or "conda" in (package.read_text("INSTALLER") or ""):
             continue
         version = package.version
         for line in sorted((package.read_text("RECORD") or "").splitlines()):
-            if re.search(r"\.(py|so[.\d]*),", line):
-                records.setdefault((re.split("[/.]", line)[0], version), []).append(line)
+            if "__pycache__/" not in line:
+                part = _CODE if re.search(r"\.(py|so[.\d]*),", line) else _DATA
+                records[part].setdefault((re.split("[/.]", line)[0], version), []).append(line)
     return records
 
 
