@@ -29,11 +29,11 @@ NICEST = 19
 MOST_DEMOTION = 24
 """Beyond the highest niceness lies SCHED_IDLE, which weighs about as much as a niceness of 26 would."""
 
-# The executor writes the first twelve words, and the store the last five.
+# The executor writes the first thirteen words, and the store the last five.
 _BEGAN_AT, _STEP, _BATCHES, _COST_NS, _THREAD, _BASE_NICENESS, _TOOK_NS, _FINISHED = range(8)
-_STEP_NS, _CORE_WAIT_NS, _OWN_NS, _IS_APPLYING = range(8, 12)
-_DEMOTION, _PROMOTIONS, _TICKS, _LIMIT_BYTES, _OWN_BYTES = range(12, 17)
-_SIZE_BYTES = 17 * 8
+_STEP_NS, _CORE_WAIT_NS, _LAST_STEP_NS, _OWN_NS, _IS_APPLYING = range(8, 13)
+_DEMOTION, _PROMOTIONS, _TICKS, _LIMIT_BYTES, _OWN_BYTES = range(13, 18)
+_SIZE_BYTES = 18 * 8
 _MOST_BYTES = 1 << 62
 
 
@@ -131,6 +131,7 @@ class Activity:
         if len(self._recent) >= SETTLED_STEPS:
             means_ns = (sum(column) // len(column) for column in zip(*self._recent, strict=True))
             self._words[_COST_NS], self._words[_STEP_NS], self._words[_CORE_WAIT_NS] = means_ns
+            _, self._words[_LAST_STEP_NS], _ = self._recent[-1]
 
     def _count_time_in_tasks(self) -> None:
         before_ns, self._marked_at_ns = self._marked_at_ns, time.monotonic_ns()
@@ -175,9 +176,9 @@ class Activity:
     def cost_s(self) -> float:
         return self._words[_COST_NS] / 1e9
 
-    def step_times(self) -> tuple[float, float]:
-        """How many seconds a recent step has taken, and how many of them were a wait for a core."""
-        return self._words[_STEP_NS] / 1e9, self._words[_CORE_WAIT_NS] / 1e9
+    def step_times(self) -> list[float]:
+        """The mean seconds of a recent step and of its wait for a core, and the seconds of the last step."""
+        return [self._words[word] / 1e9 for word in (_STEP_NS, _CORE_WAIT_NS, _LAST_STEP_NS)]
 
     def work(self) -> Work:
         words = self._words

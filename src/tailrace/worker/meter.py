@@ -106,11 +106,13 @@ class Meter:
             own_s = *executor.step_times(), executor.cost_s(), executor.unfinished_s()
             times_s.append([time_s / driver.turns for time_s in own_s])
             size_bytes += executor.own_bytes()
-        step_s, core_wait_s, cost_s, unfinished_s = map(sum, zip(*times_s, strict=True))
+        step_s, core_wait_s, last_step_s, cost_s, unfinished_s = map(sum, zip(*times_s, strict=True))
         ranks, step_bytes = self._share_of(drivers[0].analysis)
         if drivers[0].analysis.spec.reads_particles:  # No contract knows how many there are.
             step_bytes = sum(drivers[0].tile_bytes.values())
-        return ExecutorStats(step_s, cost_s, core_wait_s, unfinished_s, size_bytes, step_bytes, ranks)
+        return ExecutorStats(
+            step_s, cost_s, core_wait_s, last_step_s, unfinished_s, size_bytes, step_bytes, ranks
+        )
 
     def _share_of(self, analysis: Analysis) -> tuple[int, int]:
         """How many of this worker's ranks the analysis reads, and how many bytes of theirs on a step."""

@@ -54,6 +54,14 @@ def test_slow_tasks_are_found_among_jobs_that_are_equally_far_behind(where, exec
     assert found.advice.startswith(advice)
 
 
+def test_a_worker_is_named_after_its_first_slow_step_if_the_analysis_is_behind():
+    found = diagnose(ONE, {"last_step_s": 8.0}, behind=2, period_s=5.0)
+    assert (found.job, found.worker, found.advice) == ("second", "cn7:1", "")
+    assert "the last took 8.00 s on worker cn7:1" in found.finding
+    assert diagnose(ONE, {"last_step_s": 8.0}, behind=1, period_s=5.0) is None
+    assert diagnose(ONE, {"last_step_s": 4.5}, behind=2, period_s=5.0) is None
+
+
 def test_the_job_that_takes_a_starved_one_s_cores_is_named_too():
     assert "the costliest there is analysis 'a' of job 'first'" in diagnose(ONE, STARVED).finding
 

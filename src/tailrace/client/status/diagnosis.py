@@ -87,7 +87,10 @@ class Measurements:
             return None
         job, pipeline, steps = max(behind, key=lambda late: self._load(late[1]))
         cause = (
-            self._slow_link(self._load(pipeline)) or self._long_step(pipeline) or self._slow_tasks(pipeline)
+            self._slow_link(self._load(pipeline))
+            or self._long_step(pipeline)
+            or self._slow_tasks(pipeline)
+            or self._slow_last_step(pipeline)
         )
         if cause is None:
             job, pipeline, steps = max(behind, key=lambda late: late[2])
@@ -105,9 +108,8 @@ class Measurements:
 
     def _load(self, pipeline: Pipeline) -> float:
         _, rows = self.rows_of(pipeline)
-        return float(np.maximum(rows["step_s"], rows["unfinished_s"]).max(initial=0)) / self._allowed_s(
-            pipeline
-        )
+        longest_s = max(rows[column].max(initial=0) for column in ("step_s", "last_step_s", "unfinished_s"))
+        return float(longest_s) / self._allowed_s(pipeline)
 
     def _usual(self, figures: Mapping[str, float], worst: str) -> float:
         """The median over all workers but the worst. One without a figure has none of that work."""
@@ -116,7 +118,7 @@ class Measurements:
     def _long_step(self, pipeline: Pipeline) -> _Cause | None:
         """A step's time is known only once it ends, which it may never do if it hangs or gets no core."""
         for worker, own in self.executors_of(pipeline).items():
-            if own.unfinished_s > 2 * max(own.step_s, self._allowed_s(pipeline)):
+            if own.unfinished_s > 2 * max(own.step_s, own.last_step_s, self._allowed_s(pipeline)):
                 finding = f"One step has taken {own.unfinished_s:.0f} s so far on worker {worker}."
                 return _Cause(
                     worker,
@@ -132,10 +134,7 @@ class Measurements:
             return None
         worker = max(times_s, key=times_s.__getitem__)
         slowest, usual_s = executors[worker], self._usual(times_s, worker)
-        finding = (
-            f"It gets a step every {_time(allowed_s)}, and takes {_time(slowest.step_s)} on worker {worker}"
-        )
-        finding += f" ({_time(usual_s)} on most others)." if len(executors) > 1 and usual_s else "."
+        finding = f"It gets a step every {_time(allowed_s)}, and takes {self._compared(times_s, worker)}."
         thin = f"thin the analysis to one step in {floor(slowest.step_s / self.period_s / FULL_SHARE) + 1}"
         if lacks_cores := slowest.step_s - slowest.core_wait_s < FULL_SHARE * allowed_s:
             costliest = self._greatest_on(worker, lambda executor: executor.cpu_s)
@@ -154,6 +153,21 @@ class Measurements:
         else:
             advice = f"Speed it up, or {thin}."
         return _Cause(worker, finding, advice)
+
+    def _slow_last_step(self, pipeline: Pipeline) -> _Cause | None:
+        """A mean takes many steps to show trouble that has just begun. One step is too little for advice."""
+        times_s = {name: own.last_step_s for name, own in self.executors_of(pipeline).items()}
+        if max(times_s.values(), default=0.0) <= (allowed_s := self._allowed_s(pipeline)):
+            return None
+        worker = max(times_s, key=times_s.__getitem__)
+        finding = (
+            f"It gets a step every {_time(allowed_s)}, and the last took {self._compared(times_s, worker)}."
+        )
+        return _Cause(worker, finding)
+
+    def _compared(self, times_s: Mapping[str, float], worker: str) -> str:
+        others = f" ({_time(usual_s)} on most others)" if (usual_s := self._usual(times_s, worker)) else ""
+        return f"{_time(times_s[worker])} on worker {worker}{others}"
 
     def _greatest_on(self, worker: str, cost_of_step: Callable[[ExecutorStats], float]) -> str:
         """Names the analysis that costs the worker the most, given how often each gets a step."""

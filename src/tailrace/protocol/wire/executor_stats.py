@@ -14,6 +14,7 @@ class ExecutorStats(NamedTuple):
     """The time that the executor spends on a step, without its waits for inputs."""
     cpu_s: float = 0.0
     core_wait_s: float = 0.0
+    last_step_s: float = 0.0
     unfinished_s: float = 0.0
     """How long the step that it is working on has taken so far."""
     memory_bytes: int = 0

@@ -138,7 +138,7 @@ class Executor:
         """Its CPU time for a step, or 0 until it has finished a few."""
         return self._activity.cost_s()
 
-    def step_times(self) -> tuple[float, float]:
+    def step_times(self) -> list[float]:
         return self._activity.step_times()
 
     def unfinished_s(self) -> float:
