@@ -135,6 +135,23 @@ The table has the least limit in GB, worked out from the plan's reservations. Th
 | A job with a lag reserves one offer, and borrows the other | Not built. Ranks that hold the GIL would skip steps, and nothing would bridge a lost scheduler. |
 
 At 32 GB nothing floats beside these jobs, so each has just its three steps. A higher limit buys a backlog.
+In one real run on a quiet machine all ten started, every answer was right, and a worker took 5.9 GB on average. The alert got 20 steps of 20, and the others 10.
+With 64 GB an earlier commit gave them 11 or 12, since [the cores are the limit](data-path.md#one-machine-of-the-target).
+
+## Three costs, measured
+
+These are two runs each of `554b5fe4` on a quiet 32-core machine, where the checks ran side by side. The first row took turns with 0.6.0.
+
+| | Goal | Measured |
+|---|---|---|
+| The largest worker at Halden's load, through a kill, for six steps | No more than 0.6.0, which took 2.68 and 2.70 GB | 2.76 and 2.70 GB |
+| A receiver's CPU time in the checksum, for one piece of 48 MB | Under 2 ms | 1.6 and 1.9 ms, as medians of seven |
+| The same bytes in pieces of 4 MB | | 2.0 and 2.0 ms |
+| An alert's steps of 1 s, while five jobs with 250 MB of weights come and go | All | 41 of 41, and 39 of 39 |
+
+A machine with several busy processes for each core did worse in all three. The worker took 3.42 GB in a run of twelve steps that skipped one, where 0.6.0, on half the limit, took 2.54 GB and skipped five.
+The checksum took 1.7 and 2.9 ms. One of sixteen submits cost the alert six steps, as late offers. It was the first of its run, when the ranks fault in their buffers in the thread that also votes.
+We suspect that, but did not trace it.
 
 ## Its size
 

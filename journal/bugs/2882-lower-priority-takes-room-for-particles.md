@@ -26,11 +26,12 @@ A shared tile counts for a priority only while that still needs it, and a tile w
 
 With real processes, the higher job read 35.8 MB on each worker, for 36 steps. It failed 12 and 18 of them with the first fix, and 0 and 1 with this one.
 At the 25.6 MB of the first report it failed none in two runs. The load average was over 120 on 32 cores.
+On a quiet machine it got all 36 steps at both sizes, in two runs of each.
 
 ## What is left
 
 Ranks are placed by the bytes of all priorities together, and a lower job's refused tiles are a reason to place them again. The one failure above came in a run that had moved them to 6 and 10,
-where the higher job needs 85% of one worker's room. Those runs also skipped 1 to 11 steps, and the first fix 10 to 15. The reasons that we read were late offers, and that move.
+where the higher job needs 85% of one worker's room. The busy runs also skipped 1 to 11 steps, and the first fix 10 to 15. The reasons that we read were late offers, and that move.
 
 ## Test
 
