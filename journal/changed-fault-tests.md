@@ -250,6 +250,8 @@ A model that wrote none of these changes read every change to an existing test a
 | `test_two_priorities.py` let the recipe compile as soon as the alert had its first step. It used to be late by more than the ranks wait, which is the case that the first fix of [1608](bugs/1608-lower-recipe-omits-a-runs-first-steps.md) missed. | The old form is back beside the new one, marked as slow. It passes. |
 | `test_collector.py` watched only `Bridge._put`, during which the collector is off. Work that moved out into `put` would have gone unseen. | A second test watches the whole call again, for full passes on the solver's thread. It passes. A pass that another thread starts as `put` begins or returns is still excused, since `put` cannot prevent it. |
 | `test_replay.py` no longer forbade coordinates on an axis that has none in its file. It has no fault. | It does again, except for openPMD's moving window. Nothing failed. |
+| `test_stand_ins.py` demands `ok` for the steps that every rank had accepted, which is the promise about dead ranks. But it no longer demanded any result for a step that only some had accepted. | The old test was wrong to expect that while the ranks were merely silent. Such a step must now have a result once their machine has rebooted. It passes at all four moments, two of which have such a step. |
+| `test_starting.py` gave its workers 760 MB, not 620, since a large `time_average` has a larger state. | The job needs 623.4 MB, so they have 640. It passes. The changelog has that cost. |
 
 ### Following from a changed design
 
@@ -263,12 +265,13 @@ A model that wrote none of these changes read every change to an existing test a
 
 | Change | Verdict |
 |---|---|
-| `test_stand_ins.py` demands the steps that every rank had accepted, and no longer all of rank 0's. | The old test demanded more than the promise about dead ranks. The new one also demands `ok`, a step that is still unpublished at the fault, and three more moments. |
 | `test_recorders.py` bounds the mean lag over 2 s. | As strict about a lag that lasts or grows. It would miss a brief one, but so would one instant. |
 | `test_seeds.py` begins its search for a planted bug at seed 247. | The same 400 seeds. They still find it. |
 | `test_stand_ins.py` plants its crash in `Admission.install`, and `test_links.py` asks the present scheduler about timeouts. | The same faults and assertions. |
 | `users.py` lets a `put` make room before it notes an overfull step, and `world.py` says that stand-ins can write. | They follow the product. The same steps are excused as before. |
 | `campaign.py` puts the rank first in an instance's name, and `neighbours.py` lets the next run's time go on. | The old tests were wrong. Real instances differ in their first 16 characters, and a leap in time starts a state afresh on purpose. |
+| `test_large_results.py` no longer holds a stand-in to an executor's bound. | The old test was wrong. The stand-in still counts towards its worker's limit. The test now also demands that some executor be left to look at. |
+| `test_memory.py` passes its pieces to `Loads`, and `test_cancelling.py` plants a `commit` that takes any arguments. | The pieces are equal, so the limits are the same. So is the planted fault. |
 | `test_benching.py` has five moments, `test_late_recipes.py` has restarts, and the expected failure of 2923 must pass. | Stricter. The old cases are among the new. |
 
 The review itself gave each seed a test of its own, with the same seeds, patches and assertions: see [705](bugs/705-tests-that-fail-now-and-then.md).

@@ -44,6 +44,7 @@ def test_a_worker_keeps_no_memory_that_results_of_no_declared_size_have_freed():
         children = [psutil.Process(pid) for worker in cluster.workers for pid in worker.pids[1:]]
         # A stand-in never holds a result, and its libraries alone take as much as two.
         executors = [child for child in children if "tailrace.scheduler" not in child.cmdline()]
+        assert executors
         eventually(
             lambda: all(each.memory_full_info().uss < 2 * RESULT_BYTES for each in executors),
             "the executors to give their memory back",

@@ -138,8 +138,10 @@ def test_accepted_steps_are_published_although_every_rank_was_on_the_schedulers_
     by_rank = [{put.step for put in log.puts if put.final == "accepted"} for log in simulation.logs()]
     accepted = set.intersection(*by_rank)
     assert max(accepted) > story.results[-1].step
-    befall(world, [story.cluster.scheduler, story.cluster.workers[0], *simulation.nodes], "power")
+    reboot = befall(world, [story.cluster.scheduler, story.cluster.workers[0], *simulation.nodes], "power")
     assert world.run(LONG_S, lambda: accepted <= {got.step for got in story.results if got.status == "ok"})
+    reboot()  # Only this shows that the ranks are dead, and that a partly accepted step is lost.
+    assert world.run(LONG_S, lambda: set.union(*by_rank) <= {got.step for got in story.results})
 
 
 def test_a_takeover_waits_for_a_stalled_file_system():
