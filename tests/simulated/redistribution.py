@@ -149,7 +149,7 @@ class Redistributions(Campaign):
         assert not any(attempt.error for attempt in campaign.attempts), campaign.attempts
         listed = {job.id: job for job in self.placement.jobs}
         for name in self.names:
-            results = self._results(name, [listed[attempt.job] for attempt in campaign.attempts])
+            results = self.results(name, [listed[attempt.job] for attempt in campaign.attempts])
             steps = [got.step for got in results]
             stride = 3 if name == "rare" else 1
             assert steps == [*range(0, last_step + 1, stride)], (name, steps)
@@ -162,7 +162,7 @@ class Redistributions(Campaign):
                 else:
                     assert got.status == "skipped", (name, got)
 
-    def _results(self, name, jobs):
+    def results(self, name, jobs):
         pipelines = [job.by_name()[name].id for job in jobs]
         readers = [HeadReader(self.world, pipeline, name) for pipeline in pipelines]
         for reader in readers:

@@ -3,7 +3,7 @@
 import os
 import secrets
 import time
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Mapping
 from contextlib import suppress
 from functools import partial
 from operator import index
@@ -191,18 +191,17 @@ class Client:
         _check_priority(priority)
         reader, readers = checked_shard(shard, name)
         job_name, analysis = _job_name(name, "stream", _new_id()), streaming(arrays, readers)
+        arrays, written_for = dict(arrays), analysis.array.timeline.run
 
-        def by_leg() -> Iterator[Subscription]:
-            present = self._on_present_blocks(arrays, analysis.array.timeline.run) or arrays
-            while present:
-                request, own = m.Submit(_new_id(), index(priority)), streaming(present, readers)
-                self._subscriptions.add(
-                    subscription := Subscription(self._directory, request, job_name, own, reader)
-                )
-                yield subscription
-                present = self._on_present_blocks(present, own.array.timeline.run) or {}
+        def subscribe(leg: str) -> Subscription:
+            own = analysis if leg == written_for else streaming(self._on_blocks_of(leg, arrays), readers)
+            request = m.Submit(_new_id(), index(priority))
+            self._subscriptions.add(
+                subscription := Subscription(self._directory, request, job_name, own, reader)
+            )
+            return subscription
 
-        return Stream(by_leg(), timeout)
+        return Stream(subscribe, written_for, timeout)
 
     def job(self, name: str) -> Job:
         """The latest job of that name, running or not."""
@@ -261,14 +260,15 @@ class Client:
 
     def _on_present_blocks(self, analyses: Mapping[str, "Analysis"], leg: str) -> dict[str, Any] | None:
         """The same analyses built anew, if the ranks have redistributed since their leg. Otherwise None."""
-        from tailrace.campaign import transcripts
-
         present = leg
         with suppress(ClusterError):  # The caller's own error says more.
             present = loops.call(self._directory.describe_once()).open_run
-        if present == leg or not legs.is_same_run(present, leg):
-            return None
-        arrays = transcripts.noted_arrays(loops.call(self._directory.run(present)))
+        return self._on_blocks_of(present, analyses) if legs.is_other_leg(present, leg) else None
+
+    def _on_blocks_of(self, leg: str, analyses: Mapping[str, "Analysis"]) -> dict[str, Any]:
+        from tailrace.campaign import transcripts
+
+        arrays = transcripts.noted_arrays(loops.call(self._directory.run(leg)))
         if not (transcript := transcripts.transcript_of(analyses)):
             raise JobRefused(
                 "the ranks have redistributed their blocks, and these arrays cannot be built again for the "

@@ -67,6 +67,10 @@ class Directory:
         return self._remember(question, (await self.ask(question, m.Overview))[0])
 
     async def present_placement(self) -> Placement:
+        await self.present_overview()
+        return self.placement
+
+    async def present_overview(self) -> m.Overview:
         """Waits if a new scheduler has yet to learn the jobs from its workers."""
         deadline, waiting = time.monotonic() + self.timeout_s, Waiting()
         while (overview := await self.describe()).is_learning:
@@ -75,7 +79,7 @@ class Directory:
                 raise ClusterError(f"the cluster is still waiting for {overview.waiting_for}")
             waiting.note(overview.waiting_for)
             await asyncio.sleep(TICK_S)
-        return self.placement
+        return overview
 
     async def describe_once(self, with_run_state: bool = False) -> m.Overview:
         question = self._question

@@ -99,9 +99,7 @@ class View:
             pipeline.id: job.revision for job in placement.running() for pipeline in job.pipelines
         }
         self._snapshots = {snapshot.id for snapshot in placement.snapshots()}
-        self._holding_pipelines = {
-            pipeline.id for job in placement.jobs if job.holds_states for pipeline in job.pipelines
-        }
+        self._holding_pipelines = {pipeline_id for job in placement.jobs for pipeline_id in job.state_holders}
 
     @property
     def speed(self) -> float:

@@ -12,6 +12,8 @@ import tailrace
 from tailrace import Block
 from tailrace.dashboard.monitor import Monitor
 from tailrace.dashboard.views.sheets import Viewpoint
+from tailrace.net import loops
+from tailrace.scheduler.jobs.registry import RETAINED_JOBS
 from tests.cluster.commands import Command
 from tests.cluster.playing import published, values
 from tests.system import eventually
@@ -206,6 +208,52 @@ def test_a_stream_goes_on(cluster, client):
         steps = pool.submit(lambda: [result.value["phi"].copy() for result in stream])
         ranks.put_all()
     assert_array_equal(steps.result(), PHI[:, ::2])
+
+
+def halves(client):
+    phi = client.array("phi")
+    return (client.stream({"phi": phi}, "halves", shard=(i, 2), timeout=30) for i in range(2))
+
+
+def lacks_reader(client):
+    return loops.call(client.directory.describe()).missing_readers
+
+
+def test_the_readers_of_a_stream_meet_again_although_they_rejoin_in_different_legs(cluster, client):
+    with ThreadPoolExecutor() as pool, simulation(cluster) as ranks:
+        quick, slow = halves(client)
+        upper = pool.submit(list, quick)
+        ranks.put(2)
+        ranks.redistribute(1)
+        eventually(lambda: lacks_reader(client))
+        ranks.redistribute(2)
+        eventually(lambda: client.status().run.id.endswith("+2"))
+        lower = pool.submit(list, slow)
+        ranks.put(2)
+    parts = [[result.value["phi"] for result in half.result()] for half in (upper, lower)]
+    assert_array_equal(np.concatenate(parts, axis=1), PHI[:4])
+
+
+def test_a_stream_ends_with_its_run_while_one_reader_waits_for_another_to_rejoin(cluster, client):
+    with ThreadPoolExecutor() as pool, simulation(cluster) as ranks:
+        quick, slow = halves(client)
+        upper = pool.submit(list, quick)
+        ranks.put(2)
+        ranks.redistribute(1)
+        eventually(lambda: lacks_reader(client))
+    assert [result.step for result in upper.result()] == [result.step for result in slow] == [0, 1]
+
+
+def test_the_legs_of_finished_dicts_do_not_push_each_other_out(cluster, client):
+    with simulation(cluster) as ranks:
+        peak = client.array("phi").max(axis=(1, 2))
+        jobs = [client.submit({"peak": peak}) for _ in range(RETAINED_JOBS // 4 + 1)]
+        ranks.put_all()
+    eventually(lambda: {job.state for job in client.status().jobs}.isdisjoint({"running", "waiting"}))
+    with simulation(cluster):  # The scheduler forgets old jobs by the next run's start at the latest.
+        client.arrays()
+    for job in jobs:
+        assert_array_equal(values(published(job)["peak"]), PHI.max(axis=(1, 2)))
 
 
 def test_a_dict_with_a_large_constant_says_that_it_cannot_go_on(cluster, client):

@@ -2,7 +2,10 @@
 
 import pytest
 
-from tests.simulated.campaign import LENGTH, Edition
+from tailrace.protocol.state import lineage
+from tailrace.scheduler.jobs import recipes
+from tests.simulated import campaign
+from tests.simulated.campaign import LENGTH, Edition, expected
 from tests.simulated.redistribution import MovingRun, Redistributions
 
 
@@ -61,3 +64,36 @@ def test_blocks_that_clash_can_be_mended_by_another_call(story):
     run.end(killed=False)
     assert story.world.run(30, lambda: all(job.is_over for job in story.placement.jobs))
     story.check(run, last_step=3)
+
+
+def test_a_checkpoint_at_the_end_of_a_leg_serves_a_restart_after_any_number_of_legs(story, monkeypatch):
+    """The analysis of every third step hears of the checkpoint only two legs later."""
+    monkeypatch.setattr(lineage, "RECENT_SEGMENTS", 3)
+    monkeypatch.setattr(recipes, "RETAINED_ATTEMPTS", 2)
+    monkeypatch.setattr(campaign, "CHECKPOINT_EVERY", 5)
+    for _ in range(6):
+        story.run.redistribute()
+        story.run.step(waits=True)
+    story.run.end(killed=False)
+    restart = MovingRun(story.world, "restart", 5, 0.1)
+    restart.step(waits=True)
+    restart.step(waits=True)
+    restart.end(killed=False)
+    assert story.world.run(30, lambda: all(job.is_over for job in story.placement.jobs))
+    weights = [*(story.run.weights[step] for step in range(5)), *restart.weights.values()]
+    for name, stride in ("total", 1), ("lagged", 1), ("rare", 3):
+        last = story.results(name, story.placement.jobs[-1:])[-1]
+        assert (last.value, last.reason) == (expected(name, weights[::stride], Edition()), "")
+
+
+def test_the_other_states_keep_every_step_while_an_analysis_hangs_through_several_legs(story):
+    run = story.run
+    story.world.hung.add(story.placement.jobs[0].by_name()["chunked"].id)
+    run.step(waits=True)
+    for _ in range(3):
+        run.redistribute()
+        run.step(waits=True)
+    story.world.run(2)
+    (job,) = story.placement.fed()
+    past = job.by_name()["total"].past
+    assert (past.note, past.is_whole) == ("goes on from its state after step 5", True)

@@ -4,9 +4,9 @@ import asyncio
 import threading
 import time
 import weakref
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from concurrent.futures import Future
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from typing import Any, Self
 
 import numpy as np
@@ -19,7 +19,7 @@ from tailrace.client.captures.subscription import Subscription
 from tailrace.client.job import ResultIterator
 from tailrace.client.result import Result
 from tailrace.client.run_job import RunJob, RunResults
-from tailrace.errors import ClusterError
+from tailrace.errors import ClusterError, JobRefused
 from tailrace.net import loops
 from tailrace.net.system import pages
 from tailrace.net.system.pool import Pool
@@ -34,22 +34,51 @@ from tailrace.protocol.wire import messages as m
 class Stream(ResultIterator):
     """What `Client.stream` returns. Closing it, or dropping it, ends its job for all of its readers."""
 
-    def __init__(self, subscriptions: Iterator[Subscription], timeout_s: float | None) -> None:
-        """`subscriptions` gives one for each leg of the run, once the leg before it has ended."""
+    def __init__(self, subscribe: Callable[[str], Subscription], leg: str, timeout_s: float | None) -> None:
+        """`subscribe` compiles the stream for a leg of the run. The analyst's arrays are those of `leg`."""
         super().__init__()
-        self._subscriptions, self._timeout_s = subscriptions, timeout_s
-        self._join(next(subscriptions))
+        self._subscribe, self._timeout_s = subscribe, timeout_s
+        self._has_begun = False
+        """Whether it has had a job in some leg."""
+        self._join(leg)
+        while self._is_left_behind:
+            self._follow_run()
 
-    def _join(self, subscription: Subscription) -> None:
-        """Returns once the job runs, or the scheduler waits for other readers."""
-        self.name, self._subscription = subscription.name, subscription
+    def _join(self, leg: str) -> None:
+        """Returns once the job runs, the scheduler waits for other readers, or the leg is over."""
+        subscription = self._subscribe(leg)
+        self.name, self._subscription, self._is_left_behind = subscription.name, subscription, False
         self._steps: _Steps | None = None
         weakref.finalize(self, loops.background().call_soon_threadsafe, subscription.leave)
-        loops.call(subscription.join())
+        with self._leg_may_end():
+            loops.call(subscription.join())
+
+    @contextmanager
+    def _leg_may_end(self) -> Iterator[None]:
+        """The job is refused if its leg ends before it has started. That is no error of the stream's."""
+        try:
+            yield
+        except JobRefused:
+            own, present = self._subscription.run, self._open_leg()
+            if present == own or not (self._has_begun or legs.is_same_run(present, own)):
+                raise
+            self._is_left_behind = True
+
+    def _follow_run(self) -> None:
+        """Leaves a leg that is over, and joins the present one unless the run has ended."""
+        self._subscription.close()
+        if legs.is_other_leg(present := self._open_leg(), self._subscription.run):
+            self._join(present)
+        else:
+            self.close()
+
+    def _open_leg(self) -> str:
+        with deadlines.within(self._timeout_s):
+            return loops.call(self._subscription.directory.present_overview()).open_run
 
     def close(self) -> None:
         self._subscription.close()
-        self._steps = None
+        self._steps, self._is_left_behind = None, False
 
     def __enter__(self) -> Self:
         return self
@@ -61,20 +90,20 @@ class Stream(ResultIterator):
         return f"Stream({self.name!r}, arrays={list(self._subscription.share)})"
 
     def _read_next(self) -> Result:
-        if self._subscription.has_left:
-            raise StopIteration
-        if self._steps is None:
-            with deadlines.within(self._timeout_s):
-                job = loops.call(self._subscription.job())
-            self._steps = _Steps(self._subscription, job, self._timeout_s)
-        if (result := next(self._steps, None)) is None:
-            was_left_behind = self._steps.was_left_behind
-            self.close()
-            if not was_left_behind:
-                raise StopIteration
-            self._join(next(self._subscriptions))  # That raises StopIteration if the run has ended since.
-            return self._read_next()
-        return result
+        while self._is_left_behind or not self._subscription.has_left:
+            if self._is_left_behind:
+                self._follow_run()
+            elif (steps := self._steps) is None:
+                with self._leg_may_end(), deadlines.within(self._timeout_s):
+                    job = loops.call(self._subscription.job())
+                    self._steps, self._has_begun = _Steps(self._subscription, job, self._timeout_s), True
+            elif result := next(steps, None):
+                return result
+            elif steps.was_left_behind:
+                self._steps, self._is_left_behind = None, True
+            else:
+                self.close()
+        raise StopIteration
 
 
 class _Buffers:
@@ -175,8 +204,7 @@ class _Steps(RunResults):
     @property
     def was_left_behind(self) -> bool:
         """Whether it has ended at a redistribution, although it asks for later steps."""
-        present = self._job.directory.placement.run
-        has_later_leg = present != self._job.run and legs.is_same_run(present, self._job.run)
+        has_later_leg = legs.is_other_leg(self._job.directory.placement.run, self._job.run)
         return has_later_leg and bool(self._pipeline.steps.between(self._step))
 
     def _uncancelled_job(self, placement: Placement) -> JobEntry:

@@ -64,9 +64,11 @@ class Subscription:
         assert compiled.shards
         self.plan = compiled.shards
         readers = len(analysis.shares)
-        seat = m.Seat(name, number, readers, digest_of(spec, request.priority) if readers > 1 else "")
+        seat = m.Seat(
+            name, spec.run, number, readers, digest_of(spec, request.priority) if readers > 1 else ""
+        )
         self._request, self._spec = replace(request, seat=seat), spec
-        self.name, self.has_left, self._pid = name, False, os.getpid()
+        self.name, self.run, self.has_left, self._pid = name, spec.run, False, os.getpid()
         self._first_unread = 0
         self._has_moved = asyncio.Event()
         self._missing = ""

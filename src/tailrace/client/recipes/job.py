@@ -85,7 +85,7 @@ def _check_states_exist(directory: Directory, request: Propose) -> None:
     saved = files.await_history(Path(request.resume), directory.timeout_s) if request.resume else History()
     campaigns = loops.call(directory.present_placement()).campaigns
     for campaign in (c for c in campaigns if c.is_active and c.name == request.name):
-        if any(job.campaign == campaign.id and job.holds_states for job in directory.placement.jobs):
+        if any(job.campaign == campaign.id and job.state_holders for job in directory.placement.jobs):
             return  # Only the scheduler knows the states of a running job.
         if campaign.saved and not request.resume:
             saved = files.await_history(paths.path_of(campaign.saved), directory.timeout_s)
@@ -127,11 +127,7 @@ class RecipeJob(RecipeRuns):
         if (latest := next(reversed(self.known_runs()), None)) is None:
             return None
         present = self._directory.placement.run
-        if (
-            present != latest.run
-            and legs.is_same_run(present, latest.run)
-            and self.known_campaign().state in ("active", "finished")
-        ):
+        if legs.is_other_leg(present, latest.run) and self.known_campaign().state in ("active", "finished"):
             # The run has gone on to a leg in which the recipe has no job so far.
             run_state = loops.call(self._directory.describe_once(with_run_state=True)).run_state
             return run_state.schedule.aborted if run_state and run_state.has_ended else None

@@ -12,7 +12,7 @@ from tailrace.errors import ClusterError, JobRefused, ResultsMissed
 from tailrace.protocol.arrays.labels import Labels
 from tailrace.protocol.control.jobs import Steps
 from tailrace.protocol.control.placement import Attempt
-from tailrace.protocol.state import snapshots
+from tailrace.protocol.state import legs, snapshots
 
 
 @dataclass(eq=False)
@@ -78,8 +78,10 @@ class RecipeResults(Results):
             self._tabulated.append(self._fetched.pop())
         self._tabulated.extend(self._up_to_latest_run(wait))
         segments = self._job.known_campaign().history.segments
-        stops = snapshots.surviving_in(segments, self._attempt.run if self._attempt else "")
-        rows = (row for row in self._tabulated if row.step < stops.get(row.run, 0))
+        by_leg = snapshots.surviving_in(segments, self._attempt.run if self._attempt else "")
+        # The cluster forgets old legs, so each run's last leg speaks for them all.
+        stops = {legs.whole_run(leg): stop for leg, stop in reversed(by_leg.items())}
+        rows = (row for row in self._tabulated if row.step < stops.get(legs.whole_run(row.run), 0))
         yield from sorted(rows, key=lambda row: row.step)
 
     def _labels_in(self, run: str) -> dict[str, Labels]:

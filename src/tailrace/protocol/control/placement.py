@@ -242,8 +242,8 @@ class JobEntry(Struct, frozen=True):
     """As in `JobSpec`."""
     campaign: int = 0
     """The recipe that it was compiled from, if any."""
-    holds_states: bool = False
-    """Its pipelines' states outlive it, and have yet to pass into the campaign's history."""
+    state_holders: tuple[int, ...] = ()
+    """Its pipelines whose states outlive it, and have yet to pass into the campaign's history."""
     is_recorded: bool = False
     """Whether it is over, and a recorder has written all of its results and captures."""
     due_from: int | None = None
@@ -362,6 +362,10 @@ class Campaign(Struct, frozen=True):
     def is_active(self) -> bool:
         """Whether it still serves new runs."""
         return self.state == "active"
+
+    def runs_in_use(self) -> set[str]:
+        """Those of which the cluster has a job or a state."""
+        return {attempt.run for attempt in self.attempts} | {state.run for state in self.history.snapshots}
 
     def is_older_copy(self, runs: Sequence[str]) -> bool:
         """Whether its directory, which now lists these runs, has been exchanged to undo a rollback.

@@ -20,3 +20,8 @@ def is_later_leg(leg: str) -> bool:
 
 def is_same_run(first: str, second: str) -> bool:
     return whole_run(first) == whole_run(second)
+
+
+def is_other_leg(first: str, second: str) -> bool:
+    """Whether they are two legs of one run."""
+    return first != second and is_same_run(first, second)

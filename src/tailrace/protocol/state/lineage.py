@@ -11,7 +11,7 @@ from math import prod
 from msgspec.structs import replace
 
 from tailrace.protocol.arrays.declaration import Layout
-from tailrace.protocol.state import parents
+from tailrace.protocol.state import legs, parents
 from tailrace.protocol.state.snapshots import Clock, History, Moment, Segment, surviving, surviving_in
 
 RECENT_SEGMENTS = 256
@@ -153,9 +153,14 @@ def interleaved(older: Sequence[str], newer: Sequence[str]) -> list[str]:
     return runs
 
 
-def recent(segments: Sequence[Segment]) -> list[Segment]:
-    """The runs that a cluster keeps in memory: the latest, and the nearest in the last one's ancestry."""
-    ancestry = set(list(surviving(segments))[:RECENT_SEGMENTS])
+def recent(segments: Sequence[Segment], in_use: Set[str] = frozenset()) -> list[Segment]:
+    """The runs that a cluster keeps in memory: the latest, and the nearest in the last one's ancestry.
+
+    A run may have any number of legs, and they must not push its checkpoints or its ancestors out. So of the
+    older legs only the first stays, and those that are `in_use`.
+    """
+    ancestors = [run for run in surviving(segments) if not legs.is_later_leg(run)]
+    ancestry = set(ancestors[:RECENT_SEGMENTS]) | in_use
     older = [each for each in segments[:-RECENT_SEGMENTS] if each.run in ancestry]
     return [*older, *segments[-RECENT_SEGMENTS:]]
 
@@ -163,7 +168,10 @@ def recent(segments: Sequence[Segment]) -> list[Segment]:
 def back_to_served(segments: Sequence[Segment]) -> dict[str, int]:
     """As `surviving`, for the runs before the latest, as far back as the first that a job has served."""
     unserved, stops = {each.run for each in segments if each.unserved}, {}
+    first_steps = {segment.run: segment.first_step for segment in segments}
     for run, stop in list(surviving(segments).items())[1:]:
+        if legs.is_later_leg(run) and stop <= first_steps[run]:
+            continue  # No step of this leg survives.
         stops[run] = stop
         if run not in unserved:
             break

@@ -8,11 +8,11 @@ The simulation's name and the candidates' steps narrow them down as the restart 
 the last word. If that leaves none or several, the restart is an orphan, and its analyses start afresh.
 """
 
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
 from tailrace.protocol.state.run_times import Fit, fit, moments_of
-from tailrace.protocol.state.snapshots import History, Moment, Segment, surviving_in
+from tailrace.protocol.state.snapshots import History, Moment, Segment, predecessors, surviving_in
 
 
 class Candidates(NamedTuple):
@@ -67,11 +67,11 @@ def choose(history: History, new: Segment, first: Moment | None) -> str:
     return found[0] if len(found) == 1 else ""
 
 
-def roots(segments: Iterable[Segment]) -> dict[str, str]:
+def roots(segments: Sequence[Segment]) -> dict[str, str]:
     """By run: the root of its tree."""
     found: dict[str, str] = {}
-    for segment in segments:
-        found[segment.run] = found.get(segment.follows, segment.follows) or segment.run
+    for run, follows in predecessors(segments).items():
+        found[run] = found.get(follows, follows) or run
     return found
 
 

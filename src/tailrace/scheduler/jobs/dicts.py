@@ -40,7 +40,8 @@ def make_recipe(registry: JobRegistry, job: JobEntry) -> None:
     registry.table.put_campaign(campaign)
     registry.documents[campaign.document] = spec.transcript
     pipelines = list(map(_with_past, job.pipelines, spec.analyses))
-    registry.table.put(replace(job, campaign=job.id, pipelines=pipelines, holds_states=True))
+    holders = tuple(pipeline.id for pipeline in pipelines)
+    registry.table.put(replace(job, campaign=job.id, pipelines=pipelines, state_holders=holders))
 
 
 def finish_recipes(registry: JobRegistry, leg: str) -> None:

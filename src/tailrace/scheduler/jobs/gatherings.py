@@ -21,17 +21,17 @@ class _Reader(NamedTuple):
 
 class Gatherings:
     def __init__(self) -> None:
-        self._streams: dict[str, dict[int, _Reader]] = {}
-        """By the stream's name and the reader's number."""
+        self._streams: dict[tuple[str, str], dict[int, _Reader]] = {}
+        """By the stream's run and name, and then by the reader's number."""
         self._seats: dict[Link, m.Seat] = {}
 
     def enter(self, link: Link, request: m.Submit) -> str:
         """Notes the request if it is for a stream. Returns why it cannot join the other readers, if so."""
         if seat := request.seat:
-            earlier = self._streams.get(seat.stream, {}).get(seat.reader)
+            earlier = self._streams.get((seat.run, seat.stream), {}).get(seat.reader)
             if earlier and earlier.job == request.job:  # The same reader has dialled again.
                 self.leave(earlier.link)
-            present = self._streams.setdefault(seat.stream, {})
+            present = self._streams.setdefault((seat.run, seat.stream), {})
             if seat.reader in present:
                 return f"another reader has shard {seat.reader}. Give each reader a number of its own."
             if present and (other := present[min(present)].seat).digest != seat.digest:
@@ -45,14 +45,19 @@ class Gatherings:
 
     def leave(self, link: Link) -> None:
         if seat := self._seats.pop(link, None):
-            del self._streams[seat.stream][seat.reader]
-            if not self._streams[seat.stream]:
-                del self._streams[seat.stream]
+            del self._streams[seat.run, seat.stream][seat.reader]
+            if not self._streams[seat.run, seat.stream]:
+                del self._streams[seat.run, seat.stream]
 
-    def complete(self) -> list[list[Link]]:
-        """For each stream whose readers are all there: their links, in the order of their numbers."""
-        whole = (present for present in self._streams.values() if not _missing(present))
-        return [[present[number].link for number in sorted(present)] for present in whole]
+    def due(self, open_run: str) -> list[list[Link]]:
+        """For each stream to which no more readers will come: their links, in the order of their numbers.
+
+        Either all are there, or the stream's run or leg is over.
+        """
+        due = (
+            present for (run, _), present in self._streams.items() if run != open_run or not _missing(present)
+        )
+        return [[present[number].link for number in sorted(present)] for present in due]
 
     def missing_readers(self) -> dict[int, list[int]]:
         """As in `Overview`."""

@@ -55,7 +55,9 @@ class Histories:
                     self.with_live_states(campaign, 0),
                     lineage.new_segment(run.id, first_step, run.layouts, run.launch, run.simulation),
                 )
-                history = History(lineage.recent(history.segments), campaign.history.snapshots)
+                history = History(
+                    lineage.recent(history.segments, campaign.runs_in_use()), campaign.history.snapshots
+                )
                 self._registry.table.put_campaign(replace(campaign, history=history))
 
     def settle_predecessor(self, campaign: Campaign) -> None:
@@ -144,17 +146,22 @@ class Histories:
         return History(whole.segments, kept)
 
     def take_final_states(self) -> None:
-        """Moves the states of the jobs that have ended into their campaigns' histories."""
-        for job in [job for job in self._registry.jobs.values() if job.holds_states and job.is_over]:
-            if any(pipeline.past and pipeline.past.awaits for pipeline in job.pipelines):
-                continue  # It took no step, and so has ended before the job that it replaces.
+        """Moves the states of the jobs that have ended into their campaigns' histories.
+
+        A pipeline that took no step may end while it still awaits its state, from one that hangs or that it
+        replaces. The job's other states must not wait with it, since the next job goes on from them.
+        """
+        for job in [job for job in self._registry.jobs.values() if job.state_holders and job.is_over]:
+            holders = [pipeline for pipeline in job.pipelines if pipeline.id in job.state_holders]
+            waiting = tuple(pipeline.id for pipeline in holders if pipeline.past and pipeline.past.awaits)
             campaign = self._registry.table.active_campaign(job.name)
-            self._registry.table.put(replace(job, holds_states=False))
+            self._registry.table.put(replace(job, state_holders=waiting))
             if campaign and self.is_inherited(job, campaign):
                 ended = [
-                    each
-                    for pipeline in job.pipelines
-                    for each in self.states_of(job, pipeline, pipeline.resume)
+                    state
+                    for pipeline in holders
+                    if pipeline.id not in waiting
+                    for state in self.states_of(job, pipeline, pipeline.resume)
                 ]
                 history = History(campaign.history.segments, [*campaign.history.snapshots, *ended])
                 self._registry.table.put_campaign(replace(campaign, history=history))

@@ -126,7 +126,7 @@ class Origins:
         late = {
             pipeline.name: pipeline
             for job in self._registry.jobs.values()
-            if job.holds_states and self._histories.is_inherited(job, campaign) and job.run in stops
+            if job.state_holders and self._histories.is_inherited(job, campaign) and job.run in stops
             for pipeline in job.pipelines
             if job.campaign == campaign.id or pipeline.id in admission.held_up
             if self._owes_state(job, pipeline, min(first_step, stops[job.run]))

@@ -382,7 +382,7 @@ class Campaigns:
             else:
                 request = Submit(job_id, campaign.priority, replace=True)
                 error = submission.take_on(registry, request, spec, offer.packed, placement, campaign.id)
-        segments = lineage.recent(history.segments)
+        segments = lineage.recent(history.segments, campaign.runs_in_use())
         if not error:
             segments = [replace(each, unserved=False) if each.run == run.id else each for each in segments]
             segments = lineage.adopting(segments, {state.run for state in adopted.values()})
@@ -397,7 +397,8 @@ class Campaigns:
                 for pipeline, past in zip(job.pipelines, pasts, strict=True)
             ]
             due_from = None if campaign.joined == run.id else first_step
-            self._table.put(replace(job, pipelines=pipelines, holds_states=True, due_from=due_from))
+            holders = tuple(pipeline.id for pipeline in pipelines)
+            self._table.put(replace(job, pipelines=pipelines, state_holders=holders, due_from=due_from))
             kept = kept + restart_points(pasts, run.id, first_step)
         refused_at_bytes = _memory_bytes(placement) if error and not isinstance(spec, str) else 0
         attempt = Attempt(run.id, job_id, error, offer.worker, refused_at_bytes)

@@ -227,7 +227,7 @@ class JobRegistry:
             return False
         # Such jobs still hold steps or states, which no plan counts.
         is_ending = any(
-            job.state == "cancelling" or (job.is_over and job.holds_states) for job in self.jobs.values()
+            job.state == "cancelling" or (job.is_over and job.state_holders) for job in self.jobs.values()
         )
         return not is_ending and self._safer.hold(self.admission.ledger.backlog(self.admission.run_state))
 
@@ -367,7 +367,7 @@ class JobRegistry:
         listed = Placement(jobs=self.unfinished(), campaigns=[*self.table.campaigns.values()])
         with_states = {snapshot.job for snapshot in listed.snapshots()}
         for job_id in self.table.surplus_jobs(RETAINED_JOBS) - with_states:
-            if not self.jobs[job_id].holds_states:
+            if not self.jobs[job_id].state_holders:
                 self.table.remove(job_id)
 
     def _with_jobs(

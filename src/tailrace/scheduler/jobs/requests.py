@@ -116,7 +116,8 @@ class RequestHandler:
                     answer = self._steer(link, request)
             if answer:
                 self._answer(link, answer)
-        for links in self.gatherings.complete():
+        run = self._registry.open_run
+        for links in self.gatherings.due(run.id if run else ""):
             self._submit_stream(links, placement)
 
     def _answer(self, link: Link, answer: m.Answer | Pinned) -> None:

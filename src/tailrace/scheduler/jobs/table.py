@@ -7,6 +7,7 @@ from typing import Literal
 from msgspec.structs import replace
 
 from tailrace.protocol.control.placement import Attempt, Campaign, JobEntry, Pipeline, Placement
+from tailrace.protocol.state import legs
 from tailrace.protocol.state.snapshots import History
 
 NUMBER_TAKEN = "its number is taken. Submit it again."
@@ -49,13 +50,20 @@ class JobTable:
         }
 
     def surplus_jobs(self, most: int) -> set[int]:
-        """The stopped jobs before the last few. Each line of recipes that is active has its own few."""
+        """The stopped jobs before the last few. Each line of recipes that is active has its own few.
+
+        To an analyst the legs of a job are one job. So they count as one, and the last few of them stay.
+        """
         living = {each.cluster for each in self._campaigns.values() if each.is_active or each.may_return}
-        by_owner: dict[int, list[int]] = defaultdict(list)
-        for job in (each for each in self._jobs.values() if each.is_over and not each.is_peek):
+        stopped = [job for job in self._jobs.values() if job.is_over and not job.is_peek]
+        by_owner: dict[int, dict[tuple[int | str, str], list[int]]] = defaultdict(dict)
+        for job in reversed(stopped):
             campaign = self._campaigns.get(job.campaign)
-            by_owner[campaign.cluster if campaign and campaign.cluster in living else 0].append(job.id)
-        return {job_id for own in by_owner.values() for job_id in own[:-most]} - self.unrecorded_jobs()
+            owner = campaign.cluster if campaign and campaign.cluster in living else 0
+            submitted = job.name if job.is_stream else job.campaign or job.id
+            by_owner[owner].setdefault((submitted, legs.whole_run(job.run)), []).append(job.id)
+        retained = (ids[:most] for own in by_owner.values() for ids in [*own.values()][:most])
+        return {job.id for job in stopped}.difference(*retained, self.unrecorded_jobs())
 
     def retained_attempts(self, attempts: list[Attempt], most: int) -> list[Attempt]:
         """The last few of a recipe's attempts, and those by which a recorder has yet to find their jobs."""

@@ -18,7 +18,7 @@ from tailrace.worker.view import View
 def irreplaceable_data(placement: Placement, followed: Container[int]) -> str:
     """Names what would be lost if all workers left now. `followed` has the pipelines with a recorder."""
     for job in placement.jobs:
-        if not job.is_over or job.holds_states:
+        if not job.is_over or job.state_holders:
             return f"the data of job {job.name!r}, which has yet to finish"
         if job.has_served and not job.is_recorded and job.pipelines[0].id in followed:
             return f"results of job {job.name!r} that its recorder has yet to write"

@@ -303,7 +303,7 @@ class HelperManager:
             self._recipes_of, self._own_recipes = placement, _recipes_to_compile(self._view)
         for campaign, room_bytes in self._own_recipes:
             details = (campaign.name, placement.run, campaign.deadline_s, campaign.saved, room_bytes)
-            jobs = [job for job in placement.jobs if job.name == campaign.name and job.holds_states]
+            jobs = [job for job in placement.jobs if job.name == campaign.name and job.state_holders]
             live = [state for job in jobs for state in _live_states(job, run_state)]
             earlier = [*campaign.history.snapshots, *live]
             order = cm.Compile(

@@ -53,6 +53,7 @@ class Seat(Struct, frozen=True):
     """Which of a stream's readers a client is."""
 
     stream: str
+    run: str
     reader: int
     readers: Annotated[int, Meta(ge=1, le=MAX_READERS)]
     digest: str
