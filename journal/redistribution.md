@@ -55,4 +55,6 @@ So the switch itself is the smaller part. The next gain would be to load the new
 ## Left open
 
 Large lags that feed no state warm up again, as at a restart, because leased pieces have the old blocks. Captures do not span two legs, for the same reason.
+The warm-up is a choice. Behind a scan that only passes its value through, the derivative of a 34 MB field went on exactly. In one run on a busy machine that raised its CPU time from 21 to 36 ms a step,
+and its memory from 13 to 44 MB. We did not make that the rule for later legs, since a job whose reservation grows in the middle of a run may be refused.
 `put` on irregular steps did not fall out of this design.
