@@ -26,9 +26,9 @@ def tell(campaign, teller):
     assert campaign.world.run(10, lambda: teller.done)
 
 
-def confirm(campaign, pipelines):
+def confirm(campaign, pipelines, before=FOREVER):
     for member in campaign.placement.members:
-        request = Recorded({each.id: (FOREVER, 0) for each in pipelines})
+        request = Recorded({each.id: (before, 0) for each in pipelines})
         tell(campaign, Recorder(campaign.world, member.address, request))
 
 
@@ -99,9 +99,15 @@ def test_a_replacement_counts_the_steps_that_waited_for_the_recorder(monkeypatch
     assert world.run(
         0.5, lambda: jobs.admission.run_state.watermark_of(other).state_version >= run.position - 2
     )
-    confirm(campaign, campaign.placement.pipelines().values())
-    confirmed_at, results = run.position, readers[-1].reading.results
-    assert world.run(20, lambda: any(got.status == "ok" and got.step > confirmed_at for got in results))
+    chunked, reader = new.by_name()["chunked"], readers[-1]
+    confirm(campaign, [each for each in campaign.placement.pipelines().values() if each.id != chunked.id])
+    confirmed_at, deadline = run.position, world.now + 20
+    # The backlog's results may overflow their room, so a recorder confirms only those that it has read.
+    while not any(got.status == "ok" and got.step > confirmed_at for got in reader.reading.results):
+        confirm(campaign, [chunked], before=reader.step)
+        world.run(0.1)
+        assert world.now < deadline
+    confirm(campaign, [chunked])
     run.end(killed=False)
     assert world.run(20, lambda: all(each.done for each in readers))
     used = [got for each in readers for got in each.reading.results if got.status == "ok"]
