@@ -5,6 +5,22 @@ are those that a decision rested on, often from a busy machine. Today's are in [
 
 | Entry | Question |
 |---|---|
+| [adios2-engine.md](adios2-engine.md) | How does a code get in without a change of source? |
+| [allreduce.md](allreduce.md) | What a solver with an allreduce loses |
+| [an-outsiders-test.md](an-outsiders-test.md) | An outsider's test of sizing, diagnosis, recipes and the ADIOS2 engine |
+| [chains-in-registers.md](chains-in-registers.md) | Chains that stay in registers |
+| [control-plane.md](control-plane.md) | Fewer messages for each step |
+| [data-path.md](data-path.md) | Passes over memory, and one machine of the target |
+| [hung-or-long.md](hung-or-long.md) | Is a task hung, or only long? |
+| [large-state-path.md](large-state-path.md) | The path of a large state |
+| [long-turns.md](long-turns.md) | Shorter turns of the scheduler |
+| [longest-silences.md](longest-silences.md) | Which faults silence an alert the longest? |
+| [moving-windows.md](moving-windows.md) | Moving windows |
+| [packed.md](packed.md) | Sixteen bits for each value |
+| [put-without-a-lock.md](put-without-a-lock.md) | A `put` without a lock |
+| [redistribution.md](redistribution.md) | Redistributing blocks in the middle of a run |
+| [streams.md](streams.md) | Whole steps for outside programs |
+| [wakings.md](wakings.md) | What a store's step costs, and why |
 | [a-night-alone.md](a-night-alone.md) | Does the cluster get through a night alone? |
 | [chains-that-reduce.md](chains-that-reduce.md) | Chains that widen, broadcast and reduce |
 | [bundle.md](bundle.md) | A bundle for the start of C and Fortran ranks |

@@ -95,3 +95,19 @@ What to try next, largest first:
 1. The time average sends and confirms each rank's state by itself, which wakes two stores several times. One message for all of a worker's ranks would do.
 2. Six jobs each read the whole field from memory. Only one process for all of them could share that pass, and then one job's crash or hang would stop the others.
 3. A piece that goes on to the standby is hashed again, although its checksum is known.
+
+## The target, timed in turn
+
+The figures above were not taken in turn. These were, three times each, on a machine that was lent for it but had busy neighbours.
+`a7150e35` has 64 GB a worker, which it needs to start. `95302cbd` has the target's 32 GB, and so less room for a backlog. Every answer was right, and the alert got all 20 steps.
+
+| | `a7150e35` | `95302cbd` | Goal |
+|---|---|---|---|
+| Steps of 20 for the other nine jobs | 9, 10, 11 | 10, 11, 14 | 20 |
+| The workers' CPU seconds a step | 30.6, 24.3, 22.4 | 24.7, 18.7, 16.2 | 8 |
+| Of those, the stores' | 20.0, 14.7, 13.4 | 15.1, 10.4, 8.7 | |
+| The worst alert, ms | 728, 304, 369 | 176, 301, 189 | 1,000 |
+| The workers' memory, GB | 46, 43, 43 | 52, 47, 47 | |
+| Seconds that the cores waited for the host | 144, 44, 15 | 116, 19, 1 | |
+
+Each pair shows a fifth to a quarter less CPU time, but the ranges overlap, and the later commit waited less for its cores each time. The stores take over half, and `time_average` about half of the rest.
