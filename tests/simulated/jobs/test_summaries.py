@@ -44,6 +44,19 @@ def test_a_higher_priority_gets_every_step_on_links_that_carry_a_tenth_of_the_fi
     assert judge(Record(story.simulation.logs(), [story.reader.reading, bulk]), models(story)) == []
 
 
+def test_summaries_that_outrun_an_equals_elements_do_not_have_those_copied_over_slow_links():
+    story, _ = start("peak", 0)
+    story.world.bulk_s = 30
+    admission = story.scheduler.registry.admission
+
+    def may_be_copied():
+        schedule = admission.run_state.schedule
+        return set(schedule.uncommitted) - set(schedule.kept)
+
+    assert not story.world.run(15, may_be_copied)
+    assert admission.run_state.cursors[200].lingers
+
+
 def test_a_lag_of_a_lower_priority_does_not_keep_the_buffers_from_the_summaries():
     story = Story(analysis="peak", period_s=PERIOD_S, buffer_bytes=FOUR_PIECES_BYTES)
     story.submit(200, "change", priority=-1)

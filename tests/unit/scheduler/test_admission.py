@@ -147,6 +147,17 @@ def test_a_suspended_pipeline_gets_no_step_and_fills_no_window():
     assert driven.run_state.why_skipped(100, 2)[0] == skips.SUSPENDED
 
 
+def test_the_ranks_keep_a_step_that_came_slowly_until_one_pipeline_is_long_behind_another():
+    driven = behind([job(1), job(2)], {1: 4, 2: 4})
+    for _ in range(3):
+        driven.hear()
+    driven.hear(watermarks={1: Watermark(97)})
+    assert (driven.schedule.kept, driven.offered) == ([96, 97, 98, 99], {})
+    for _ in range(2):
+        driven.hear()
+    assert (driven.schedule.kept, [*driven.offered]) == ([97, 98, 99], [100])
+
+
 def test_the_last_room_is_kept_for_a_pipeline_that_asks_for_fewer_steps():
     assert behind([job(1), job(2, steps=Steps(2, stride=10))], {1: 3, 2: 0}).offered == {102: [1, 2]}
 

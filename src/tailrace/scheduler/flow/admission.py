@@ -148,7 +148,7 @@ class Admission:
         run_state = start_invited(run_state, self._running, verdicts.agreed)
         # The steps of a lingering pipeline are copied, which would only make full links slower.
         exempt = progress.pipelines.stuck | self.reasons.held_up_by_links(run_state)
-        run_state = self._lingerers.mark(run_state, exempt, now)
+        run_state = self._lingerers.mark(run_state, self.budget, exempt, now)
         run_state = leases.summarise(run_state, self._running, self.budget)
         # A rank that was given up may yet wake, and must not take an admitted step for a skipped one.
         if not run_state.schedule.aborted:

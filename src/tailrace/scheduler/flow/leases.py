@@ -16,20 +16,24 @@ LINGER_S = 8.0
 
 
 class Lingerers:
-    """Finds the pipelines that have been on one step for `LINGER_S`, for no cause that is known yet."""
+    """Finds the pipelines that have been on one step for `LINGER_S`, for no cause that is known yet.
+
+    The time starts again when another has used the step's elements, which may only just have arrived.
+    """
 
     def __init__(self) -> None:
-        self._since: dict[tuple[int, int], float] = {}
-        """By pipeline and step: since when the step has been put, and next in line."""
+        self._since: dict[tuple[int, int, bool], float] = {}
+        """By pipeline, step and whether another has used it: since when it has been put and next in line."""
 
-    def mark(self, run_state: RunState, exempt: Collection[int], now: float) -> RunState:
+    def mark(self, run_state: RunState, budget: Budget, exempt: Collection[int], now: float) -> RunState:
+        used = windows.used_before(run_state.cursors, budget)
         self._since = {
-            (pipeline, step): self._since.get((pipeline, step), now)
+            (pipeline, step, step < used): self._since.get((pipeline, step, step < used), now)
             for pipeline, cursor in run_state.cursors.items()
             for step in cursor.uncommitted()[:1]
             if step < run_state.schedule.reached and pipeline not in exempt
         }
-        lingering = {pipeline for (pipeline, _), since in self._since.items() if now - since >= LINGER_S}
+        lingering = {pipeline for (pipeline, *_), since in self._since.items() if now - since >= LINGER_S}
         changed = {
             pipeline: replace(cursor, lingers=pipeline in lingering)
             for pipeline, cursor in run_state.cursors.items()

@@ -13,7 +13,7 @@ from typing import NamedTuple, TypeAlias
 
 from tailrace.protocol.control.jobs import MOST_STEPS
 from tailrace.protocol.control.placement import JobEntry, Pipeline
-from tailrace.protocol.control.run_state import RunState
+from tailrace.protocol.control.run_state import Cursor, RunState
 from tailrace.scheduler.flow.rate import MIN_AHEAD
 from tailrace.scheduler.placement.memory_plan import Budget
 
@@ -78,6 +78,12 @@ def kept_steps(run_state: RunState, jobs: Sequence[JobEntry], budget: Budget) ->
     return sorted([*in_progress, *lagged[: _kept_lags(active[priority], budget)]])
 
 
+def used_before(cursors: Mapping[int, Cursor], budget: Budget) -> int:
+    """How far the quickest of these pipelines has come, among those that have to wait for elements."""
+    waiting = cursors.keys() - budget.summaries_suffice
+    return max((cursors[pipeline].watermark.step for pipeline in waiting), default=0)
+
+
 def _left_behind(run_state: RunState, pipelines: Sequence[Pipeline], budget: Budget) -> set[int]:
     """The steps that only lingering pipelines have yet to commit.
 
@@ -86,7 +92,7 @@ def _left_behind(run_state: RunState, pipelines: Sequence[Pipeline], budget: Bud
     cursors = {
         pipeline.id: cursor for pipeline in pipelines if (cursor := run_state.cursors.get(pipeline.id))
     }
-    used = max((cursors[bulky].watermark.step for bulky in cursors.keys() - budget.summarised), default=0)
+    used = used_before(cursors, budget)
     steps = {
         step for cursor in cursors.values() if cursor.lingers for step in cursor.uncommitted() if step < used
     }

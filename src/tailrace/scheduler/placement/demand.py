@@ -83,6 +83,14 @@ class Demand:
         """What each rank sends on a step that all pipelines ask for, with each element counted once."""
         self.summarised = frozenset(pipeline for pipeline, read in self._read.items() if not read.any())
         """The pipelines that ranks send no elements for."""
+        self.summaries_suffice = self.pipelines.difference(
+            claim.pipeline
+            for claim in claims
+            for rank in self._kinds.alike
+            for read in claim.spec.reads.get(rank, ())
+            if not (read.summary or run.layouts[read.array].static)
+        )
+        """Those, and the ones that get elements in place of summaries only where that suits the ranks."""
         self._tiles = {
             readers: by_rank(effort.tiles.get(readers, ()) for effort in efforts)
             for readers in {readers for effort in efforts for readers in effort.tiles}

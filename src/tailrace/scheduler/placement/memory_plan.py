@@ -243,6 +243,8 @@ class Budget:
     """By priority, where that is more than `slots`: how many there would be without the lower priorities."""
     summarised: frozenset[int] = frozenset()
     """The pipelines that ranks send no elements for. A step that only they get takes no slot."""
+    summaries_suffice: frozenset[int] = frozenset()
+    """The pipelines that ask for no elements. They may commit a step before any of those have arrived."""
 
     def within(self, slots: int) -> "Budget":
         """The same for ranks that report room for only so many steps, since no plan knows their particles."""
@@ -287,6 +289,7 @@ def budget_of(reservations: Reservations) -> Budget:
         credits > 0 and reservations.loads.fit(reservations.tasks, reservations.loads.tasks, NOW),
         *_shared_slots(slots, demand),
         demand.summarised,
+        demand.summaries_suffice,
     )
 
 
