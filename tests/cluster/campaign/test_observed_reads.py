@@ -1,6 +1,7 @@
 """A state starts afresh if something that its code has read has changed, and not for anything else."""
 
 import functools
+import os
 import shutil
 import sqlite3
 import subprocess
@@ -329,6 +330,7 @@ START = Path.cwd()
 FUNCTIONS = {
     "held": lambda x: START.name,
     "asked": lambda x: getcwd()[-1],
+    "bytes": lambda x: os.getcwdb()[-1:],
     "resolved": lambda x: Path().resolve().name,
     "parent": lambda x: np.loadtxt(Path.cwd().parent / "gain"),
 }
@@ -342,7 +344,7 @@ def test_a_state_starts_afresh_whose_steps_take_a_number_from_their_folders_name
         (tmp_path / number).mkdir()
         (tmp_path / number / "gain").write_text(number)
     _, second = jobs
-    assert second == dict.fromkeys(["held", "asked", "resolved", "parent"], ([2, 2], 2))
+    assert second == dict.fromkeys(["held", "asked", "bytes", "resolved", "parent"], ([2, 2], 2))
 
 
 LOOKED_FOR = """
@@ -358,6 +360,47 @@ def test_a_module_counts_that_a_step_had_looked_for_in_vain(tmp_path, monkeypatc
     next(jobs)
     (tmp_path / "local_4.py").touch()
     assert next(jobs) == {"mean": ([2, 2], 2)}
+
+
+UNOPENED = """
+import filecmp, pkgutil
+
+def logged(x):
+    with open("log", "a") as log:
+        print(x, file=log)
+    return os.path.getsize("log") > 0
+
+FUNCTIONS = {
+    "size": lambda x: os.path.getsize("grid"),
+    "newest": lambda x: np.loadtxt(max(glob.glob("eq/*"), key=os.path.getmtime)),
+    "date": lambda x: Path("marker").stat().st_mtime,
+    "plugins": lambda x: len([*pkgutil.iter_modules(["plugins"])]),
+    "same_size": lambda x: os.path.getsize("marker"),
+    "same_date": lambda x: os.path.getmtime("eq/1"),
+    "presence": lambda x: Path("marker").is_file(),
+    "by_a_library": lambda x: filecmp.cmp("marker", "marker"),
+    "own_log": logged,
+}
+"""
+
+
+@pytest.mark.slow
+def test_a_size_or_a_date_counts_only_if_the_analysts_code_has_used_it(tmp_path):
+    def write(name, text, date):
+        (path := tmp_path / name).parent.mkdir(exist_ok=True)
+        path.write_text(text)
+        os.utime(path, (date, date))
+
+    jobs = batch_jobs_in(tmp_path, [".", "."], UNOPENED)
+    for number in 1, 2:
+        write("grid", "x" * number, 1)
+        write("marker", "x", number)
+        write("eq/1", "1", 1)
+        write("eq/2", "2", 2 * number - 2)
+        write(f"plugins/model_{number}.py", "", 1)
+        found = next(jobs)
+    afresh = dict.fromkeys(["size", "newest", "date", "plugins"], ([2, 2], 2))
+    assert len(found) == 9 and found == dict.fromkeys(found, ([1, 1], 0)) | afresh
 
 
 FOR_UPDATING = """
@@ -379,6 +422,7 @@ def logged_in_open_file(x):
 
 FUNCTIONS = {
     "replaced": lambda x: gain("replaced.h5", "r+"),
+    "measured": lambda x: os.path.getsize("measured.h5") and gain("measured.h5", "r+"),
     "appendable": lambda x: gain("appendable.h5", "a"),
     "same": lambda x: gain("same.h5", "r+"),
     "log": logged,
@@ -397,7 +441,8 @@ def write_gains(folder, names, gain):
 
 @pytest.mark.slow
 def test_an_input_that_hdf5_only_marks_while_it_is_open_counts_by_its_contents(tmp_path):
-    changing, others = ["replaced", "appendable", "held_and_replaced"], ["same", "log", "held", "open_log"]
+    changing = ["replaced", "measured", "appendable", "held_and_replaced"]
+    others = ["same", "log", "held", "open_log"]
     jobs = batch_jobs_in(tmp_path, [".", "."], FOR_UPDATING)
     write_gains(tmp_path, changing + others, 1)
     next(jobs)

@@ -11,7 +11,8 @@ from tailrace.executor.reads.fingerprints import Fingerprints
 from tailrace.protocol.restarts import reads
 from tailrace.protocol.restarts.reads import DATA, Subject
 
-PROGRAM = """import contextlib, glob, json, multiprocessing, os, sys, tempfile, threading
+PROGRAM = """import contextlib, glob, json, multiprocessing, os, pkgutil, sys, tempfile, threading
+import filecmp, pickle, shutil
 from importlib import metadata
 from pathlib import Path
 import numpy as np
@@ -36,6 +37,32 @@ COMPARED = {
     "open(b'\\xb5')": ["file \udcb5"],
     "os.path.exists('missing')": ["presence missing"],
     "os.path.islink('missing')": ["presence missing"],
+    "os.path.getsize('gain')": ["presence gain", "size gain"],
+    "os.path.getsize('missing')": ["presence missing"],
+    "os.path.getmtime('tables')": ["mtime tables"],
+    "os.path.getctime('link')": ["ctime link", "presence link"],
+    "Path('gain').stat().st_mtime_ns": ["mtime gain", "presence gain"],
+    "assert os.stat('gain')[6] == 1": ["presence gain", "size gain"],
+    "with open('gain') as x: os.fstat(x.fileno()).st_size": ["file gain", "size gain"],
+    "[x.stat().st_mtime for x in os.scandir('tables') if x.name == 'a.txt']": [
+        "listing tables/*",
+        "mtime tables/a.txt",
+        "presence tables/a.txt",
+    ],
+    "os.stat('gain').st_mode": ["presence gain"],
+    "x = os.stat('gain'); assert pickle.loads(pickle.dumps(x)) == x": ["presence gain"],
+    "filecmp.cmp('gain', 'gain')": ["presence gain"],
+    "shutil.copy2('gain', 'copy')": ["file gain"],
+    "Path('output').write_text('1'); os.path.getsize('output')": [],
+    "os.getcwdb()": ["variable PWD"],
+    "[*pkgutil.iter_modules(['tables'])]": [
+        "listing START/./tables/*.py",
+        "listing START/./tables/*.so",
+        "listing START/./tables/*/__init__.py",
+        # It asks of every other entry whether that is a folder.
+        "presence START/./tables/a.txt",
+        "presence START/./tables/job.log",
+    ],
     "with contextlib.chdir('tables'): open('a.txt')": ["file START/./tables/a.txt"],
     "os.open('a.txt', os.O_RDONLY, dir_fd=os.open('tables', os.O_DIRECTORY))": ["file START/./tables/a.txt"],
     "x = threading.Thread(target=open, args=['gain']); x.start(); x.join()": ["file gain"],

@@ -1,8 +1,8 @@
 """The log of what this process asks its surroundings for.
 
 Most events come from `preload/observer.c`. Python's hooks add what only they can see: its own copy of the
-environment, the pattern of a `glob`, a failed import, and who is asking. Asking for the working folder counts
-as reading the variable `PWD`.
+environment, the pattern of a `glob`, a failed import, which fields of a `stat` are used, and who is asking.
+Asking for the working folder counts as reading the variable `PWD`.
 
 An event is a letter for its kind, a context and a name, each of the last two ending with a zero byte.
 Threads and forked children write to the same log.
@@ -13,8 +13,9 @@ import fcntl
 import glob
 import os
 import posix
+import stat
 import sys
-from collections.abc import Iterator, Sequence, Set
+from collections.abc import Callable, Iterator, Sequence, Set
 from contextlib import contextmanager, suppress
 from enum import StrEnum
 from functools import cache, wraps
@@ -36,6 +37,11 @@ class Kind(StrEnum):
     UPDATE = "u"
     """It has opened a file in a mode such as "r+". The name is its inode, and the context its date then."""
     EXISTS = "e"
+    FIELD = "f"
+    """It has used a size or a date from a `stat`. The context is the file of the code that did.
+
+    The name has the field, the device and the inode, with spaces between them.
+    """
     LIST = "l"
     GLOB = "g"
     LINK = "k"
@@ -61,6 +67,8 @@ class Event(NamedTuple):
 
 
 _HOUSEKEEPERS = {"importlib", "importlib_metadata", "pkgutil", "tokenize", "zipimport"}
+_MODULE_PATTERNS = "*.py", "*.so", "*/__init__.py"
+_STAT_FIELDS = {stat.ST_SIZE: "size", stat.ST_MTIME: "mtime", stat.ST_CTIME: "ctime"}
 _GLOBBERS = {"glob", "pathlib"}
 _VARIABLE_GETTERS = {"os", "posixpath", "pathlib", "collections"}
 _STARTS_A_PROGRAM = {"subprocess.Popen", "os.system", "os.posix_spawn"}
@@ -87,12 +95,6 @@ class EventLog:
                     log._note_variable(name)
                 return super().__getitem__(name)
 
-        @wraps(os.getcwd)
-        def observed_getcwd() -> str:
-            if switch.value >= 0:
-                self._note_variable("PWD")
-            return self._getcwd()
-
         def audit(event: str, arguments: tuple[Any, ...]) -> None:
             if event in _AUDITED and switch.value >= 0:
                 if is_read_only.value and event in _HAS_EFFECTS:
@@ -102,9 +104,45 @@ class EventLog:
                     self._note_call(event, arguments, sys._getframe(1))
 
         os.environ.__class__ = ObservedEnviron
-        os.getcwd = posix.getcwd = observed_getcwd
+        os.getcwd = posix.getcwd = self._observed_getcwd(os.getcwd)
+        os.getcwdb = posix.getcwdb = self._observed_getcwd(os.getcwdb)
+        self._observe_stat_fields()
         sys.addaudithook(audit)
         sys.meta_path.append(self)
+
+    def _observed_getcwd(self, getcwd: Callable[[], Any]) -> Callable[[], Any]:
+        @wraps(getcwd)
+        def observed() -> Any:
+            if self._switch.value >= 0:
+                self._note_variable("PWD")
+            return getcwd()
+
+        return observed
+
+    def _observe_stat_fields(self) -> None:
+        """Every way to ask for a size or a date ends at `os.stat_result`, so the hooks go on that class."""
+
+        def note(field: str, status: os.stat_result) -> None:
+            if self._switch.value >= 0 and (caller := _first_outside({"genericpath"}, sys._getframe(2))):
+                self._note(Kind.FIELD, caller.f_code.co_filename, f"{field} {status.st_dev} {status.st_ino}")
+
+        def observe_attribute(name: str) -> None:
+            original, field = getattr(os.stat_result, name), name.split("_")[1]
+
+            def get(status: os.stat_result) -> Any:
+                note(field, status)
+                return original.__get__(status)
+
+            setattr(os.stat_result, name, property(get))
+
+        def get_item(status: os.stat_result, index: Any) -> Any:
+            if isinstance(index, int) and index in _STAT_FIELDS:
+                note(_STAT_FIELDS[index], status)
+            return tuple(status)[index]
+
+        for name in "st_size", "st_mtime", "st_mtime_ns", "st_ctime", "st_ctime_ns":
+            observe_attribute(name)
+        os.stat_result.__getitem__ = get_item  # type: ignore[method-assign, assignment]
 
     def find_spec(self, name: str, folders: Sequence[str] | None, target: object = None) -> None:
         """Python asks this finder last. The import has failed, and counts as failed opens of its files."""
@@ -158,6 +196,8 @@ class EventLog:
                 is_for_pattern = package in _GLOBBERS and caller.f_code.co_name not in ("iterdir", "walk")
                 if package in _HOUSEKEEPERS or is_for_pattern:
                     self._note_path(Kind.HOUSEKEEPING, path or ".")
+                if package == "pkgutil":
+                    self._note_search_for_modules(path, caller)
             case "glob.glob/2", pattern, _, folder, _:
                 self._note_path(Kind.GLOB, os.path.join(glob.escape(folder or ""), os.fsdecode(pattern)))
             case "pathlib.Path.glob", folder, pattern:
@@ -170,6 +210,13 @@ class EventLog:
             case _ if event in (*_STARTS_A_PROGRAM, "socket.gethostname"):
                 if not self._is_importing_a_library(caller):
                     self._note(Kind.EXTERNAL, "", "")
+
+    def _note_search_for_modules(self, folder: str, start: FrameType) -> None:
+        """If the analyst's code has `pkgutil` list a folder, that counts as a `glob` for modules."""
+        with self.turned(on=False):
+            if (caller := _first_outside({"pkgutil"}, start)) and not is_library(caller.f_code.co_filename):
+                for pattern in _MODULE_PATTERNS:
+                    self._note_path(Kind.GLOB, os.path.join(glob.escape(folder), pattern))
 
     def _note_variable(self, name: str) -> None:
         if caller := _first_outside(_VARIABLE_GETTERS, sys._getframe(2)):

@@ -23,6 +23,8 @@ FROM_START = "/./"
 """In an absolute path, this follows the folder in which the process started."""
 IN_TEMPORARY = "$TMPDIR/"
 """So begins a path in the temporary folder, which is often a new one in each batch job."""
+STAT_ATTRIBUTES = {"size": "st_size", "mtime": "st_mtime_ns", "ctime": "st_ctime_ns"}
+"""The kinds of subject that are one field of a `stat`."""
 _HDF5_HEADER = re.compile(rb"\x89HDF\r\n\x1a\n.{40}", re.DOTALL)
 """This is left out of a file's contents, since HDF5 sets a flag in it while the file is open for updating."""
 
@@ -57,6 +59,8 @@ class Fingerprints:
             if subject.kind == "module":
                 return _code(own_modules.source_of(locate(subject.name)))
             status = os.stat(path := locate(subject.name))
+            if subject.kind in STAT_ATTRIBUTES:
+                return _digest(getattr(status, STAT_ATTRIBUTES[subject.kind]))
             if subject.kind == "presence" or not stat.S_ISREG(status.st_mode):
                 return "present"
             return _contents(path, status.st_size, (status.st_ino, status.st_mtime_ns, status.st_ctime_ns))

@@ -6,9 +6,11 @@ import os
 import sys
 from collections import Counter
 from collections.abc import Iterable, Iterator
+from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import cache, lru_cache
 from pathlib import Path
+from typing import TypeAlias, cast
 
 from tailrace.executor.copies.ownership import files_of_small_package, is_library
 from tailrace.executor.reads.events import Event, Kind
@@ -31,6 +33,8 @@ _FORTRAN_RUNTIMES = "libgfortran", "libifcore", "libflang"
 """These ask for an environment variable in the name of the code that calls them."""
 _FORTRAN_SETTINGS = "GFORTRAN_", "FOR_", "FORT"
 """So begin the names of the variables that they need for themselves."""
+_FileId: TypeAlias = tuple[int, int]
+"""A device and an inode."""
 
 
 @dataclass
@@ -55,11 +59,16 @@ class Picker:
     def pick(self, events: Iterable[Event]) -> Observed:
         observed, counts = Observed(), Counter(events)
         by_kind: dict[Kind, dict[Path, Event]] = {kind: {} for kind in Kind}
+        fields: dict[_FileId, set[reads.Kind]] = {}
         for event, count in counts.items():
             if event.kind is Kind.EXTERNAL:
                 observed.is_complete = False
             elif event.kind is Kind.UPDATE:
                 observed.dates_at_opening_ns.setdefault(int(event.name), int(event.context))
+            elif event.kind is Kind.FIELD:
+                if not is_library(event.context):
+                    name, device, inode = event.name.split()
+                    fields.setdefault((int(device), int(inode)), set()).add(cast(reads.Kind, name))
             elif event.kind in (Kind.VARIABLE, Kind.VARIABLE_AT_IMPORT, Kind.VARIABLE_IN_C):
                 _add_variable(observed, event)
             elif event.kind is Kind.MODULE or count > counts[event._replace(kind=Kind.HOUSEKEEPING)]:
@@ -84,7 +93,24 @@ class Picker:
             # Python looks for modules and their sources, and any code for folders on its way to a file.
             if not (path.suffix == ".py" or path.name.startswith("<") or os.path.isdir(path)):
                 observed.subjects.add(self._subject("presence", by_kind[Kind.EXISTS][path]))
+        if fields:
+            self._add_fields(observed, fields, by_kind)
         return observed
+
+    def _add_fields(
+        self,
+        observed: Observed,
+        fields: dict[_FileId, set[reads.Kind]],
+        by_kind: dict[Kind, dict[Path, Event]],
+    ) -> None:
+        """The result of a `stat` has no path, so its file is looked for among those that the code named."""
+        for path, event in (by_kind[Kind.READ] | by_kind[Kind.EXISTS]).items():
+            with suppress(OSError):
+                status = path.stat()
+                for kind in fields.get((status.st_dev, status.st_ino), ()):
+                    observed.subjects.add(subject := self._subject(kind, event))
+                    if path in by_kind[Kind.WRITE]:
+                        observed.written.add(subject)
 
     def _subject(self, kind: reads.Kind, event: Event) -> Subject:
         """A relative path stays relative, since the next run's workers may start in another folder."""

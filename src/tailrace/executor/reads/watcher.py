@@ -7,7 +7,7 @@ from contextlib import suppress
 from functools import cached_property
 
 from tailrace.executor.reads.events import EventLog, event_log
-from tailrace.executor.reads.fingerprints import Fingerprints, locate
+from tailrace.executor.reads.fingerprints import STAT_ATTRIBUTES, Fingerprints, locate
 from tailrace.executor.reads.subjects import Observed, Picker
 from tailrace.protocol.restarts import reads
 from tailrace.protocol.restarts.reads import DATA, OUTPUT, Subject
@@ -62,8 +62,9 @@ class Watcher:
         return reads.pack(found)
 
     def _fingerprint(self, subject: Subject, is_written: bool) -> str:
+        changes_with_writes = subject.kind in ("file", *STAT_ATTRIBUTES)
         try:
-            is_new = subject.kind == "file" and self._began_ns < os.stat(locate(subject.name)).st_mtime_ns
+            is_new = changes_with_writes and self._began_ns < os.stat(locate(subject.name)).st_mtime_ns
         except OSError:
             is_new = is_written
         if is_new and (is_written or self._is_in_run):
@@ -75,8 +76,10 @@ class Watcher:
         so_far = self._updatable.get(os.stat(locate(subject.name)).st_ino)
         if so_far is None or len(so_far) > 1:
             return DATA
-        so_far.add(fingerprint := self.fingerprints.of(subject))
-        self._held.add(subject)
+        fingerprint = self.fingerprints.of(subject)
+        if subject.kind == "file":
+            so_far.add(fingerprint)
+            self._held.add(subject)
         return fingerprint
 
 

@@ -20,12 +20,17 @@ MOST_COMPARED = 1000
 MOST_UNCOMPARED = 16
 """The reads travel with each step's watermark, so their number is limited."""
 
-Kind: TypeAlias = Literal["file", "module", "link", "presence", "listing", "variable"]
+Kind: TypeAlias = Literal[
+    "file", "module", "link", "presence", "size", "mtime", "ctime", "listing", "variable"
+]
 _WORDS = {
     "file": "the file",
     "module": "the module",
     "link": "the symbolic link",
     "presence": "the presence of",
+    "size": "the size of",
+    "mtime": "the date of",
+    "ctime": "the date (ctime) of",
     "listing": "the listing of",
     "variable": "the environment variable",
 }
