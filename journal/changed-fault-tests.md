@@ -275,3 +275,12 @@ A model that wrote none of these changes read every change to an existing test a
 | `test_benching.py` has five moments, `test_late_recipes.py` has restarts, and the expected failure of 2923 must pass. | Stricter. The old cases are among the new. |
 
 The review itself gave each seed a test of its own, with the same seeds, patches and assertions: see [705](bugs/705-tests-that-fail-now-and-then.md).
+
+### A second reading
+
+Another model read these two changes, and wrote neither.
+
+| Change | Verdict |
+|---|---|
+| The recorder in `test_a_replacement_counts_the_steps_that_waited_for_the_recorder` confirms only what it has read (49a9f47b). | The old test was wrong: it confirmed results that it had not read, which lets a store drop them. The 20 s and the exact sum are unchanged, and all three cases pass. The old form first fails at 13365597, which sends small second copies sooner. |
+| Each seed has a test of its own (eb1f11e1). | As strict in `.ci/run`, with the same seeds, patches and assertions. A plain `pytest` now runs only 10 of the main 250 seeds, one or two of each other kind, and none of the campaigns' planted bugs. This change was read, and not run. |
