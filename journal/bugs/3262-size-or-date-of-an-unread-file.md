@@ -1,6 +1,6 @@
 # 3262: A state goes on whose steps use only the size or date of a file
 
-State: fixed. Harm: wrong. Found by [the outside tester](../an-outsiders-test.md).
+State: partly fixed. Harm: wrong. Found by [the outside tester](../an-outsiders-test.md).
 
 ## How it showed
 
