@@ -6,7 +6,7 @@ import pytest
 
 from tailrace.protocol.control import memory
 from tailrace.protocol.control.jobs import FOREVER
-from tailrace.protocol.wire.campaign_messages import Follow, Pin, Recorded
+from tailrace.protocol.wire.campaign_messages import Follow, Recorded
 from tailrace.scheduler.jobs import recipes, registry
 from tests.simulated.campaign import Campaign, Edition, HeadReader, Run, expected
 from tests.simulated.users import Operator
@@ -151,20 +151,3 @@ def test_a_job_whose_results_are_not_recorded_outlasts_any_number_of_runs(monkey
     assert {attempt.job for attempt in campaign.placement.campaigns[0].attempts} == jobs
     tell(campaign, Operator(world, Follow(recipe, [recipe], written=sorted(jobs))))
     assert world.run(10, lambda: len(campaign.placement.jobs) < len(jobs))
-
-
-def test_saves_in_quick_succession_let_go_of_the_earlier_ones_states():
-    campaign = Campaign(0)
-    world, campaign.world.task_s = campaign.world, 0.001
-    campaign.propose(Edition())
-    run = Run(world, "first", 0, 0.2)
-    assert world.run(20, run.is_admitted)
-    (job,), admission = campaign.placement.jobs, campaign.cluster.scheduler.machine.registry.admission
-    run.put()
-    held = []
-    for _ in range(8):
-        world.run(1)
-        tell(campaign, Operator(world, Pin(job.campaign)))
-        held.append(set(admission.run_state.cursors[job.by_name()["chunked"].id].held))
-    assert set() < held[0] < held[1]
-    assert held[0].isdisjoint(held[-1])

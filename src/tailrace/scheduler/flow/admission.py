@@ -5,7 +5,7 @@ move on (`leases`). `publish` makes a round of new offers (`offering`), and says
 out (`batching`). `invariants` states what must hold from one run state to the next.
 """
 
-from collections.abc import Collection, Sequence, Set
+from collections.abc import Collection, Iterable, Sequence, Set
 
 from msgspec.structs import replace
 
@@ -198,8 +198,11 @@ class Admission:
     def steer(self, name: str, numbers: Numbers) -> None:
         self._run_state = steering.with_values(self.run_state, {name: numbers})
 
-    def hold_states(self, states: Collection[tuple[int, int]]) -> None:
-        self._run_state = leases.hold_states(self.run_state, states)
+    def hold_states(self, pipelines: Iterable[int]) -> None:
+        self._run_state = leases.hold_states(self.run_state, self._jobs, pipelines)
+
+    def release_states(self, *, keep: Collection[int]) -> None:
+        self._run_state = leases.release_states(self.run_state, keep)
 
     def _with_ranks(self, run_state: RunState, progress: ProgressReport) -> RunState:
         """Takes in how far the ranks have come, and whether the run is ending."""

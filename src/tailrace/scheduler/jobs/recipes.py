@@ -79,8 +79,8 @@ class Campaigns:
         self._offers: dict[int, _Offer] = {}
         self._last_saves: dict[str, list[tuple[int, int]]] = {}
         """By name: the states of a recipe's latest save. Workers hear of a job's only once it is over."""
-        self._held_until: dict[tuple[int, int], int] = {}
-        """By pipeline and version: the tick at which a state that was held for a save is let go."""
+        self._held_until: dict[int, int] = {}
+        """By pipeline: the tick at which the states that were held for a save are let go."""
         self._wanted_since: dict[str, int] = {}
         """By run id, the tick at which the run first needed a recipe. Only the present run has an entry."""
         self._unfinished: set[int] = set()
@@ -221,11 +221,9 @@ class Campaigns:
 
     def _pin_states(self, campaign: Campaign, ticks: int) -> None:
         """Keeps the present states of the campaign's pipelines for a short time, even if those move on."""
-        admission = self._registry.admission
-        for _, pipeline in self._histories.live_pipelines(campaign):
-            for version in admission.run_state.watermark_of(pipeline).state_versions:
-                self._held_until[pipeline.id, version] = ticks + PIN_TICKS
-        admission.hold_states(self._held_until)
+        pipelines = [pipeline.id for _, pipeline in self._histories.live_pipelines(campaign)]
+        self._registry.admission.hold_states(pipelines)
+        self._held_until |= dict.fromkeys(pipelines, ticks + PIN_TICKS)
 
     def serve(self, placement: Placement, ticks: int) -> None:
         """Turns a compiled recipe into a job, and lets go of what is no longer needed."""
@@ -247,8 +245,8 @@ class Campaigns:
         if registry.open_run:
             self._retry_refused(run, inf if has_job_ended else _memory_bytes(placement))
         self._drop_orphans(placement)
-        self._held_until = {state: until for state, until in self._held_until.items() if ticks < until}
-        admission.hold_states(self._held_until)
+        self._held_until = {pipeline: until for pipeline, until in self._held_until.items() if ticks < until}
+        admission.release_states(keep=self._held_until.keys())
         due = [campaign for campaign in self._table.campaigns.values() if campaign.joined != run]
         may_wait &= admission.run_state.schedule.reached <= registry.run.first_step
         compiling = [campaign.priority for campaign in due if campaign.awaits(run)]
