@@ -51,3 +51,8 @@ All but the first few of each range are marked `slow`, so CI runs the same seeds
 
 Two kinds of test still run several seeds. `test_blobs.py` bounds a ratio over ten seeds together. A search for a planted bug stops at the first seed that shows it,
 and any change of the code may move that seed. The longest took 60 s when it was last run and 163 s before, and it too has once reached the timeout. That can happen again.
+
+## A step that stays pending in a new cluster
+
+`test_a_rollback_counts_though_its_first_cluster_is_replaced_before_it_is_noted` failed once in a full run, and once in six runs beside it. In the second, the first put after the cluster's replacement ended as `pending` within seconds.
+Forty more runs with tracing all passed. We guessed that `wait_for_analysis` had believed the dead cluster's admission, but in each traced run the rank had already joined the new one. The cause is not known, and nothing was changed.
